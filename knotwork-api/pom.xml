@@ -1,0 +1,11 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.knotwork</groupId>
+    <artifactId>knotwork</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>knotwork-api</artifactId>
+  <description>The annotation and helpers that programs are written against.</description>
+</project>

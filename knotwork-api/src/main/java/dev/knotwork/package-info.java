@@ -1,0 +1,5 @@
+/** The annotation and helpers that programs are written against. */
+@NullMarked
+package dev.knotwork;
+
+import org.jspecify.annotations.NullMarked;

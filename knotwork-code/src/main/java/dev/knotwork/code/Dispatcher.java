@@ -1,0 +1,37 @@
+package dev.knotwork.code;
+
+import dev.knotwork.Fork;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Where a woven program's calls go: to a worker's runtime, or from {@code main} to a cluster. */
+public interface Dispatcher {
+    /** Makes the dispatcher's own state for a routine. Called once for each. */
+    Object attach(Routine routine);
+
+    /** Stands for a call of a {@code @Knot} method. */
+    @Nullable
+    Object call(Routine function, @Nullable Object[] arguments) throws Throwable;
+
+    /**
+     * Stands for {@code Knotwork.map}.
+     *
+     * @param deferring whether the function may return a {@link TailCall} in place of an item's result
+     */
+    List<@Nullable Object> map(Collection<?> items, Function<@Nullable Object, ?> function, boolean deferring);
+
+    /** Stands for {@code Knotwork.fork}; {@code deferring} is as in {@link #map}. */
+    Fork<?> fork(Supplier<?> branch, boolean deferring);
+
+    /** This thread enters (+1) or leaves (-1) a class initializer of the program. */
+    void initializing(int change);
+
+    /** This thread takes (+1) or gives up (-1) a lock in the program's code. */
+    void locking(int change);
+
+    /** Stands for {@code System.exit}, {@code Runtime.exit} and {@code Runtime.halt}. It does not return. */
+    void exit(int status, boolean halt);
+}

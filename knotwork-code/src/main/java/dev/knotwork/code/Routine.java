@@ -1,0 +1,34 @@
+package dev.knotwork.code;
+
+import dev.knotwork.values.Key;
+import dev.knotwork.values.Signature;
+import org.jspecify.annotations.Nullable;
+
+/** A static method of a loaded program: a {@code @Knot} function, or the body of a lambda that a client sent. */
+public interface Routine {
+    /** The bundle that it was loaded from. */
+    Key bundle();
+
+    /** Finds it again in the same bundle: {@code com/acme/Model.value(Lcom/acme/Position;I)D}. */
+    String name();
+
+    /** Its name for people: {@code Model.value(Position, int)}. */
+    String label();
+
+    boolean isKnot();
+
+    /**
+     * A digest of all the code that it can reach. Throws a {@code KnotworkException} if it must be refused, as when it
+     * reads a static field that {@code main} sets.
+     */
+    Key identity();
+
+    Signature signature();
+
+    /** Runs the method's own code on this thread. */
+    @Nullable
+    Object runBody(@Nullable Object[] arguments) throws Throwable;
+
+    /** What {@link Dispatcher#attach} returned for it. */
+    Object attachment();
+}

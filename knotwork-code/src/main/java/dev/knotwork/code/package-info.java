@@ -1,0 +1,5 @@
+/** Bundles of user code: shipping, weaving and function identity. */
+@NullMarked
+package dev.knotwork.code;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,51 @@
+package dev.knotwork.protocol;
+
+import dev.knotwork.values.Key;
+
+/**
+ * The life of one key. The same messages pass from a worker to its hub, and from a hub to the key's shard.
+ *
+ * <p>Whatever is sent up, but for {@link Release} and {@link Fail}, makes the sender a waiter, until it is told
+ * {@link Saved} or {@link Failed}. All of it is forgotten when the link closes, and the sender repeats it on the next.
+ * Only {@link Saved} bears on answers. The rest saves work, so a stray or repeated message is harmless.
+ */
+public sealed interface KeyMessage extends Message {
+    Key key();
+
+    /** Up: I want the value, and can compute it. Answered at once with Saved, Granted or Wait. */
+    record Claim(Key key) implements KeyMessage {}
+
+    /** Up: I want the value, but do not grant it to me. Answered at once with Saved or Wait. Clients may send it. */
+    record Watch(Key key) implements KeyMessage {}
+
+    /** Up, on a new link: I am computing this already. If another holds it, I count as a claimant. */
+    record Hold(Key key) implements KeyMessage {}
+
+    /**
+     * Up, from anyone, holder or not: save this unless a value is saved. Answered with Saved, once that is on a
+     * majority's disks. A hub takes it from a client only if the key is {@code Key.ofContent(value)}.
+     */
+    record Commit(Key key, byte[] value) implements KeyMessage {}
+
+    /**
+     * Up: I neither hold nor want this any more. If I held it, another claimant is granted it.
+     *
+     * @param suspect its holder died, so it may be the cause. The mark outlasts the claim by some minutes.
+     */
+    record Release(Key key, boolean suspect) implements KeyMessage {}
+
+    /** Up, from the holder: it failed by circumstance. The other waiters are told Failed, and nothing is saved. */
+    record Fail(Key key, byte[] failure) implements KeyMessage {}
+
+    /** Down: the key's one value, for good. */
+    record Saved(Key key, byte[] value) implements KeyMessage {}
+
+    /** Down: compute it. This can also follow a Wait, when the holder is lost. */
+    record Granted(Key key, boolean suspect) implements KeyMessage {}
+
+    /** Down: it is not saved yet, and it is not yours. */
+    record Wait(Key key) implements KeyMessage {}
+
+    /** Down: its holder failed by circumstance. One who has sent a Commit is not told, and waits on for Saved. */
+    record Failed(Key key, byte[] failure) implements KeyMessage {}
+}

@@ -1,0 +1,31 @@
+package dev.knotwork.protocol;
+
+/**
+ * An ordered stream of messages each way, until it closes. Messages travel in frames, as many together as their
+ * patience allows. A link sends its own heartbeats, and closes when the other end has been silent for 4 seconds. Only
+ * its loop's thread may use it.
+ */
+public interface Link {
+    /** What the end that opened it said. */
+    Hello hello();
+
+    /**
+     * Queues a message, or drops it if the link has closed.
+     *
+     * @param patienceNanos how long it may wait for others to join its frame. With 0 it leaves at the end of this
+     *     turn of the loop.
+     */
+    void send(Message message, long patienceNanos);
+
+    /**
+     * The least patience of any message in the last frame received: how much of a hurry the other end is in. When it
+     * drops, what is queued for that end waits no longer than this.
+     */
+    long patience();
+
+    /** Leaves at least this long between frames, whatever their patience, unless one is full. */
+    void pace(long nanos);
+
+    /** Sends what is queued if it can, and closes. {@link Endpoint#closed} follows in a later turn. */
+    void close();
+}

@@ -1,0 +1,15 @@
+package dev.knotwork.protocol;
+
+import java.util.concurrent.Executor;
+
+/**
+ * All that an {@link Endpoint} sees of the world: a thread, a clock and a network. Sockets stand behind it in a node,
+ * and the simulator in tests. Any thread may call {@link #execute}, which runs a task on the loop's thread.
+ */
+public interface Loop extends Executor {
+    /** Nanoseconds since some moment in the past, never negative. */
+    long now();
+
+    /** Starts to open a link. Send nothing on it before {@link Endpoint#opened}. */
+    Link connect(Address address, Hello hello);
+}

@@ -1,0 +1,57 @@
+package dev.knotwork.protocol;
+
+import java.util.List;
+
+/** Finding the way around a cluster, and watching it. */
+public sealed interface NodeMessage extends Message {
+    /**
+     * Down, from a hub to each new worker or client and again on every change, and from the control leader to hubs.
+     *
+     * @param hubs the hubs that workers should use: the separate ones if there are any, or else the coordinators
+     */
+    record Directory(List<Address> coordinators, List<Address> hubs, int shards) implements NodeMessage {}
+
+    /** Down, from a hub to a worker: go to this hub, which has fewer workers. */
+    record Move(Address hub) implements NodeMessage {}
+
+    /** Down, from a hub to a worker: leave at least this long between frames. */
+    record Pace(long nanos) implements NodeMessage {}
+
+    /** Down, from a shard or the control group: I lead, and have applied all that is committed. Repeat your state. */
+    record Leading(long term) implements NodeMessage {}
+
+    /** Down, from a shard or the control group: I no longer lead, and have forgotten what you told me. */
+    record Following() implements NodeMessage {}
+
+    /**
+     * Up, twice a second and in answer to a Poll: a worker's totals since it started.
+     *
+     * @param incarnation random for each start of the process
+     * @param busyNanos the time that its slots have spent running calls
+     * @param usage for the runs that changed since the last report on this link, or all open runs after a Poll
+     */
+    record Report(
+            String worker,
+            long incarnation,
+            int slots,
+            long busyNanos,
+            long executions,
+            int liveCalls,
+            long heapBytes,
+            List<Usage> usage)
+            implements NodeMessage {}
+
+    /** One worker's totals for one function in one run. */
+    record Usage(long run, String function, long requests, long executions, long cpuNanos, long resultBytes) {}
+
+    /** Down to hubs and on to workers: report now, and then say Polled. */
+    record Poll(long id) implements NodeMessage {}
+
+    record Polled(long id) implements NodeMessage {}
+
+    /** From a client to the control leader: a question or an order, such as {@code status}. */
+    record Query(long id, String verb, List<String> arguments) implements NodeMessage {}
+
+    /** The answer to a Query: JSON, or the reason that it failed. */
+    record Reply(long id, boolean ok, String text) implements NodeMessage {}
+}

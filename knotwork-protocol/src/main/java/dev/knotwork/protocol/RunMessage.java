@@ -1,0 +1,52 @@
+package dev.knotwork.protocol;
+
+import java.util.List;
+
+/** Between a client and the control leader. The client's hub relays these, and routes replies by run. */
+public sealed interface RunMessage extends Message {
+    long run();
+
+    /**
+     * Up, first on every link and after each {@link Resync}: this run's client is here. The id is random. A run stays
+     * open while its client is connected or it has unfinished jobs, and for some seconds after losing its client.
+     */
+    record Open(long run, String name, String user) implements RunMessage {}
+
+    /**
+     * Up: accept these top-level calls, all or none. Task {@code i} has the ticket {@code (job, i)}. Answered with
+     * Accepted or Refused, and then with a {@link WorkMessage.Answer} for each, perhaps more than once.
+     *
+     * @param accepted this repeats a job that was accepted, so it is never refused as busy. Whenever a job is
+     *     repeated, its finished calls are answered again.
+     */
+    record Submit(long run, long job, List<Task> tasks, boolean accepted) implements RunMessage {
+        public static final int MAX_TASKS = 4096;
+
+        /** The most bytes of arguments in one job. */
+        public static final int MAX_BYTES = 512 * 1024;
+    }
+
+    /** Down: the job is on a majority's disks, and will finish. */
+    record Accepted(long run, long job) implements RunMessage {}
+
+    /** Down: the job was not accepted, because the cluster is overloaded or short of disk. */
+    record Refused(long run, long job, String reason) implements RunMessage {}
+
+    /** Down, from the hub: it has a new link to a control leader. Repeat Open, and every job that lacks an answer. */
+    record Resync(long run) implements RunMessage {}
+
+    /** Down, from the hub: it has had no control leader for some seconds. A Resync follows when it has one. */
+    record Unavailable(long run, String reason) implements RunMessage {}
+
+    /** Up: how many top-level calls the run expects to make in all, for showing its progress. */
+    record Expect(long run, long calls) implements RunMessage {}
+
+    /** Up: the client is leaving. Its accepted jobs still finish. */
+    record Close(long run) implements RunMessage {}
+
+    /** Up from any client, and then down to the run's own: drop the run's jobs, and refuse any more. */
+    record Cancel(long run) implements RunMessage {}
+
+    /** Up from a worker: what the run's functions printed. The control leader keeps the latest. */
+    record Printed(long run, String text) implements RunMessage {}
+}

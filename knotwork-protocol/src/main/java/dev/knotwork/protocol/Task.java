@@ -1,0 +1,21 @@
+package dev.knotwork.protocol;
+
+import dev.knotwork.values.Key;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An unstarted call on its way to a worker.
+ *
+ * <p>A top-level call has a ticket. Each hub and the control leader note where they last passed it, and pass it out
+ * again if that link closes before its answer. A stolen call has none and may be dropped anywhere, because its victim
+ * watches its key and takes it back in time.
+ *
+ * @param routine the name of a function, or of a client's lambda, in the bundle
+ * @param depth how many calls are above it
+ */
+public record Task(
+        Key bundle,
+        String routine,
+        byte[] arguments,
+        int depth,
+        @Nullable Ticket ticket) {}

@@ -1,0 +1,88 @@
+package dev.knotwork.protocol;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's or a client's one link to a hub. It finds another hub whenever that link closes. */
+public final class Uplink {
+    private static final long RETRY_NANOS = 200_000_000;
+
+    private final Loop loop;
+    private final Hello hello;
+    private final Random random;
+    private final List<Address> seeds;
+    private final List<Address> untried = new ArrayList<>();
+    private final Set<Address> known = new LinkedHashSet<>();
+    private @Nullable Link link;
+    private boolean open;
+    private long nextRound;
+
+    public Uplink(Loop loop, Hello hello, List<Address> seeds, long randomSeed) {
+        this.loop = loop;
+        this.hello = hello;
+        this.seeds = seeds;
+        this.random = new Random(randomSeed);
+        known.addAll(seeds);
+    }
+
+    public boolean isOpen() {
+        return open;
+    }
+
+    /** Sends a message, or drops it if there is no hub just now. */
+    public void send(Message message, long patienceNanos) {
+        if (open && link != null) {
+            link.send(message, patienceNanos);
+        }
+    }
+
+    public void opened() {
+        open = true;
+        untried.clear();
+    }
+
+    public void closed() {
+        open = false;
+        link = null;
+    }
+
+    /** Acts on a message about the link itself, and ignores any other. */
+    public void received(Link from, NodeMessage message) {
+        switch (message) {
+            case NodeMessage.Directory directory -> {
+                known.clear();
+                known.addAll(seeds);
+                known.addAll(directory.coordinators());
+                known.addAll(directory.hubs());
+            }
+            case NodeMessage.Move move -> {
+                untried.add(move.hub());
+                from.close();
+            }
+            case NodeMessage.Pace pace -> from.pace(pace.nanos());
+            default -> {}
+        }
+    }
+
+    /** Connects if there is no link. Returns when to call it again. */
+    public long tick(long now) {
+        if (link != null) {
+            return Long.MAX_VALUE;
+        }
+        if (untried.isEmpty()) {
+            if (now < nextRound) {
+                return nextRound;
+            }
+            nextRound = now + RETRY_NANOS;
+            untried.addAll(known);
+            Collections.shuffle(untried, random);
+        }
+        link = loop.connect(untried.removeLast(), hello);
+        return Long.MAX_VALUE;
+    }
+}

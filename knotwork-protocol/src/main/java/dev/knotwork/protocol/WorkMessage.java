@@ -1,0 +1,44 @@
+package dev.knotwork.protocol;
+
+import dev.knotwork.values.Key;
+import java.util.List;
+
+/**
+ * How work spreads. The same messages pass between a worker and its hub, and between a hub and the control leader.
+ * Each run has a market of its own, so a busy worker still takes a share of a new run.
+ */
+public sealed interface WorkMessage extends Message {
+    /** Down, on a new link and on every change: the open runs. A worker drops all its work for any other run. */
+    record Runs(List<OpenRun> runs) implements WorkMessage {}
+
+    /** @param backlog the control leader has top-level calls of it to deal, so there is no need to steal */
+    record OpenRun(long run, boolean backlog) {}
+
+    /**
+     * Up: my position in a run's market. It stands until the next one, less the tasks sent to me since.
+     *
+     * @param want how many more tasks I can use
+     * @param spare how many unstarted calls I could give away
+     * @param idle I have a free slot, so serve me before those who only want to keep ahead
+     * @param received how many tasks of the run I have had on this link, which tells what is still on its way
+     */
+    record Demand(long run, int want, int spare, boolean idle, long received) implements WorkMessage {}
+
+    /** Down: send up at most this many. It is answered with Tasks, perhaps empty, and then a new Demand. */
+    record Give(long run, int count) implements WorkMessage {}
+
+    /** Down, to be run, even beyond what was wanted; or up, given away with their tickets. */
+    record Tasks(long run, List<Task> tasks) implements WorkMessage {}
+
+    /** Up from a worker, and down from the control leader to the run's client: a top-level call's outcome. */
+    record Answer(long run, Ticket ticket, byte[] outcome) implements WorkMessage {}
+
+    /** Up: waits that have lasted a second. A worker repeats one every few seconds while it lasts. */
+    record Stalled(List<Edge> edges) implements WorkMessage {}
+
+    /** A call that waits for another. The labels name their functions. */
+    record Edge(long run, Key parent, String parentLabel, Key child, String childLabel) {}
+
+    /** Down, to the workers of the hub that reported the edge: it closes a cycle, so fail it with this message. */
+    record Break(Key parent, Key child, String message) implements WorkMessage {}
+}

@@ -1,0 +1,5 @@
+/** Raft groups on the coordinators. */
+@NullMarked
+package dev.knotwork.replication;
+
+import org.jspecify.annotations.NullMarked;

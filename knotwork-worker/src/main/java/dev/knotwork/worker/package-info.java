@@ -1,0 +1,5 @@
+/** Runs calls. */
+@NullMarked
+package dev.knotwork.worker;
+
+import org.jspecify.annotations.NullMarked;
