@@ -1,0 +1,94 @@
+package dev.knotwork.protocol;
+
+import java.util.List;
+
+/**
+ * The cluster as its control leader sees it: the reply to the query {@code status}, as JSON. The leader polls every
+ * node first, so the totals are exact for nodes that answer within two seconds.
+ *
+ * @param controlLeader the name of the coordinator that answered
+ * @param runs the open runs. The query {@code runs} gives an array of these, with the latest ended runs too.
+ * @param hotKeys the keys most asked for in the last minute or two, hottest first
+ * @param stalled some of the waits that have lasted over a second, longest first
+ */
+public record Status(
+        String controlLeader,
+        List<Coordinator> coordinators,
+        List<Shard> shards,
+        List<Hub> hubs,
+        List<Worker> workers,
+        List<Run> runs,
+        List<HotKey> hotKeys,
+        List<Stall> stalled) {
+
+    /** The name is empty, and the sizes are 0, if it has not been heard from. */
+    public record Coordinator(String name, String address, boolean up, long freeDiskBytes, long totalDiskBytes) {}
+
+    /**
+     * @param leader the name of the coordinator that leads it, or empty if none is known to
+     * @param results how many values it keeps
+     * @param requests the claims and watches that its leader's process has received
+     * @param claims how many keys are being computed, awaited or saved just now
+     */
+    public record Shard(int number, String leader, long results, long requests, int claims) {}
+
+    /**
+     * @param separate it runs on its own, not inside a coordinator
+     * @param requests the claims and watches that it has received
+     * @param forwarded how many claims and watches it has sent to shards
+     */
+    public record Hub(
+            String name, String address, boolean separate, int workers, int clients, long requests, long forwarded) {}
+
+    /**
+     * Totals are since the worker started.
+     *
+     * @param load the share of its slots' time that went to calls in the last second or so, from 0 to 1
+     */
+    public record Worker(
+            String name,
+            String hub,
+            int slots,
+            double load,
+            long busyNanos,
+            long executions,
+            int liveCalls,
+            long heapBytes) {}
+
+    /**
+     * Counts are of top-level calls.
+     *
+     * @param id in hex, as queries take it
+     * @param expected how many calls its client means to make in all, or 0 if it has not said
+     * @param seconds how long it has been, or was, open under this control leader
+     * @param callsPerSecond how fast calls have finished lately
+     */
+    public record Run(
+            String id,
+            String name,
+            String user,
+            State state,
+            long accepted,
+            long finished,
+            long expected,
+            double seconds,
+            double callsPerSecond) {}
+
+    public enum State {
+        /** Its client is connected. */
+        RUNNING,
+        /** Its client has gone, and what was accepted is still being finished. */
+        DETACHED,
+        FINISHED,
+        CANCELLED
+    }
+
+    /**
+     * @param requests how many requests for the key reached hubs, counted at each hub where several met
+     * @param shardRequests how many reached its shard, counted from when two met there. It is 0 if none did.
+     */
+    public record HotKey(String key, long requests, long shardRequests) {}
+
+    /** A call of the function {@code parent} that waits for a call of {@code child}. */
+    public record Stall(String run, String parent, String child, String childKey, double seconds) {}
+}
