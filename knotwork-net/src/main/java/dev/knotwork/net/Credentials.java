@@ -1,0 +1,226 @@
+package dev.knotwork.net;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.protocol.Address;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.KeyPair;
+import java.security.PrivateKey;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.List;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.X509ExtendedKeyManager;
+import javax.net.ssl.X509ExtendedTrustManager;
+
+/**
+ * What a process shows to prove that it belongs to a cluster, and the authority whose word it takes about others. On
+ * disk there is a {@code node} folder and a {@code client} folder, each complete in itself.
+ */
+public final class Credentials {
+    /** The environment variable that names a folder of credentials. */
+    public static final String VARIABLE = "KNOTWORK_CREDENTIALS";
+
+    private static final String NODE = "node";
+    private static final String CLIENT = "client";
+    private static final String AUTHORITY_FILE = "ca.pem";
+    private static final String CERTIFICATE_FILE = "cert.pem";
+    private static final String KEY_FILE = "key.pem";
+    private static final String SERVER_USAGE = "1.3.6.1.5.5.7.3.1";
+
+    /** Marks the per-user default in its certificates, so that the mark survives a copy. */
+    private static final String LOOPBACK_UNIT = "loopback";
+
+    private final Path path;
+    private final X509Certificate authority;
+    private final X509Certificate certificate;
+    private final PrivateKey key;
+
+    private Credentials(Path path, Path folder) throws IOException, GeneralSecurityException {
+        this.path = path.toAbsolutePath();
+        authority = readCertificate(folder.resolve(AUTHORITY_FILE));
+        certificate = readCertificate(folder.resolve(CERTIFICATE_FILE));
+        String base64 = Files.readString(folder.resolve(KEY_FILE)).replaceAll("-----[A-Z ]+-----", "");
+        key = KeyFactory.getInstance("EC")
+                .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(base64)));
+    }
+
+    /** Makes a new cluster's credentials in {@code dir}, which must hold none yet, and returns the nodes'. */
+    public static Credentials create(Path dir) {
+        if (Files.exists(dir.resolve(NODE)) || Files.exists(dir.resolve(CLIENT))) {
+            throw new KnotworkException(dir + " already has a node or client folder. Choose another folder,"
+                    + " or remove those if no cluster uses them.");
+        }
+        try {
+            write(Files.createDirectories(dir, permissions("rwx------")), "cluster");
+        } catch (IOException | GeneralSecurityException e) {
+            throw new KnotworkException("Cannot write credentials to " + dir + ": " + e, e);
+        }
+        return load(dir);
+    }
+
+    /** Reads a node folder, a client folder, or the folder above them, where it takes the node's if that is there. */
+    public static Credentials load(Path path) {
+        for (Path folder : List.of(path, path.resolve(NODE), path.resolve(CLIENT))) {
+            if (Files.exists(folder.resolve(CERTIFICATE_FILE))) {
+                try {
+                    return new Credentials(path, folder);
+                } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+                    throw new KnotworkException(
+                            "Cannot read the credentials in " + folder + " (" + e + "). Copy the folder again.", e);
+                }
+            }
+        }
+        throw new KnotworkException("There are no credentials that this user can read in " + path + ". Set " + VARIABLE
+                + " to a folder made by `knotwork credentials`, or to its client folder.");
+    }
+
+    /** Those that {@link #VARIABLE} names, or else this user's own, which are good for a cluster on loopback only. */
+    public static Credentials find() {
+        String named = System.getenv(VARIABLE);
+        return named == null || named.isBlank()
+                ? userDefault(Path.of(System.getProperty("user.home"), ".knotwork"))
+                : load(Path.of(named));
+    }
+
+    static Credentials userDefault(Path home) {
+        Path dir = home.resolve("credentials");
+        if (!Files.exists(dir)) {
+            try {
+                Path draft = Files.createTempDirectory(Files.createDirectories(home, permissions("rwx------")), "new");
+                write(draft, LOOPBACK_UNIT);
+                publish(draft, dir);
+            } catch (IOException | GeneralSecurityException e) {
+                throw new KnotworkException(
+                        "Cannot make this user's credentials in " + dir + " (" + e + "). Set " + VARIABLE
+                                + " to a folder made by `knotwork credentials`.",
+                        e);
+            }
+        }
+        return load(dir);
+    }
+
+    /** Whether a certificate is a node's. That means something only once a trust manager has accepted it. */
+    public static boolean isNode(Certificate certificate) {
+        try {
+            List<String> usages = certificate instanceof X509Certificate x509 ? x509.getExtendedKeyUsage() : null;
+            return usages != null && usages.contains(SERVER_USAGE);
+        } catch (CertificateParsingException e) {
+            return false;
+        }
+    }
+
+    /** Whether these are a node's credentials, as opposed to a client's. */
+    public boolean isNode() {
+        return isNode(certificate);
+    }
+
+    /** Where they were loaded from. */
+    public Path path() {
+        return path;
+    }
+
+    public X509ExtendedKeyManager keyManager() {
+        return new Identity(certificate, key);
+    }
+
+    /** Accepts this cluster's nodes and nobody else, at either end of a connection. It checks no host name. */
+    public X509ExtendedTrustManager nodeTrustManager() {
+        return new Trust(authority, false);
+    }
+
+    /** TLS that takes only nodes for servers, and nodes or clients for callers. A server must ask for a certificate. */
+    public SSLContext sslContext() {
+        try {
+            SSLContext context = SSLContext.getInstance("TLSv1.3");
+            context.init(new KeyManager[] {keyManager()}, new TrustManager[] {new Trust(authority, true)}, null);
+            return context;
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** Throws unless a server with these credentials may listen at {@code address}. */
+    public void checkMayListen(Address address) {
+        if (!isNode()) {
+            throw new KnotworkException(path + " holds a client's credentials. A node needs the node folder"
+                    + " that `knotwork credentials` made.");
+        }
+        try {
+            if (certificate.getSubjectX500Principal().getName().contains("OU=" + LOOPBACK_UNIT)
+                    && !InetAddress.getByName(address.host()).isLoopbackAddress()) {
+                throw new KnotworkException("Listening on " + address + " needs the cluster's own credentials:"
+                        + " this user's default ones are for loopback only. Run `knotwork credentials`,"
+                        + " copy the node folder to each machine, and set " + VARIABLE + " to it.");
+            }
+        } catch (UnknownHostException e) {
+            throw new KnotworkException("Cannot listen on " + address + ": the host name is unknown.", e);
+        }
+    }
+
+    private static void write(Path dir, String unit) throws IOException, GeneralSecurityException {
+        Authority authority = new Authority(unit);
+        byte[] own = authority.ownCertificate();
+        for (String kind : List.of(NODE, CLIENT)) {
+            Path folder = Files.createDirectory(dir.resolve(kind), permissions("rwx------"));
+            KeyPair keys = Authority.newKeys();
+            writePem(folder.resolve(AUTHORITY_FILE), "CERTIFICATE", own);
+            writePem(folder.resolve(KEY_FILE), "PRIVATE KEY", keys.getPrivate().getEncoded());
+            writePem(
+                    folder.resolve(CERTIFICATE_FILE),
+                    "CERTIFICATE",
+                    authority.issue(kind.equals(NODE), keys.getPublic()));
+        }
+    }
+
+    /** Processes that start together each make a draft. One rename wins, and the others take the winner's. */
+    private static void publish(Path draft, Path dir) throws IOException {
+        try {
+            Files.move(draft, dir, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            try (var files = Files.walk(draft)) {
+                for (Path file : files.toList().reversed()) {
+                    Files.delete(file);
+                }
+            }
+            if (!Files.exists(dir)) {
+                throw e;
+            }
+        }
+    }
+
+    private static void writePem(Path file, String label, byte[] der) throws IOException {
+        String base64 = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(der);
+        String text = "-----BEGIN " + label + "-----\n" + base64 + "\n-----END " + label + "-----\n";
+        Files.writeString(Files.createFile(file, permissions("rw-------")), text, US_ASCII, WRITE, SYNC);
+    }
+
+    private static X509Certificate readCertificate(Path file) throws IOException, GeneralSecurityException {
+        try (InputStream in = Files.newInputStream(file)) {
+            return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
+        }
+    }
+
+    private static FileAttribute<?> permissions(String modes) {
+        return PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(modes));
+    }
+}
