@@ -21,4 +21,19 @@ public final class Outcomes {
         System.arraycopy(text, 0, outcome, 1, text.length);
         return outcome;
     }
+
+    /** Not written yet. */
+    public static boolean isCircumstance(Throwable thrown) {
+        throw new UnsupportedOperationException("not written yet");
+    }
+
+    /** Not written yet. */
+    public static String describe(byte[] outcome) {
+        throw new UnsupportedOperationException("not written yet");
+    }
+
+    /** Not written yet. */
+    public static java.util.List<Key> namedContent(byte[] encoded) {
+        throw new UnsupportedOperationException("not written yet");
+    }
 }

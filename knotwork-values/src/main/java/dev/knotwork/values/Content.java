@@ -1,0 +1,71 @@
+package dev.knotwork.values;
+
+import dev.knotwork.KnotworkException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Up to 3 GB of bytes in a {@link ChunkStore}, named by the key of their {@link Manifest}. Every method blocks. A
+ * failure of the store is a {@code KnotworkException}, and one of the given stream an {@code UncheckedIOException}.
+ */
+public final class Content {
+    /** How many chunks one reader or writer keeps in flight. */
+    static final int WINDOW = 16;
+
+    private Content() {}
+
+    /** Makes the rest of the stream durable, and does not close it. What is already stored is not sent again. */
+    public static Key write(ChunkStore store, InputStream bytes) {
+        return copy(bytes, new ContentWriter(store));
+    }
+
+    /** The key that {@link #write} would return. */
+    public static Key keyOf(InputStream bytes) {
+        return copy(bytes, new ContentWriter(null));
+    }
+
+    /** Streams stored content, checking each chunk against its key. */
+    public static InputStream read(ChunkStore store, Key key) {
+        return new ContentReader(store, manifest(store, key));
+    }
+
+    public static Manifest manifest(ChunkStore store, Key key) {
+        return Manifest.parse(verified(key, await(store.read(key))));
+    }
+
+    static byte[] verified(Key key, byte[] chunk) {
+        if (!Key.ofContent(chunk).equals(key)) {
+            throw new KnotworkException("Chunk " + key + " is damaged: its bytes do not match its digest");
+        }
+        return chunk;
+    }
+
+    static <T extends @Nullable Object> T await(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException | CancellationException e) {
+            Throwable cause = e.getCause() == null ? e : e.getCause();
+            throw cause instanceof KnotworkException own
+                    ? own
+                    : new KnotworkException("Stored content is out of reach: " + cause, cause);
+        }
+    }
+
+    private static Key copy(InputStream bytes, ContentWriter writer) {
+        try {
+            byte[] chunk;
+            while ((chunk = bytes.readNBytes(ChunkStore.MAX_BYTES)).length == ChunkStore.MAX_BYTES) {
+                writer.add(chunk);
+            }
+            return writer.finish(chunk, List.of());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
