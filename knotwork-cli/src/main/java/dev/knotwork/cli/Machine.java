@@ -1,0 +1,49 @@
+package dev.knotwork.cli;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+
+/** How the nodes of a local cluster share one machine. */
+record Machine(int cores, long megabytes) {
+    private static final int MOST_SLOTS = 8;
+    private static final int LEAST_HEAP = 256;
+
+    static Machine here() {
+        long bytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return new Machine(Runtime.getRuntime().availableProcessors(), bytes >> 20);
+    }
+
+    int workers() {
+        return workersWith(MOST_SLOTS);
+    }
+
+    int workersWith(int slots) {
+        return Math.max(2, Math.ceilDiv(cores, slots));
+    }
+
+    int slotsFor(int workers) {
+        return Math.clamp(Math.ceilDiv(cores, Math.max(1, workers)), 1, MOST_SLOTS);
+    }
+
+    /**
+     * The heap in megabytes of each of so many nodes. Together the heaps take at most 70% of memory. The caps keep a
+     * full collection well short of the silence after which a node counts as lost.
+     */
+    int heap(Role role, int nodes, int slots) {
+        return switch (role) {
+            case COORDINATOR -> share(25, nodes, 4096);
+            case HUB -> share(5, nodes, 2048);
+            case WORKER -> share(40, nodes, 3072 + 640 * Math.min(slots, MOST_SLOTS));
+        };
+    }
+
+    /** The cores that a node should count as its own when it sizes its collector, compiler and thread pools. */
+    int cores(Role role, int slots) {
+        return Math.min(cores, Math.max(2, role == Role.WORKER ? slots : cores / 4));
+    }
+
+    private int share(int percent, int nodes, int most) {
+        return Math.clamp(megabytes * percent / 100 / nodes, LEAST_HEAP, most);
+    }
+}

@@ -1,0 +1,92 @@
+package dev.knotwork.cli;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.protocol.Address;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The {@code knotwork} command. It exits with 1 when a command fails, and with 2 when it was typed wrongly. */
+@Command(
+        name = "knotwork",
+        description = "Runs nested function calls on a cluster, each distinct call once.",
+        scope = ScopeType.INHERIT,
+        mixinStandardHelpOptions = true,
+        version = "knotwork 0.1.0",
+        sortOptions = false,
+        sortSynopsis = false,
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {
+            UpCommand.class,
+            DownCommand.class,
+            HelpCommand.class,
+        })
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(commandLine().execute(arguments));
+    }
+
+    /** The whole command, ready to execute. */
+    public static CommandLine commandLine() {
+        return new CommandLine(new Main())
+                .registerConverter(Address.class, Main::address)
+                // An argument that starts with @ belongs to the user's program.
+                .setExpandAtFiles(false)
+                .setUsageHelpWidth(100)
+                .setParameterExceptionHandler((mistake, _) -> explainUsage(mistake))
+                .setExecutionExceptionHandler((failure, command, _) -> explain(failure, command.getErr()));
+    }
+
+    private static Address address(String text) {
+        try {
+            return Address.parse(text);
+        } catch (KnotworkException e) {
+            throw new TypeConversionException(e.getMessage());
+        }
+    }
+
+    private static int explainUsage(ParameterException mistake) {
+        CommandLine command = mistake.getCommandLine();
+        PrintWriter err = command.getErr();
+        if (command.getParseResult().originalArgs().isEmpty()) {
+            command.usage(err);
+        } else {
+            err.println("knotwork: " + mistake.getMessage());
+            UnmatchedArgumentException.printSuggestions(mistake, err);
+            err.println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+        }
+        return CommandLine.ExitCode.USAGE;
+    }
+
+    /** What a user can put right gets one line. Only a bug gets a stack trace. */
+    private static int explain(Throwable failure, PrintWriter err) {
+        Throwable cause = failure.getCause();
+        switch (failure) {
+            case UncheckedIOException _, CompletionException _, ExecutionException _
+            when cause != null -> explain(cause, err);
+            case FileSystemException e
+            when e.getReason() == null -> err.println("knotwork: " + e.getMessage() + ": " + inWords(e));
+            case KnotworkException _, IOException _ -> err.println("knotwork: " + failure.getMessage());
+            default -> failure.printStackTrace(err);
+        }
+        err.flush();
+        return CommandLine.ExitCode.SOFTWARE;
+    }
+
+    /** Such an exception gives its reason only by its class: NoSuchFileException is "No Such File". */
+    private static String inWords(FileSystemException e) {
+        return e.getClass().getSimpleName().replace("Exception", "").replaceAll("(?<=.)(?=[A-Z])", " ");
+    }
+}
