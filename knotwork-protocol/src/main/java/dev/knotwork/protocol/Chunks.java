@@ -1,0 +1,131 @@
+package dev.knotwork.protocol;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.values.ChunkStore;
+import dev.knotwork.values.Key;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster's content, reached through a hub. A chunk is a key like any other: it is read with a Watch and written
+ * with a Commit. Any thread may use the {@link ChunkStore}; the other methods are for the loop's thread.
+ */
+public final class Chunks implements ChunkStore {
+    /** A deposed leader can call a chunk absent for a moment, so one is given up only after this long. */
+    private static final long MISSING_NANOS = 30_000_000_000L;
+
+    private static final class Transfer {
+        final CompletableFuture<byte[]> saved = new CompletableFuture<>();
+        final CompletableFuture<Boolean> found = new CompletableFuture<>();
+        byte @Nullable [] upload;
+        boolean read;
+        boolean asked;
+        long giveUpAt = Long.MAX_VALUE;
+    }
+
+    private final Loop loop;
+    private final Uplink uplink;
+    private final Map<Key, Transfer> transfers = new LinkedHashMap<>();
+
+    public Chunks(Loop loop, Uplink uplink) {
+        this.loop = loop;
+        this.uplink = uplink;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> read(Key key) {
+        return start(key, transfer -> transfer.read = true).thenCompose(transfer -> transfer.saved);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> has(Key key) {
+        return start(key, _ -> {}).thenCompose(transfer -> transfer.found);
+    }
+
+    @Override
+    public CompletableFuture<?> write(Key key, byte[] chunk) {
+        return start(key, transfer -> {
+                    transfer.asked = transfer.upload != null;
+                    transfer.upload = chunk;
+                })
+                .thenCompose(transfer -> transfer.saved);
+    }
+
+    private CompletableFuture<Transfer> start(Key key, Consumer<Transfer> purpose) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    Transfer transfer = transfers.computeIfAbsent(key, _ -> new Transfer());
+                    purpose.accept(transfer);
+                    if (!transfer.asked) {
+                        ask(key, transfer);
+                    }
+                    return transfer;
+                },
+                loop);
+    }
+
+    private void ask(Key key, Transfer transfer) {
+        transfer.asked = true;
+        transfer.giveUpAt = Long.MAX_VALUE;
+        byte[] upload = transfer.upload;
+        uplink.send(upload == null ? new KeyMessage.Watch(key) : new KeyMessage.Commit(key, upload), 0);
+    }
+
+    /** Takes a message from the hub. Returns whether it was about a chunk. */
+    public boolean received(KeyMessage message) {
+        Key key = message.key();
+        Transfer transfer = transfers.get(key);
+        if (transfer == null) {
+            return false;
+        }
+        if (message instanceof KeyMessage.Saved saved) {
+            transfers.remove(key);
+            transfer.found.complete(true);
+            transfer.saved.complete(saved.value());
+        } else if (message instanceof KeyMessage.Wait && transfer.upload == null) {
+            transfer.giveUpAt = loop.now() + MISSING_NANOS;
+            if (!transfer.read) {
+                forget(key);
+            }
+            transfer.found.complete(false);
+        }
+        return true;
+    }
+
+    /** Repeats every transfer on a new link. */
+    public void repeat() {
+        transfers.forEach(this::ask);
+    }
+
+    /** Fails the reads of chunks that the cluster lacks. Call it about once a second. */
+    public void expire(long now) {
+        for (var entry : List.copyOf(transfers.entrySet())) {
+            if (uplink.isOpen() && now >= entry.getValue().giveUpAt) {
+                fail(entry.getKey(), new KnotworkException("The cluster does not hold the content " + entry.getKey()));
+            }
+        }
+    }
+
+    /** Fails every transfer, for a client that stops waiting for the cluster. */
+    public void failAll(KnotworkException reason) {
+        List.copyOf(transfers.keySet()).forEach(key -> fail(key, reason));
+    }
+
+    private void fail(Key key, KnotworkException reason) {
+        Transfer transfer = transfers.get(key);
+        if (transfer != null) {
+            forget(key);
+            transfer.found.completeExceptionally(reason);
+            transfer.saved.completeExceptionally(reason);
+        }
+    }
+
+    private void forget(Key key) {
+        transfers.remove(key);
+        uplink.send(new KeyMessage.Release(key, false), 0);
+    }
+}
