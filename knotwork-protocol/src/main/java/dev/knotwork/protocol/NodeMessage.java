@@ -1,5 +1,6 @@
 package dev.knotwork.protocol;
 
+import dev.knotwork.values.Key;
 import java.util.List;
 
 /** Finding the way around a cluster, and watching it. */
@@ -11,7 +12,10 @@ public sealed interface NodeMessage extends Message {
      */
     record Directory(List<Address> coordinators, List<Address> hubs, int shards) implements NodeMessage {}
 
-    /** Down, from a hub to a worker: go to this hub, which has fewer workers. */
+    /**
+     * Down, from a hub to a worker or a client: go to this hub. From the control leader to a hub: send one worker
+     * there.
+     */
     record Move(Address hub) implements NodeMessage {}
 
     /** Down, from a hub to a worker: leave at least this long between frames. */
@@ -44,7 +48,25 @@ public sealed interface NodeMessage extends Message {
     /** One worker's totals for one function in one run. */
     record Usage(long run, String function, long requests, long executions, long cpuNanos, long resultBytes) {}
 
-    /** Down to hubs and on to workers: report now, and then say Polled. */
+    /**
+     * Up from a hub to the control leader, once a second, when workers come or go, and in answer to a Poll.
+     *
+     * @param incarnations those of its workers that have reported
+     * @param slots the sum over those workers
+     */
+    record HubReport(Status.Hub hub, List<Long> incarnations, int slots, List<Heat> hot) implements NodeMessage {}
+
+    /**
+     * From each member of each shard to the control leader, in answer to a Poll.
+     *
+     * @param shard its leader is named only if this member leads
+     */
+    record ShardReport(Status.Coordinator coordinator, Status.Shard shard, List<Heat> hot) implements NodeMessage {}
+
+    /** How often a key was asked for lately at one hub or shard. */
+    record Heat(Key key, long requests) {}
+
+    /** Down to shards, to hubs and on to workers: report now, and then say Polled. */
     record Poll(long id) implements NodeMessage {}
 
     record Polled(long id) implements NodeMessage {}
