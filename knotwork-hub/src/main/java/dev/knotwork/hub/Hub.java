@@ -1,0 +1,308 @@
+package dev.knotwork.hub;
+
+import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Hello.Role;
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.KeyMessage.Commit;
+import dev.knotwork.protocol.KeyMessage.Release;
+import dev.knotwork.protocol.KeyMessage.Watch;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Loop;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.Directory;
+import dev.knotwork.protocol.NodeMessage.Following;
+import dev.knotwork.protocol.NodeMessage.HubReport;
+import dev.knotwork.protocol.NodeMessage.Leading;
+import dev.knotwork.protocol.NodeMessage.Move;
+import dev.knotwork.protocol.NodeMessage.Poll;
+import dev.knotwork.protocol.NodeMessage.Polled;
+import dev.knotwork.protocol.NodeMessage.Query;
+import dev.knotwork.protocol.NodeMessage.Reply;
+import dev.knotwork.protocol.NodeMessage.Report;
+import dev.knotwork.protocol.RunMessage;
+import dev.knotwork.protocol.RunMessage.Printed;
+import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.protocol.WorkMessage.Answer;
+import dev.knotwork.protocol.relay.Patience;
+import dev.knotwork.protocol.relay.Polls;
+import dev.knotwork.values.ChunkStore;
+import dev.knotwork.values.Key;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stands between some workers and clients and the coordinators. It merges requests for the same key, caches saved
+ * values, and passes work from busy workers to idle ones. All that it holds can be rebuilt from below.
+ */
+public final class Hub implements Endpoint {
+    private static final Logger LOG = LoggerFactory.getLogger(Hub.class);
+
+    private static final long REPORT_NANOS = 1_000_000_000;
+    private static final long NEWS_NANOS = 20_000_000;
+    private static final long POLL_NANOS = 1_500_000_000;
+
+    /** How long an election may take before clients are told of it. */
+    private static final long OUTAGE_NANOS = 5_000_000_000L;
+
+    /** After this long without a leader it may be the hub that is cut off, so those below it try another. */
+    private static final long STRANDED_NANOS = 6_000_000_000L;
+
+    /** The most keys that may be pending before clients get to add no more. Workers bound their own. */
+    private static final int MAX_KEYS = 2_000_000;
+
+    private final Loop loop;
+    private final HubConfig config;
+    private final long memoryBytes = Math.min(Runtime.getRuntime().maxMemory() / 8, 512L << 20);
+    private final Upstream control;
+    private final List<Upstream> shards = new ArrayList<>();
+    private final HubClaims claims = new HubClaims(shards, memoryBytes);
+    private final Workers workers = new Workers();
+    private final Polls polls = new Polls(workers::staying, POLL_NANOS);
+    private final Clients clients;
+    private final Relays relays;
+    private @Nullable Directory directory;
+    private long nextReport;
+    private int moves;
+
+    public Hub(Loop loop, HubConfig config) {
+        this.loop = loop;
+        this.config = config;
+        this.control = new Upstream(loop, hello(Hello.CONTROL), config.coordinators(), this::newControlLeader);
+        this.clients = new Clients(control);
+        this.relays = new Relays(control, workers);
+        this.moves = config.name().hashCode();
+    }
+
+    @Override
+    public void opened(Link link) {
+        if (link.hello().service() != Hello.HUB) {
+            return;
+        }
+        if (directory != null) {
+            link.send(directory, 0);
+        }
+        switch (link.hello().role()) {
+            case CLIENT -> clients.opened(link, loop.now());
+            case WORKER -> {
+                workers.opened(link, loop.now());
+                if (!redirect(link)) {
+                    relays.opened(link);
+                }
+                reportSoon();
+            }
+            default -> link.close();
+        }
+    }
+
+    @Override
+    public void received(Link link, Message message) {
+        Hello hello = link.hello();
+        if (hello.service() != Hello.HUB) {
+            fromAbove(link, upstream(hello), message);
+        } else if (hello.role() == Role.WORKER) {
+            fromWorker(link, message);
+        } else if (!fromClient(link, message)) {
+            LOG.warn(
+                    "Closing the link to client {}: its {} is not allowed, or is over a limit",
+                    hello.name(),
+                    message.getClass().getSimpleName());
+            link.close();
+        }
+    }
+
+    @Override
+    public void closed(Link link, String reason) {
+        Hello hello = link.hello();
+        if (hello.service() != Hello.HUB) {
+            upstream(hello).closed(link);
+        } else if (hello.role() == Role.WORKER) {
+            boolean died = workers.closed(link);
+            if (died) {
+                LOG.info("Lost worker {}: {}", hello.name(), reason);
+            }
+            claims.closed(link, died, loop.now());
+            relays.closed(link);
+            polls.closed(link);
+            reportSoon();
+        } else {
+            claims.closed(link, false, loop.now());
+            clients.closed(link);
+        }
+    }
+
+    @Override
+    public long tick(long now) {
+        long next = control.dialer.tick(now);
+        long outage = control.outage(now);
+        if (outage >= OUTAGE_NANOS) {
+            clients.noLeader();
+        }
+        for (Upstream shard : shards) {
+            next = Math.min(next, shard.dialer.tick(now));
+            outage = Math.max(outage, shard.outage(now));
+        }
+        if (outage >= STRANDED_NANOS) {
+            evacuate(now);
+        }
+        if (now >= nextReport) {
+            nextReport = now + REPORT_NANOS;
+            report();
+        }
+        next = Math.min(next, Math.min(claims.tick(now), relays.tick(now)));
+        return Math.min(next, Math.min(polls.tick(now), nextReport));
+    }
+
+    private void fromWorker(Link worker, Message message) {
+        switch (message) {
+            case KeyMessage key -> claims.received(worker, key);
+            case WorkMessage work -> relays.fromWorker(worker, work, loop.now());
+            case Report report -> {
+                workers.reported(worker, report);
+                control.send(report, Patience.LAZY);
+            }
+            case Printed printed -> control.send(printed, Patience.LAZY);
+            case Polled polled -> polls.polled(worker, polled.id());
+            default -> {}
+        }
+    }
+
+    /** Returns false for what a client may not do, such as claim a key or commit the result of a call. */
+    private boolean fromClient(Link client, Message message) {
+        switch (message) {
+            case Watch watch when claims.size() < MAX_KEYS -> claims.received(client, watch);
+            case Release release -> claims.received(client, release);
+            case Commit commit when isChunk(commit) && claims.size() < MAX_KEYS -> {
+                if (claims.unsavedBytes() > 2 * memoryBytes) {
+                    return false;
+                }
+                claims.received(client, commit);
+            }
+            case Query query -> clients.query(client, query);
+            case RunMessage run -> {
+                return clients.received(client, run);
+            }
+            default -> {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void fromAbove(Link link, Upstream upstream, Message message) {
+        if (link == upstream.leader() && message instanceof KeyMessage key) {
+            claims.fromShard(key);
+            return;
+        }
+        switch (message) {
+            case Leading leading -> upstream.leading(link, leading.term());
+            case Following unused -> upstream.following(link);
+            // Any coordinator can show a new hub the way. After that only the leader knows best.
+            case Directory latest when directory == null || link == control.leader() -> learn(latest);
+            default -> {
+                if (link == control.leader()) {
+                    fromControl(link, message);
+                }
+            }
+        }
+    }
+
+    private void fromControl(Link leader, Message message) {
+        switch (message) {
+            case Answer answer -> clients.route(answer.run(), answer);
+            case WorkMessage work -> relays.fromControl(work);
+            case RunMessage run -> clients.route(run.run(), run);
+            case Reply reply -> clients.reply(reply);
+            case Move move -> {
+                workers.moveOne(move.hub(), loop.now());
+                reportSoon();
+            }
+            case Poll poll ->
+                polls.then(() -> {
+                    report();
+                    leader.send(new Polled(poll.id()), 0);
+                });
+            default -> {}
+        }
+    }
+
+    private void learn(Directory latest) {
+        if (latest.equals(directory)) {
+            return;
+        }
+        directory = latest;
+        control.dialer.dial(latest.coordinators());
+        while (shards.size() < latest.shards()) {
+            int shard = shards.size();
+            shards.add(new Upstream(loop, hello(shard), latest.coordinators(), () -> claims.repeat(shard)));
+        }
+        shards.forEach(shard -> shard.dialer.dial(latest.coordinators()));
+        workers.tellAll(latest);
+        clients.tellAll(latest);
+    }
+
+    private void newControlLeader() {
+        report();
+        clients.newLeader();
+        relays.newLeader();
+    }
+
+    /** Sends a new worker straight on if this hub is not one for workers. Returns whether it did. */
+    private boolean redirect(Link worker) {
+        if (config.separate() || directory == null || directory.hubs().contains(config.address())) {
+            return false;
+        }
+        return !directory.hubs().isEmpty() && workers.move(worker, nextOf(directory.hubs()), loop.now());
+    }
+
+    private void evacuate(long now) {
+        List<Address> others = new ArrayList<>(directory == null ? config.coordinators() : directory.coordinators());
+        others.remove(config.address());
+        if (!others.isEmpty()) {
+            workers.stayingSince(now - STRANDED_NANOS).forEach(worker -> workers.dismiss(worker, nextOf(others)));
+            for (Link client : clients.presentSince(now - STRANDED_NANOS)) {
+                client.send(new Move(nextOf(others)), 0);
+                client.close();
+            }
+        }
+    }
+
+    private Address nextOf(List<Address> hubs) {
+        return hubs.get(Math.floorMod(moves++, hubs.size()));
+    }
+
+    private void reportSoon() {
+        nextReport = Math.min(nextReport, loop.now() + NEWS_NANOS);
+    }
+
+    private void report() {
+        Status.Hub hub = new Status.Hub(
+                config.name(),
+                config.address().toString(),
+                config.separate(),
+                workers.staying().size(),
+                clients.size(),
+                claims.requests(),
+                claims.forwarded());
+        List<Long> incarnations = workers.reports().map(Report::incarnation).toList();
+        int slots = workers.reports().mapToInt(Report::slots).sum();
+        control.send(new HubReport(hub, incarnations, slots, claims.hotKeys()), 0);
+    }
+
+    private Upstream upstream(Hello hello) {
+        return hello.service() == Hello.CONTROL ? control : shards.get(hello.service());
+    }
+
+    private Hello hello(int service) {
+        return new Hello(Role.HUB, config.name(), service);
+    }
+
+    private static boolean isChunk(Commit commit) {
+        return commit.value().length <= ChunkStore.MAX_BYTES && commit.key().equals(Key.ofContent(commit.value()));
+    }
+}

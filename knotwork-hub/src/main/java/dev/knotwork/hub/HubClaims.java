@@ -1,0 +1,211 @@
+package dev.knotwork.hub;
+
+import static dev.knotwork.protocol.relay.Patience.sendDown;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.KeyMessage.Claim;
+import dev.knotwork.protocol.KeyMessage.Commit;
+import dev.knotwork.protocol.KeyMessage.Fail;
+import dev.knotwork.protocol.KeyMessage.Failed;
+import dev.knotwork.protocol.KeyMessage.Granted;
+import dev.knotwork.protocol.KeyMessage.Hold;
+import dev.knotwork.protocol.KeyMessage.Release;
+import dev.knotwork.protocol.KeyMessage.Saved;
+import dev.knotwork.protocol.KeyMessage.Wait;
+import dev.knotwork.protocol.KeyMessage.Watch;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.relay.Claims;
+import dev.knotwork.protocol.relay.Patience;
+import dev.knotwork.protocol.relay.Pending;
+import dev.knotwork.protocol.relay.Stance;
+import dev.knotwork.values.Key;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Merges the requests of a hub's workers and clients, so that a key's shard sees the hub as one waiter. */
+final class HubClaims extends Claims<HubClaims.Merged> {
+    /** What a cached value costs beside its bytes. */
+    private static final int ENTRY_BYTES = 160;
+
+    private final List<Upstream> shards;
+    private final Cache<Key, byte[]> cache;
+    private long forwarded;
+    private long unsavedBytes;
+
+    static final class Merged extends Pending {
+        /** The stance that the shard knows this hub to have. */
+        Stance told = Stance.NONE;
+
+        /** The shard made this hub the holder, so it may pass the key among its own workers. */
+        boolean granted;
+
+        /** The waiter whose request went up, and who has had no answer yet. */
+        @Nullable
+        Link asker;
+
+        Merged(Key key) {
+            super(key);
+        }
+    }
+
+    /** @param shards empty until the hub learns how many there are */
+    HubClaims(List<Upstream> shards, long cacheBytes) {
+        this.shards = shards;
+        this.cache = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumWeight(cacheBytes)
+                .<Key, byte[]>weigher((key, value) -> ENTRY_BYTES + value.length)
+                .build();
+    }
+
+    /** How many claims and watches have gone up. */
+    long forwarded() {
+        return forwarded;
+    }
+
+    /** The size of the values that wait here to be saved. */
+    long unsavedBytes() {
+        return unsavedBytes;
+    }
+
+    /** Takes a message from a shard's leader. */
+    void fromShard(KeyMessage message) {
+        if (message instanceof Saved saved) {
+            saved(saved);
+            return;
+        }
+        Merged merged = get(message.key());
+        switch (message) {
+            case Granted granted when merged == null -> sendUp(new Release(granted.key(), granted.suspect()), 0);
+            case Granted granted when merged != null -> {
+                merged.granted = true;
+                merged.suspect |= granted.suspect();
+                settle(merged, 0);
+                answerAsker(merged);
+            }
+            case Wait unused when merged != null -> answerAsker(merged);
+            case Failed failed when merged != null -> deliver(merged, failed);
+            default -> {}
+        }
+    }
+
+    /** Tells a shard's new leader all that the old one knew. */
+    void repeat(int shard) {
+        // The coordinators may have started over on empty disks, and a cached value would then pass for a durable one.
+        cache.invalidateAll();
+        for (Merged merged : List.copyOf(all())) {
+            if (merged.key.shard(shards.size()) == shard) {
+                merged.told = Stance.NONE;
+                merged.granted = false;
+                if (merged.commit != null) {
+                    sendUp(merged.commit, 0);
+                } else {
+                    settle(merged, 0);
+                }
+            }
+        }
+    }
+
+    @Override
+    protected Merged create(Key key) {
+        return new Merged(key);
+    }
+
+    @Override
+    protected byte @Nullable [] lookUp(Key key) {
+        return cache.getIfPresent(key);
+    }
+
+    @Override
+    protected void asked(Merged merged, Link from) {
+        Stance before = merged.told;
+        settle(merged, Patience.upFrom(from));
+        if (merged.told.isAbove(before)) {
+            answerAsker(merged);
+            merged.asker = from;
+        } else if (merged.holder != from) {
+            sendDown(from, new Wait(merged.key));
+        }
+    }
+
+    @Override
+    protected void save(Merged merged, Commit commit, Link from) {
+        unsavedBytes += commit.value().length;
+        sendUp(commit, Patience.upFrom(from));
+    }
+
+    @Override
+    protected void failed(Fail fail, Link from) {
+        sendUp(fail, Patience.upFrom(from));
+    }
+
+    /** Brings what the shard knows into line with the waiters here. */
+    @Override
+    protected void settle(Merged merged, long patience) {
+        if (merged.commit != null) {
+            return;
+        }
+        if (!merged.isVacant()) {
+            if (!merged.granted && merged.told != Stance.HOLD) {
+                merged.told = Stance.HOLD;
+                sendUp(new Hold(merged.key), patience);
+            }
+        } else if (!merged.granted || !grant(merged)) {
+            request(merged, patience);
+        }
+    }
+
+    /** A worker that moved may hold its keys through another hub by now, so only the shard can grant them again. */
+    @Override
+    protected void unreserved(Merged merged) {
+        merged.granted = false;
+        merged.told = Stance.HOLD;
+        settle(merged, 0);
+    }
+
+    private void request(Merged merged, long patience) {
+        Stance wanted =
+                merged.waiters() == 0 ? Stance.NONE : merged.find(Stance.CLAIM) == null ? Stance.WATCH : Stance.CLAIM;
+        if (merged.granted || merged.told.isAbove(wanted)) {
+            sendUp(new Release(merged.key, merged.suspect), patience);
+            merged.told = Stance.NONE;
+            merged.granted = false;
+        }
+        if (wanted == Stance.NONE) {
+            drop(merged);
+        } else if (wanted != merged.told) {
+            merged.told = wanted;
+            forwarded++;
+            sendUp(wanted == Stance.CLAIM ? new Claim(merged.key) : new Watch(merged.key), patience);
+        }
+    }
+
+    private void saved(Saved saved) {
+        Merged merged = deliver(saved);
+        if (merged == null) {
+            return;
+        }
+        if (merged.commit != null) {
+            unsavedBytes -= merged.commit.value().length;
+        }
+        // Most results are wanted by their computer alone. A chunk has no holder, so it is always kept.
+        if (merged.holder == null || merged.waiters() > 1) {
+            cache.put(saved.key(), saved.value());
+        }
+    }
+
+    private static void answerAsker(Merged merged) {
+        if (merged.asker != null && merged.asker != merged.holder) {
+            sendDown(merged.asker, new Wait(merged.key));
+        }
+        merged.asker = null;
+    }
+
+    private void sendUp(KeyMessage message, long patience) {
+        if (!shards.isEmpty()) {
+            shards.get(message.key().shard(shards.size())).send(message, patience);
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package dev.knotwork.hub;
+
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.protocol.WorkMessage.Answer;
+import dev.knotwork.protocol.WorkMessage.Break;
+import dev.knotwork.protocol.WorkMessage.Demand;
+import dev.knotwork.protocol.WorkMessage.Give;
+import dev.knotwork.protocol.WorkMessage.OpenRun;
+import dev.knotwork.protocol.WorkMessage.Runs;
+import dev.knotwork.protocol.WorkMessage.Stalled;
+import dev.knotwork.protocol.WorkMessage.Tasks;
+import dev.knotwork.protocol.relay.Patience;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The open runs at a hub. It hands each {@link WorkMessage} to its run, and drops those of any other. */
+final class Relays {
+    private final Upstream control;
+    private final Workers workers;
+    private Map<Long, RunRelay> relays = new LinkedHashMap<>();
+
+    /** Null until a control leader has said, since an empty list would make a worker drop what it brings along. */
+    private @Nullable Runs runs;
+
+    Relays(Upstream control, Workers workers) {
+        this.control = control;
+        this.workers = workers;
+    }
+
+    void opened(Link worker) {
+        if (runs != null) {
+            worker.send(runs, 0);
+        }
+    }
+
+    void closed(Link worker) {
+        relays.values().forEach(relay -> relay.closed(worker));
+    }
+
+    void newLeader() {
+        relays.values().forEach(RunRelay::newLeader);
+    }
+
+    void fromWorker(Link worker, WorkMessage message, long now) {
+        switch (message) {
+            case Answer answer -> with(answer.run(), relay -> relay.answer(worker, answer));
+            case Demand demand -> with(demand.run(), relay -> relay.demand(worker, demand, now));
+            case Tasks tasks -> with(tasks.run(), relay -> relay.fromWorker(worker, tasks.tasks()));
+            case Stalled stalled -> control.send(stalled, Patience.LAZY);
+            default -> {}
+        }
+    }
+
+    void fromControl(WorkMessage message) {
+        switch (message) {
+            case Tasks tasks -> with(tasks.run(), relay -> relay.fromControl(tasks.tasks()));
+            case Give give -> with(give.run(), relay -> relay.give(give.count()));
+            case Runs open -> open(open);
+            case Break broken -> workers.tellAll(broken);
+            default -> {}
+        }
+    }
+
+    /** Returns when to call it again. */
+    long tick(long now) {
+        long next = Long.MAX_VALUE;
+        for (RunRelay relay : relays.values()) {
+            next = Math.min(next, relay.tick(now));
+        }
+        return next;
+    }
+
+    private void open(Runs open) {
+        Map<Long, RunRelay> kept = new LinkedHashMap<>();
+        for (OpenRun run : open.runs()) {
+            RunRelay relay = relays.get(run.run());
+            if (relay == null) {
+                relay = new RunRelay(run.run(), control, workers::isStaying);
+            }
+            relay.backlog(run.backlog());
+            kept.put(run.run(), relay);
+        }
+        relays = kept;
+        if (!open.equals(runs)) {
+            runs = open;
+            workers.tellAll(open);
+        }
+    }
+
+    private void with(long run, Consumer<RunRelay> action) {
+        RunRelay relay = relays.get(run);
+        if (relay != null) {
+            action.accept(relay);
+        }
+    }
+}

@@ -1,0 +1,171 @@
+package dev.knotwork.hub;
+
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.WorkMessage.Answer;
+import dev.knotwork.protocol.WorkMessage.Demand;
+import dev.knotwork.protocol.WorkMessage.Tasks;
+import dev.knotwork.protocol.relay.Market;
+import dev.knotwork.protocol.relay.Patience;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** A hub's part in one run: it runs the market of its workers, and stands for them all in the control leader's. */
+final class RunRelay {
+    /** The least time between two Demands. */
+    private static final long GAP_NANOS = 1_000_000;
+
+    private final long run;
+    private final Upstream control;
+    private final Predicate<Link> staying;
+    private final Market market;
+    private boolean backlog;
+
+    /** This hub's position as the control leader has it. */
+    private Demand reported;
+
+    private long received;
+
+    /** How many tasks the control leader has asked for and not had. */
+    private int owed;
+
+    private Give give = Give.NONE;
+    private long nextReport;
+    private long due;
+
+    /** How far the answer to the control leader's last Give has come. */
+    private enum Give {
+        NONE,
+        OWES_TASKS,
+        OWES_DEMAND
+    }
+
+    /** @param staying whether a worker is not about to leave for another hub */
+    RunRelay(long run, Upstream control, Predicate<Link> staying) {
+        this.run = run;
+        this.control = control;
+        this.staying = staying;
+        this.market = new Market(run);
+        this.reported = new Demand(run, 0, 0, false, 0);
+    }
+
+    void backlog(boolean backlog) {
+        this.backlog = backlog;
+        due = 0;
+    }
+
+    /** Starts afresh with a new control leader. The workers keep what they have. */
+    void newLeader() {
+        reported = new Demand(run, 0, 0, false, 0);
+        received = 0;
+        owed = 0;
+        give = Give.NONE;
+        due = 0;
+    }
+
+    void demand(Link worker, Demand demand, long now) {
+        market.demand(worker, demand, now);
+        due = 0;
+    }
+
+    void answer(Link worker, Answer answer) {
+        market.answered(answer.ticket());
+        control.send(answer, Patience.upFrom(worker));
+    }
+
+    void give(int count) {
+        owed = Math.max(owed, count);
+        give = Give.OWES_TASKS;
+        due = 0;
+    }
+
+    void fromControl(List<Task> tasks) {
+        received += tasks.size();
+        reported = new Demand(run, Math.max(0, reported.want() - tasks.size()), reported.spare(), false, received);
+        // A new control leader deals again what the workers here are still running.
+        List<Task> fresh = tasks.stream().filter(task -> !market.isDealt(task)).toList();
+        sendUp(market.force(market.deal(fresh, null), staying));
+        due = 0;
+    }
+
+    void fromWorker(Link worker, List<Task> tasks) {
+        boolean asked = market.gave(worker, tasks.size());
+        List<Task> rest = market.takeBack(worker, tasks);
+        if (owed > 0) {
+            rest = market.dealToIdle(rest);
+            int count = Math.min(owed, rest.size());
+            owed -= count;
+            sendUp(rest.subList(0, count));
+            rest = rest.subList(count, rest.size());
+        }
+        rest = market.deal(rest, worker);
+        // A worker that gives unasked is shedding work, which is better queued above than forced on its neighbours.
+        sendUp(asked ? market.force(rest, staying) : rest);
+        due = 0;
+    }
+
+    void closed(Link worker) {
+        sendUp(market.deal(market.closed(worker), null));
+        due = 0;
+    }
+
+    /** Steals, and tells the control leader what has changed. Returns when to call it again. */
+    long tick(long now) {
+        if (now < due) {
+            return due;
+        }
+        market.tick(now);
+        if (!backlog) {
+            market.steal(owed, now);
+        }
+        due = market.tick(now);
+        Market.Totals totals = market.totals();
+        if (totals.asked() == 0) {
+            owed = 0;
+        }
+        if (owed > 0) {
+            return due;
+        }
+        if (give == Give.OWES_TASKS) {
+            control.send(new Tasks(run, List.of()), 0);
+        }
+        Demand position = position(totals);
+        if (give != Give.NONE || (now >= nextReport && differs(position))) {
+            give = Give.NONE;
+            reported = position;
+            nextReport = now + GAP_NANOS;
+            control.send(position, 0);
+        } else if (differs(position)) {
+            due = Math.min(due, nextReport);
+        }
+        return due;
+    }
+
+    /** What the workers want and cannot get from each other. */
+    private Demand position(Market.Totals totals) {
+        if (backlog) {
+            return new Demand(run, totals.want(), 0, totals.idleNeed() > 0, received);
+        }
+        int local = totals.asked() + totals.spare();
+        return new Demand(run, Math.max(0, totals.need() - local), totals.spare(), totals.idleNeed() > local, received);
+    }
+
+    private boolean differs(Demand position) {
+        return position.idle() != reported.idle()
+                || apart(position.want(), reported.want(), 4)
+                || apart(position.spare(), reported.spare(), 2);
+    }
+
+    /** Whether two counts differ by more than one part in {@code parts} of the larger. */
+    private static boolean apart(int a, int b, int parts) {
+        return Math.abs(a - b) > Math.max(a, b) / parts;
+    }
+
+    private void sendUp(List<Task> tasks) {
+        Link leader = control.leader();
+        if (leader != null && !tasks.isEmpty()) {
+            give = give == Give.OWES_TASKS ? Give.OWES_DEMAND : give;
+            Market.send(leader, run, tasks, 0);
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package dev.knotwork.hub;
+
+import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Loop;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.relay.Dialer;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A hub's links to the members of one Raft group, and which of them it takes for the leader. */
+final class Upstream {
+    final Dialer dialer;
+
+    private final Loop loop;
+    private final Runnable onNewLeader;
+    private final Map<Link, Long> terms = new LinkedHashMap<>();
+    private @Nullable Link leader;
+    private long lostAt;
+
+    Upstream(Loop loop, Hello hello, List<Address> coordinators, Runnable onNewLeader) {
+        this.loop = loop;
+        this.dialer = new Dialer(loop, hello, coordinators);
+        this.onNewLeader = onNewLeader;
+        this.lostAt = loop.now();
+    }
+
+    @Nullable
+    Link leader() {
+        return leader;
+    }
+
+    /** How long there has been no leader, or 0 if there is one. */
+    long outage(long now) {
+        return leader == null ? now - lostAt : 0;
+    }
+
+    /** Sends to the leader, or drops the message if there is none. */
+    void send(Message message, long patience) {
+        if (leader != null) {
+            leader.send(message, patience);
+        }
+    }
+
+    void leading(Link link, long term) {
+        following(link);
+        terms.put(link, term);
+        choose();
+    }
+
+    void following(Link link) {
+        terms.remove(link);
+        if (link == leader) {
+            leader = null;
+            lostAt = loop.now();
+            choose();
+        }
+    }
+
+    void closed(Link link) {
+        dialer.closed(link);
+        following(link);
+    }
+
+    private void choose() {
+        if (terms.isEmpty()) {
+            return;
+        }
+        Link best = Collections.max(terms.entrySet(), Map.Entry.comparingByValue()).getKey();
+        if (best != leader) {
+            if (leader != null) {
+                // It may not know that it is deposed. Closing makes it forget what this hub told it.
+                terms.remove(leader);
+                leader.close();
+            }
+            leader = best;
+            onNewLeader.run();
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package dev.knotwork.hub;
+
+import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.Move;
+import dev.knotwork.protocol.NodeMessage.Pace;
+import dev.knotwork.protocol.NodeMessage.Report;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The workers linked to a hub, and their comings and goings. */
+final class Workers {
+    /** With this pace for each worker, a hub gets about 33,000 frames a second at most. */
+    private static final long PACE_NANOS = 30_000;
+
+    /** The pace changes in steps of this many workers, and fewer need none. */
+    private static final int PACE_STEP = 8;
+
+    /** A worker that comes back this soon could not reach the hub it was sent to, so it is not sent again. */
+    private static final long SETTLE_NANOS = 15_000_000_000L;
+
+    private final SequencedMap<Link, Member> members = new LinkedHashMap<>();
+    private final Map<String, Long> movedAt = new HashMap<>();
+    private long pace;
+
+    private static final class Member {
+        final long since;
+        boolean leaving;
+
+        @Nullable
+        Report report;
+
+        Member(long since) {
+            this.since = since;
+        }
+    }
+
+    void opened(Link link, long now) {
+        members.put(link, new Member(now));
+        if (!repace() && pace > 0) {
+            link.send(new Pace(pace), 0);
+        }
+    }
+
+    /** Returns whether the worker left unbidden. */
+    boolean closed(Link link) {
+        boolean died = isStaying(link);
+        members.remove(link);
+        repace();
+        return died;
+    }
+
+    void reported(Link link, Report report) {
+        Member member = members.get(link);
+        if (member != null) {
+            member.report = report;
+        }
+    }
+
+    boolean isStaying(Link link) {
+        Member member = members.get(link);
+        return member != null && !member.leaving;
+    }
+
+    List<Link> staying() {
+        return members.keySet().stream().filter(this::isStaying).toList();
+    }
+
+    Stream<Report> reports() {
+        return members.values().stream()
+                .flatMap(member -> member.leaving ? Stream.empty() : Stream.ofNullable(member.report));
+    }
+
+    void tellAll(Message message) {
+        staying().forEach(link -> link.send(message, 0));
+    }
+
+    /** Sends a worker to another hub, unless it has just come back from such a trip. Returns whether it did. */
+    boolean move(Link link, Address hub, long now) {
+        movedAt.values().removeIf(time -> now - time > SETTLE_NANOS);
+        boolean free = isStaying(link) && movedAt.putIfAbsent(link.hello().name(), now) == null;
+        if (free) {
+            dismiss(link, hub);
+        }
+        return free;
+    }
+
+    /** Moves the latest worker to arrive, which has the least to lose. */
+    void moveOne(Address hub, long now) {
+        for (Link link : members.sequencedKeySet().reversed()) {
+            if (move(link, hub, now)) {
+                return;
+            }
+        }
+    }
+
+    /** The workers that have been here since before this time, and are not leaving. */
+    List<Link> stayingSince(long time) {
+        return members.entrySet().stream()
+                .filter(entry -> !entry.getValue().leaving && entry.getValue().since <= time)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    void dismiss(Link link, Address hub) {
+        Member member = members.get(link);
+        if (member != null) {
+            member.leaving = true;
+            link.send(new Move(hub), 0);
+        }
+    }
+
+    private boolean repace() {
+        long before = pace;
+        pace = members.size() / PACE_STEP * (PACE_STEP * PACE_NANOS);
+        if (pace != before) {
+            tellAll(new Pace(pace));
+        }
+        return pace != before;
+    }
+}

@@ -1,0 +1,251 @@
+package dev.knotwork.protocol.relay;
+
+import static dev.knotwork.protocol.relay.Patience.sendDown;
+
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.KeyMessage.Claim;
+import dev.knotwork.protocol.KeyMessage.Commit;
+import dev.knotwork.protocol.KeyMessage.Fail;
+import dev.knotwork.protocol.KeyMessage.Failed;
+import dev.knotwork.protocol.KeyMessage.Granted;
+import dev.knotwork.protocol.KeyMessage.Hold;
+import dev.knotwork.protocol.KeyMessage.Release;
+import dev.knotwork.protocol.KeyMessage.Saved;
+import dev.knotwork.protocol.KeyMessage.Watch;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.NodeMessage.Heat;
+import dev.knotwork.values.Key;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who below waits for each unsaved key, and who computes it: the half of {@link KeyMessage} that a hub and a shard
+ * share. They differ in where values come from, and in who may grant.
+ */
+public abstract class Claims<P extends Pending> {
+    /** How long a holder has to repeat its claims, after it changes hub or its shard changes leader. */
+    public static final long HEARING_NANOS = 1_000_000_000;
+
+    private final Map<Key, P> table = new HashMap<>();
+    private final ArrayDeque<Reservation<P>> reservations = new ArrayDeque<>();
+    private final HotKeys hot = new HotKeys();
+    private long requests;
+
+    private record Reservation<P>(long until, List<P> keys) {}
+
+    protected abstract P create(Key key);
+
+    /** The key's value, if it is known here to be saved. */
+    protected abstract byte @Nullable [] lookUp(Key key);
+
+    /** Sees that a Claim or a Watch is answered. The link is a waiter by now, and not the holder. */
+    protected abstract void asked(P pending, Link from);
+
+    /** Sends the first value offered for a key on its way to disk. */
+    protected abstract void save(P pending, Commit commit, Link from);
+
+    /** Acts on any other change of waiters or holder: grants the key if it should, and drops it if nobody wants it. */
+    protected abstract void settle(P pending, long patience);
+
+    /** The key's holder left, and did not turn up here again. */
+    protected void unreserved(P pending) {
+        settle(pending, 0);
+    }
+
+    /** The key was dropped because its holder failed. */
+    protected void failed(Fail fail, Link from) {}
+
+    /** Takes a message from below. */
+    public final void received(Link from, KeyMessage message) {
+        switch (message) {
+            case Claim claim -> ask(from, claim.key(), Stance.CLAIM);
+            case Commit commit -> commit(from, commit);
+            case Watch watch -> ask(from, watch.key(), Stance.WATCH);
+            case Hold hold -> hold(from, hold.key());
+            case Release release -> release(from, release.key(), release.suspect());
+            case Fail fail -> fail(from, fail);
+            default -> {}
+        }
+    }
+
+    /**
+     * Forgets a link that closed.
+     *
+     * @param died what it held is marked suspect and granted at once. Otherwise it may be alive and still computing,
+     *     so what it held is reserved for a hearing.
+     */
+    public final void closed(Link link, boolean died, long now) {
+        List<P> touched = new ArrayList<>();
+        List<P> reserved = new ArrayList<>();
+        for (P pending : table.values()) {
+            boolean held = pending.holder == link;
+            if (!pending.remove(link)) {
+                continue;
+            }
+            touched.add(pending);
+            if (held && pending.isVacant()) {
+                pending.suspect |= died;
+                pending.reserved = !died;
+                if (!died) {
+                    reserved.add(pending);
+                }
+            }
+        }
+        touched.forEach(pending -> settle(pending, 0));
+        if (!reserved.isEmpty()) {
+            reservations.add(new Reservation<>(now + HEARING_NANOS, reserved));
+        }
+    }
+
+    /** Ends the reservations that are due. Returns when to call it again. */
+    public long tick(long now) {
+        hot.tick(now);
+        while (!reservations.isEmpty() && reservations.getFirst().until() <= now) {
+            for (P pending : reservations.removeFirst().keys()) {
+                if (pending.reserved && get(pending.key) == pending) {
+                    pending.reserved = false;
+                    unreserved(pending);
+                }
+            }
+        }
+        return reservations.isEmpty() ? Long.MAX_VALUE : reservations.getFirst().until();
+    }
+
+    /** How many keys are pending. */
+    public final int size() {
+        return table.size();
+    }
+
+    /** How many claims and watches have come. */
+    public final long requests() {
+        return requests;
+    }
+
+    public final List<Heat> hotKeys() {
+        return hot.list();
+    }
+
+    protected final @Nullable P get(Key key) {
+        return table.get(key);
+    }
+
+    protected final Collection<P> all() {
+        return table.values();
+    }
+
+    protected final void drop(P pending) {
+        table.remove(pending.key);
+    }
+
+    /** Makes the earliest claimant the holder, if there is one. */
+    protected final boolean grant(P pending) {
+        Link claimant = pending.find(Stance.CLAIM);
+        if (claimant != null) {
+            pending.holder = claimant;
+            sendDown(claimant, new Granted(pending.key, pending.suspect));
+        }
+        return claimant != null;
+    }
+
+    /** Gives the saved value to every waiter, and drops the key. Returns what was pending, if anything. */
+    protected final @Nullable P deliver(Saved saved) {
+        P pending = table.remove(saved.key());
+        if (pending != null) {
+            tellAll(pending, saved);
+        }
+        return pending;
+    }
+
+    /** Tells every waiter of a failure and drops the key, unless a value is being saved. Returns whether it did. */
+    protected final boolean deliver(P pending, Failed failed) {
+        if (pending.commit == null) {
+            drop(pending);
+            tellAll(pending, failed);
+        }
+        return pending.commit == null;
+    }
+
+    private void ask(Link from, Key key, Stance stance) {
+        requests++;
+        P pending = join(from, key, stance);
+        if (pending == null) {
+            hot.count(key, 0);
+            return;
+        }
+        if (++pending.requests > 1) {
+            hot.count(key, pending.requests);
+        }
+        if (pending.holder == from && stance == Stance.CLAIM && pending.commit == null) {
+            sendDown(from, new Granted(key, pending.suspect));
+        } else {
+            asked(pending, from);
+        }
+    }
+
+    private void hold(Link from, Key key) {
+        P pending = join(from, key, Stance.HOLD);
+        if (pending != null && pending.holder == null) {
+            pending.holder = from;
+            pending.reserved = false;
+            settle(pending, Patience.upFrom(from));
+        }
+    }
+
+    private void commit(Link from, Commit commit) {
+        P pending = join(from, commit.key(), Stance.COMMIT);
+        if (pending != null && pending.commit == null) {
+            pending.commit = commit;
+            save(pending, commit, from);
+        }
+    }
+
+    private void release(Link from, Key key, boolean suspect) {
+        P pending = get(key);
+        if (pending != null) {
+            pending.suspect |= suspect && pending.holder == from;
+            pending.remove(from);
+            settle(pending, Patience.upFrom(from));
+        }
+    }
+
+    private void fail(Link from, Fail fail) {
+        P pending = get(fail.key());
+        if (pending == null) {
+            return;
+        }
+        boolean held = pending.holder == from;
+        pending.remove(from);
+        if (held && deliver(pending, new Failed(fail.key(), fail.failure()))) {
+            failed(fail, from);
+        } else {
+            settle(pending, Patience.upFrom(from));
+        }
+    }
+
+    /** Makes the link a waiter, or else answers it with the saved value and returns null. */
+    private @Nullable P join(Link from, Key key, Stance stance) {
+        P pending = table.get(key);
+        if (pending == null) {
+            byte[] value = lookUp(key);
+            if (value != null) {
+                sendDown(from, new Saved(key, value));
+                return null;
+            }
+            pending = create(key);
+            table.put(key, pending);
+        }
+        pending.add(from, stance);
+        return pending;
+    }
+
+    private static void tellAll(Pending pending, KeyMessage message) {
+        for (int i = 0; i < pending.waiters(); i++) {
+            sendDown(pending.waiter(i), message);
+        }
+    }
+}

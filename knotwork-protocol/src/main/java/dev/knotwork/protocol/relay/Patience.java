@@ -1,0 +1,22 @@
+package dev.knotwork.protocol.relay;
+
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Message;
+
+/** How a sender's patience is shared among the hops of a round trip. */
+public final class Patience {
+    /** For a message that nobody is waiting on. */
+    public static final long LAZY = 200_000_000;
+
+    private Patience() {}
+
+    /** The patience with which to forward what came on this link. */
+    public static long upFrom(Link link) {
+        return link.patience() / 4;
+    }
+
+    /** Sends a message down, in as much of a hurry as the node below is in. */
+    public static void sendDown(Link link, Message message) {
+        link.send(message, link.patience() / 2);
+    }
+}
