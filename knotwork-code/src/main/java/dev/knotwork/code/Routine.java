@@ -2,10 +2,16 @@ package dev.knotwork.code;
 
 import dev.knotwork.values.Key;
 import dev.knotwork.values.Signature;
+import java.lang.reflect.Method;
 import org.jspecify.annotations.Nullable;
 
 /** A static method of a loaded program: a {@code @Knot} function, or the body of a lambda that a client sent. */
 public interface Routine {
+    /** The {@link #name} of a static method. */
+    static String nameOf(Method method) {
+        return Member.of(method).toString();
+    }
+
     /** The bundle that it was loaded from. */
     Key bundle();
 

@@ -1,0 +1,179 @@
+package dev.knotwork.code;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.FieldModel;
+import java.lang.classfile.MethodModel;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The classes that a bundle's code can name, read without loading them. Names are internal: {@code com/acme/Model}. */
+final class Classes {
+    static final String KNOT = "Ldev/knotwork/Knot;";
+    static final String KNOTWORK = "dev/knotwork/Knotwork";
+    static final String CLUSTER = "dev/knotwork/Cluster";
+    static final String OBJECT = "java/lang/Object";
+
+    private static final Pattern CLASS_IN_DESCRIPTOR = Pattern.compile("L([^;<>():\\[ ]+)[;<]");
+    private static final Set<String> JDK_PACKAGES = jdkPackages();
+
+    private final Map<String, Library.Entry> bundled = new HashMap<>();
+    private final Map<String, Optional<ClassModel>> models = new ConcurrentHashMap<>();
+    private final Map<String, Set<String>> ancestors = new ConcurrentHashMap<>();
+
+    Classes(Bundle bundle) {
+        for (Library library : bundle.libraries()) {
+            library.entries().forEach((file, entry) -> {
+                if (entry.header() != null && !JDK_PACKAGES.contains(packageOf(file))) {
+                    bundled.putIfAbsent(file.substring(0, file.length() - Library.CLASS.length()), entry);
+                }
+            });
+        }
+    }
+
+    private static Set<String> jdkPackages() {
+        Set<String> packages = new LinkedHashSet<>();
+        for (Module module : ModuleLayer.boot().modules()) {
+            if (module.getClassLoader() == null || module.getClassLoader() == ClassLoader.getPlatformClassLoader()) {
+                module.getPackages().forEach(name -> packages.add(name.replace('.', '/')));
+            }
+        }
+        return packages;
+    }
+
+    static String packageOf(String name) {
+        return name.substring(0, Math.max(0, name.lastIndexOf('/')));
+    }
+
+    /** The classes that a descriptor mentions. */
+    static List<String> namedIn(String descriptor) {
+        return CLASS_IN_DESCRIPTOR
+                .matcher(descriptor)
+                .results()
+                .map(match -> match.group(1))
+                .toList();
+    }
+
+    static boolean isKnot(MethodModel method) {
+        return method.findAttribute(Attributes.runtimeVisibleAnnotations()).stream()
+                .flatMap(attribute -> attribute.annotations().stream())
+                .anyMatch(annotation -> annotation.className().equalsString(KNOT));
+    }
+
+    Set<String> bundled() {
+        return bundled.keySet();
+    }
+
+    boolean isBundled(String name) {
+        return bundled.containsKey(name);
+    }
+
+    /** A class of the bundle, the JDK or Knotwork; null if there is none. */
+    @Nullable
+    ClassModel model(String name) {
+        return models.computeIfAbsent(
+                        name, _ -> Optional.ofNullable(bytes(name)).map(ClassFile.of()::parse))
+                .orElse(null);
+    }
+
+    private byte @Nullable [] bytes(String name) {
+        Library.Entry entry = bundled.get(name);
+        if (entry != null) {
+            return entry.bytes();
+        }
+        try (InputStream in = ProgramLoader.outside(name.replace('/', '.')).getResourceAsStream(name + Library.CLASS)) {
+            return in == null ? null : in.readAllBytes();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** A class that is missing looks like a plain subclass of {@code Object}. */
+    Header header(String name) {
+        Library.Entry entry = bundled.get(name);
+        if (entry != null && entry.header() != null) {
+            return entry.header();
+        }
+        ClassModel model = name.startsWith("[") ? null : model(name);
+        return model == null ? new Header(0, List.of(OBJECT), false) : Header.hierarchyOf(model);
+    }
+
+    /** The class itself, then its superclasses from the nearest, then all its interfaces. */
+    Set<String> ancestors(String name) {
+        return ancestors.computeIfAbsent(name, _ -> {
+            Set<String> found = new LinkedHashSet<>();
+            String type = name;
+            while (!type.isEmpty() && found.add(type)) {
+                type = header(type).superclass();
+            }
+            List.copyOf(found).forEach(superclass -> addSupertypes(superclass, found));
+            return found;
+        });
+    }
+
+    private void addSupertypes(String name, Set<String> found) {
+        for (String supertype : header(name).supertypes()) {
+            if (found.add(supertype)) {
+                addSupertypes(supertype, found);
+            }
+        }
+    }
+
+    /** The method that a class itself declares. */
+    @Nullable
+    MethodModel declared(String owner, String name, String descriptor) {
+        ClassModel model = owner.startsWith("[") ? null : model(owner);
+        for (MethodModel method : model == null ? List.<MethodModel>of() : model.methods()) {
+            if (method.methodName().equalsString(name) && method.methodType().equalsString(descriptor)) {
+                return method;
+            }
+        }
+        return null;
+    }
+
+    /** The nearest declaration of a method, in the class that it is called through or above. */
+    @Nullable
+    MethodModel resolve(Member method) {
+        for (String owner : ancestors(method.owner())) {
+            MethodModel found = declared(owner, method.name(), method.descriptor());
+            if (found != null) {
+                return found;
+            }
+        }
+        return null;
+    }
+
+    /** The declaration of a field. The JVM looks in a class's interfaces before its superclass. */
+    @Nullable
+    FieldModel resolveField(Member field) {
+        ClassModel model = model(field.owner());
+        if (model == null) {
+            return null;
+        }
+        for (FieldModel declared : model.fields()) {
+            if (declared.fieldName().equalsString(field.name())
+                    && declared.fieldType().equalsString(field.descriptor())) {
+                return declared;
+            }
+        }
+        List<String> above = header(field.owner()).supertypes();
+        for (int i = 1; i <= above.size(); i++) {
+            FieldModel found = resolveField(new Member(above.get(i % above.size()), field.name(), field.descriptor()));
+            if (found != null) {
+                return found;
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,168 @@
+package dev.knotwork.code;
+
+import dev.knotwork.Fork;
+import java.lang.invoke.CallSite;
+import java.lang.invoke.ConstantCallSite;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What woven code calls, and nothing else should. Every program defines its own copy of this class, so the dispatcher
+ * is a constant to the JIT compiler, and class files of any age reach it with a plain static call.
+ */
+public final class Hooks {
+    /** The class loader of a program. */
+    public interface Host {
+        Dispatcher dispatcher();
+
+        Routine routine(String name);
+    }
+
+    /** Runs a routine's own code. */
+    public interface Body {
+        @Nullable
+        Object run(@Nullable Object[] arguments) throws Throwable;
+    }
+
+    private static final Host HOST = (Host) Hooks.class.getClassLoader();
+    private static final Dispatcher DISPATCHER = HOST.dispatcher();
+
+    private Hooks() {}
+
+    /** Has full access to the program's classes, since it is in their module. */
+    public static MethodHandles.Lookup lookup() {
+        return MethodHandles.lookup();
+    }
+
+    /** Links a call site that stands for a constant routine. */
+    public static CallSite routine(MethodHandles.Lookup caller, String unused, MethodType type, String name) {
+        return new ConstantCallSite(MethodHandles.constant(Routine.class, HOST.routine(name)));
+    }
+
+    /** Stubs call it directly, which keeps a frame off every parked stack. */
+    public static Dispatcher dispatcher() {
+        return DISPATCHER;
+    }
+
+    public static List<@Nullable Object> map(Collection<?> items, Function<@Nullable Object, ?> function) {
+        return DISPATCHER.map(items, function, false);
+    }
+
+    public static List<@Nullable Object> mapDeferring(Collection<?> items, Function<@Nullable Object, ?> function) {
+        return DISPATCHER.map(items, function, true);
+    }
+
+    public static Fork<?> fork(Supplier<?> branch) {
+        return DISPATCHER.fork(branch, false);
+    }
+
+    public static Fork<?> forkDeferring(Supplier<?> branch) {
+        return DISPATCHER.fork(branch, true);
+    }
+
+    public static void initializing(int change) {
+        DISPATCHER.initializing(change);
+    }
+
+    public static void locking(int change) {
+        DISPATCHER.locking(change);
+    }
+
+    /** Comes before {@code monitorenter}, which throws if the monitor is null. */
+    public static void entering(@Nullable Object monitor) {
+        if (monitor != null) {
+            DISPATCHER.locking(1);
+        }
+    }
+
+    @SuppressWarnings("LockNotBeforeTry")
+    public static void lock(Lock lock) {
+        lock.lock();
+        DISPATCHER.locking(1);
+    }
+
+    public static void lockInterruptibly(Lock lock) throws InterruptedException {
+        lock.lockInterruptibly();
+        DISPATCHER.locking(1);
+    }
+
+    public static boolean tryLock(Lock lock) {
+        return took(lock.tryLock());
+    }
+
+    public static boolean tryLock(Lock lock, long time, TimeUnit unit) throws InterruptedException {
+        return took(lock.tryLock(time, unit));
+    }
+
+    private static boolean took(boolean locked) {
+        if (locked) {
+            DISPATCHER.locking(1);
+        }
+        return locked;
+    }
+
+    public static void unlock(Lock lock) {
+        lock.unlock();
+        DISPATCHER.locking(-1);
+    }
+
+    public static <K, V> @Nullable V compute(Map<K, V> map, K key, BiFunction<K, @Nullable V, V> function) {
+        DISPATCHER.locking(1);
+        try {
+            return map.compute(key, function);
+        } finally {
+            DISPATCHER.locking(-1);
+        }
+    }
+
+    public static <K, V> @Nullable V computeIfAbsent(Map<K, V> map, K key, Function<K, V> function) {
+        DISPATCHER.locking(1);
+        try {
+            return map.computeIfAbsent(key, function);
+        } finally {
+            DISPATCHER.locking(-1);
+        }
+    }
+
+    public static <K, V> @Nullable V computeIfPresent(Map<K, V> map, K key, BiFunction<K, V, V> function) {
+        DISPATCHER.locking(1);
+        try {
+            return map.computeIfPresent(key, function);
+        } finally {
+            DISPATCHER.locking(-1);
+        }
+    }
+
+    public static <K, V> @Nullable V merge(Map<K, V> map, K key, V value, BiFunction<V, V, V> function) {
+        DISPATCHER.locking(1);
+        try {
+            return map.merge(key, value, function);
+        } finally {
+            DISPATCHER.locking(-1);
+        }
+    }
+
+    public static void exit(int status) {
+        DISPATCHER.exit(status, false);
+    }
+
+    public static void exit(Runtime runtime, int status) {
+        Objects.requireNonNull(runtime);
+        DISPATCHER.exit(status, false);
+    }
+
+    public static void halt(Runtime runtime, int status) {
+        Objects.requireNonNull(runtime);
+        DISPATCHER.exit(status, true);
+    }
+}

@@ -1,0 +1,49 @@
+package dev.knotwork.code;
+
+import java.lang.classfile.Instruction;
+import java.lang.classfile.constantpool.MethodHandleEntry;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.constant.ConstantDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.DynamicCallSiteDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodHandleInfo;
+import org.jspecify.annotations.Nullable;
+
+/** An instruction that makes a lambda or a method reference. */
+record Lambda(InvokeDynamicInstruction site, Member target, int kind) {
+    static @Nullable Lambda of(Instruction instruction) {
+        if (instruction instanceof InvokeDynamicInstruction site
+                && site.invokedynamic()
+                        .bootstrap()
+                        .bootstrapMethod()
+                        .reference()
+                        .owner()
+                        .name()
+                        .equalsString("java/lang/invoke/LambdaMetafactory")
+                && site.invokedynamic().bootstrap().arguments().get(1) instanceof MethodHandleEntry handle) {
+            return new Lambda(site, Member.of(handle.reference()), handle.kind());
+        }
+        return null;
+    }
+
+    /** The serial form of the other sort names its target, which must then stay as it is. */
+    boolean isPlain() {
+        return site.bootstrapMethod().methodName().equals("metafactory");
+    }
+
+    boolean isStatic() {
+        return kind == MethodHandleInfo.REF_invokeStatic;
+    }
+
+    /** The type of the interface's method, with the type arguments filled in. */
+    MethodTypeDesc instantiated() {
+        return (MethodTypeDesc) site.bootstrapArgs().get(2);
+    }
+
+    DynamicCallSiteDesc retargeted(MethodTypeDesc factory, DirectMethodHandleDesc to, MethodTypeDesc instantiated) {
+        ConstantDesc erased = site.bootstrapArgs().getFirst();
+        return DynamicCallSiteDesc.of(
+                site.bootstrapMethod(), site.name().stringValue(), factory, erased, to, instantiated);
+    }
+}

@@ -1,0 +1,170 @@
+package dev.knotwork.code;
+
+import static java.lang.classfile.ClassFile.ACC_PUBLIC;
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+import static java.lang.constant.ConstantDescs.MTD_void;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.Signature;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeBuilder;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Method;
+import org.jspecify.annotations.Nullable;
+
+/** A routine of a {@link Program}. Making one loads nothing, so it is safe while the JVM links a call site. */
+final class LoadedRoutine implements Routine {
+    private final Program program;
+    private final Member method;
+    private final boolean knot;
+    private final String name;
+    private final String label;
+
+    // Made on first use. Threads that race make equal values, except for the attachment, which is made under a lock.
+    private volatile @Nullable Key identity;
+    private volatile @Nullable Signature signature;
+    private volatile Hooks.@Nullable Body body;
+    private volatile @Nullable Object attachment;
+
+    LoadedRoutine(Program program, Member method, boolean knot) {
+        this.program = program;
+        this.method = method;
+        this.knot = knot;
+        this.name = method.toString();
+        this.label = method.label();
+    }
+
+    @Override
+    public Key bundle() {
+        return program.bundle();
+    }
+
+    @Override
+    public String name() {
+        return name;
+    }
+
+    @Override
+    public String label() {
+        return label;
+    }
+
+    @Override
+    public boolean isKnot() {
+        return knot;
+    }
+
+    @Override
+    public Key identity() {
+        Key known = identity;
+        if (known == null) {
+            identity = known = program.identity(method);
+        }
+        return known;
+    }
+
+    @Override
+    public Signature signature() {
+        Signature known = signature;
+        if (known == null) {
+            signature = known = program.values().signature(reflect());
+        }
+        return known;
+    }
+
+    @Override
+    public @Nullable Object runBody(@Nullable Object[] arguments) throws Throwable {
+        Hooks.Body known = body;
+        if (known == null) {
+            body = known = generateBody();
+        }
+        return known.run(arguments);
+    }
+
+    @Override
+    public Object attachment() {
+        Object known = attachment;
+        return known != null ? known : attach();
+    }
+
+    private synchronized Object attach() {
+        Object known = attachment;
+        if (known == null) {
+            attachment = known = program.programLoader().dispatcher().attach(this);
+        }
+        return known;
+    }
+
+    private Method reflect() {
+        try {
+            Class<?> owner = owner();
+            MethodHandle handle = program.programLoader()
+                    .lookupIn(owner)
+                    .findStatic(
+                            owner,
+                            method.name(),
+                            MethodType.fromMethodDescriptorString(method.descriptor(), program.loader()));
+            return MethodHandles.reflectAs(Method.class, handle);
+        } catch (ReflectiveOperationException | LinkageError | TypeNotPresentException e) {
+            throw unloadable(e);
+        }
+    }
+
+    /** A hidden class in the method's nest calls it directly, and shows in no stack trace. */
+    private Hooks.Body generateBody() {
+        identity(); // A client's lambda has no key, but must be refused for the same reasons as a function.
+        try {
+            Class<?> owner = owner();
+            byte[] bytes = ClassFile.of().build(ClassDesc.ofInternalName(method.owner() + "$Body"), out -> {
+                out.withInterfaceSymbols(Emit.desc(Hooks.Body.class));
+                out.withMethodBody(INIT_NAME, MTD_void, ACC_PUBLIC, code -> code.aload(0)
+                        .invokespecial(CD_Object, INIT_NAME, MTD_void)
+                        .return_());
+                out.withMethodBody(
+                        "run", MethodTypeDesc.of(CD_Object, Emit.ARGUMENTS), ACC_PUBLIC, code -> call(code, owner));
+            });
+            return (Hooks.Body) program.programLoader()
+                    .lookupIn(owner)
+                    .defineHiddenClass(bytes, true, MethodHandles.Lookup.ClassOption.NESTMATE)
+                    .lookupClass()
+                    .getConstructor()
+                    .newInstance();
+        } catch (ReflectiveOperationException | LinkageError e) {
+            throw unloadable(e);
+        }
+    }
+
+    private void call(CodeBuilder code, Class<?> owner) {
+        MethodTypeDesc type = method.type();
+        for (int i = 0; i < type.parameterCount(); i++) {
+            code.aload(1).loadConstant(i).aaload();
+            Emit.unbox(code, type.parameterType(i));
+        }
+        if (knot) {
+            code.aconst_null();
+        }
+        code.invokestatic(Emit.desc(owner), method.name(), knot ? Weaver.bodyType(type) : type, owner.isInterface());
+        Emit.box(code, type.returnType());
+        code.areturn();
+    }
+
+    private Class<?> owner() throws ClassNotFoundException {
+        return Class.forName(method.owner().replace('/', '.'), false, program.loader());
+    }
+
+    private KnotworkException unloadable(Throwable cause) {
+        return new KnotworkException(
+                "Cannot load " + label + ": " + cause + ". Check that its libraries are on the class path.", cause);
+    }
+
+    @Override
+    public String toString() {
+        return label;
+    }
+}

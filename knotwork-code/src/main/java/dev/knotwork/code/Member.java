@@ -1,0 +1,75 @@
+package dev.knotwork.code;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.knotwork.KnotworkException;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.constantpool.MemberRefEntry;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Method;
+
+/** A method or field, named as class files name it. */
+record Member(String owner, String name, String descriptor) {
+    static Member of(MemberRefEntry reference) {
+        return new Member(
+                reference.owner().asInternalName(),
+                reference.name().stringValue(),
+                reference.type().stringValue());
+    }
+
+    static Member of(MethodModel method) {
+        return new Member(
+                method.parent().orElseThrow().thisClass().asInternalName(),
+                method.methodName().stringValue(),
+                method.methodType().stringValue());
+    }
+
+    static Member of(Method method) {
+        return new Member(
+                method.getDeclaringClass().getName().replace('.', '/'),
+                method.getName(),
+                MethodType.methodType(method.getReturnType(), method.getParameterTypes())
+                        .descriptorString());
+    }
+
+    /** Reads what {@link #toString} wrote for a method. */
+    static Member parse(String text) {
+        int dot = text.indexOf('.');
+        int open = text.indexOf('(');
+        if (dot <= 0 || open <= dot) {
+            throw new KnotworkException("'" + text + "' does not name a method, as com/acme/Model.value(I)D would");
+        }
+        return new Member(text.substring(0, dot), text.substring(dot + 1, open), text.substring(open));
+    }
+
+    /** What a method has in common with those that override it. */
+    String selector() {
+        return name + descriptor;
+    }
+
+    MethodTypeDesc type() {
+        return MethodTypeDesc.ofDescriptor(descriptor);
+    }
+
+    /** Its name for people: {@code Model.rate} or {@code Model.value(Position, int)}. */
+    String label() {
+        String label = simple(owner.substring(owner.lastIndexOf('/') + 1)) + "." + name;
+        return descriptor.startsWith("(")
+                ? type().parameterList().stream()
+                        .map(ClassDesc::displayName)
+                        .map(Member::simple)
+                        .collect(joining(", ", label + "(", ")"))
+                : label;
+    }
+
+    private static String simple(String className) {
+        return className.replaceFirst("^.*\\$(?=\\D)", "");
+    }
+
+    @Override
+    public String toString() {
+        return owner + "." + name + descriptor;
+    }
+}

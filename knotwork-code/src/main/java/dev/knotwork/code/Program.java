@@ -1,0 +1,106 @@
+package dev.knotwork.code;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.values.ChunkStore;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.Values;
+import java.lang.classfile.MethodModel;
+import java.lang.reflect.AccessFlag;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * A bundle, loaded and woven so that its calls go to a dispatcher. Programs share no classes or static state, and one
+ * is unloaded once nothing refers to it. Any thread may use it.
+ */
+public final class Program {
+    private final Bundle bundle;
+    private final Classes classes;
+    private final ProgramLoader loader;
+    private final Values values;
+    private final Identities identities;
+    private final Map<String, Routine> routines = new ConcurrentHashMap<>();
+
+    private Program(Bundle bundle, ChunkStore chunks, Dispatcher dispatcher) {
+        this.bundle = bundle;
+        this.classes = new Classes(bundle);
+        this.identities = new Identities(bundle, classes);
+        this.loader = new ProgramLoader(bundle, classes, dispatcher, this::routine);
+        this.values = new Values(loader, chunks);
+    }
+
+    /** Fetches a published bundle. This blocks until all of it is here, so that loading a class never has to. */
+    public static Program load(Key bundle, ChunkStore chunks, Dispatcher dispatcher) {
+        return load(Bundle.fetch(bundle, chunks), chunks, dispatcher);
+    }
+
+    public static Program load(Bundle bundle, ChunkStore chunks, Dispatcher dispatcher) {
+        return new Program(bundle, chunks, dispatcher);
+    }
+
+    public Key bundle() {
+        return bundle.key();
+    }
+
+    /** Its class loader, which should be the context class loader of a thread that runs its code. */
+    public ClassLoader loader() {
+        return loader;
+    }
+
+    public Values values() {
+        return values;
+    }
+
+    /** The static method with this {@link Routine#name}, which need not be a {@code @Knot} function. */
+    public Routine routine(String name) {
+        Routine known = routines.get(name);
+        if (known != null) {
+            return known;
+        }
+        Member named = Member.parse(name);
+        MethodModel method = classes.isBundled(named.owner()) ? classes.resolve(named) : null;
+        if (method == null || method.code().isEmpty() || !classes.isBundled(Member.of(method).owner())) {
+            throw new KnotworkException("The program has no method " + name
+                    + ". To call a method of the JDK or a constructor, write a lambda that does so.");
+        }
+        Member declared = Member.of(method);
+        boolean knot = Classes.isKnot(method);
+        if (!method.flags().has(AccessFlag.STATIC)) {
+            throw new KnotworkException(
+                    knot
+                            ? Weaver.notStatic(declared)
+                            : declared.label() + " needs an object, so it cannot be sent to a cluster. Copy the"
+                                    + " fields that it uses into local variables, and use those in a lambda.");
+        }
+        return routines.computeIfAbsent(declared.toString(), _ -> new LoadedRoutine(this, declared, knot));
+    }
+
+    /** The name of the jar's Main-Class. */
+    public String mainClass() {
+        if (bundle.mainClass().isEmpty()) {
+            throw new KnotworkException(
+                    "The jar's manifest has no Main-Class. Build it with `jar --main-class NAME`, or the like.");
+        }
+        return bundle.mainClass();
+    }
+
+    /** Runs {@code main} on this thread as the {@code java} launcher would, and throws what it throws. */
+    public void runMain(String[] args) throws Throwable {
+        Thread thread = Thread.currentThread();
+        ClassLoader previous = thread.getContextClassLoader();
+        thread.setContextClassLoader(loader);
+        try {
+            Launcher.run(loader, mainClass(), args);
+        } finally {
+            thread.setContextClassLoader(previous);
+        }
+    }
+
+    ProgramLoader programLoader() {
+        return loader;
+    }
+
+    Key identity(Member method) {
+        return identities.of(method);
+    }
+}

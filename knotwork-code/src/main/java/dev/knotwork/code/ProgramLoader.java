@@ -1,0 +1,154 @@
+package dev.knotwork.code;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.invoke.MethodHandles;
+import java.net.MalformedURLException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.URL;
+import java.net.URLConnection;
+import java.net.URLStreamHandler;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Enumeration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.jar.Attributes;
+import java.util.jar.JarFile;
+import java.util.jar.Manifest;
+import org.jspecify.annotations.Nullable;
+
+/** Loads and weaves one bundle's classes, from memory. They see the JDK and Knotwork, but not Knotwork's libraries. */
+final class ProgramLoader extends ClassLoader implements Hooks.Host {
+    private static final ClassLoader KNOTWORK = Hooks.class.getClassLoader();
+
+    static {
+        registerAsParallelCapable();
+    }
+
+    private final Bundle bundle;
+    private final Weaver weaver;
+    private final Dispatcher dispatcher;
+    private final Function<String, Routine> routines;
+    private final MethodHandles.Lookup lookup;
+
+    ProgramLoader(Bundle bundle, Classes classes, Dispatcher dispatcher, Function<String, Routine> routines) {
+        super(getPlatformClassLoader()); // It has no name, which stack traces would print.
+        this.bundle = bundle;
+        this.weaver = new Weaver(classes);
+        this.dispatcher = dispatcher;
+        this.routines = routines;
+        clearAssertionStatus(); // Results must not depend on the flags of the worker that happens to compute them.
+        try (InputStream in = Objects.requireNonNull(Hooks.class.getResourceAsStream("Hooks.class"))) {
+            byte[] hooks = in.readAllBytes();
+            lookup = (MethodHandles.Lookup) defineClass(Hooks.class.getName(), hooks, 0, hooks.length)
+                    .getMethod("lookup")
+                    .invoke(null);
+        } catch (IOException | ReflectiveOperationException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** Where a class that is not in the bundle comes from. */
+    static ClassLoader outside(String className) {
+        return className.startsWith("dev.knotwork.") ? KNOTWORK : getPlatformClassLoader();
+    }
+
+    Bundle bundle() {
+        return bundle;
+    }
+
+    MethodHandles.Lookup lookupIn(Class<?> type) throws IllegalAccessException {
+        return MethodHandles.privateLookupIn(type, lookup);
+    }
+
+    @Override
+    public Dispatcher dispatcher() {
+        return dispatcher;
+    }
+
+    @Override
+    public Routine routine(String name) {
+        return routines.apply(name);
+    }
+
+    @Override
+    protected Class<?> findClass(String name) throws ClassNotFoundException {
+        String file = name.replace('.', '/') + Library.CLASS;
+        for (Library library : bundle.libraries()) {
+            Library.Entry entry = library.entries().get(file);
+            if (entry != null) {
+                // If it is no class, the JVM says what is wrong with it.
+                byte[] bytes = entry.header() == null ? entry.bytes() : weaver.weave(entry.bytes());
+                definePackageOf(file, library);
+                return defineClass(name, bytes, 0, bytes.length);
+            }
+        }
+        return outside(name).loadClass(name);
+    }
+
+    /** Libraries read their own version from their package. */
+    private synchronized void definePackageOf(String file, Library library) throws ClassNotFoundException {
+        String name = Classes.packageOf(file).replace('/', '.');
+        Library.Entry manifest = library.entries().get(JarFile.MANIFEST_NAME);
+        if (name.isEmpty() || manifest == null || getDefinedPackage(name) != null) {
+            return;
+        }
+        try {
+            Attributes main = new Manifest(new ByteArrayInputStream(manifest.bytes())).getMainAttributes();
+            definePackage(
+                    name,
+                    main.getValue(Attributes.Name.SPECIFICATION_TITLE),
+                    main.getValue(Attributes.Name.SPECIFICATION_VERSION),
+                    main.getValue(Attributes.Name.SPECIFICATION_VENDOR),
+                    main.getValue(Attributes.Name.IMPLEMENTATION_TITLE),
+                    main.getValue(Attributes.Name.IMPLEMENTATION_VERSION),
+                    main.getValue(Attributes.Name.IMPLEMENTATION_VENDOR),
+                    null);
+        } catch (IOException e) {
+            throw new ClassNotFoundException(file, e);
+        }
+    }
+
+    @Override
+    protected @Nullable URL findResource(String name) {
+        Enumeration<URL> found = findResources(name);
+        return found.hasMoreElements() ? found.nextElement() : null;
+    }
+
+    @Override
+    protected Enumeration<URL> findResources(String name) {
+        List<URL> found = new ArrayList<>();
+        for (int i = 0; i < bundle.libraries().size(); i++) {
+            Library.Entry entry = bundle.libraries().get(i).entries().get(name);
+            if (entry != null) {
+                found.add(url("/" + i + "/" + name, entry));
+            }
+        }
+        return Collections.enumeration(found);
+    }
+
+    private static URL url(String path, Library.Entry entry) {
+        try {
+            return URL.of(new URI("knotwork", null, path, null), new URLStreamHandler() {
+                @Override
+                protected URLConnection openConnection(URL url) {
+                    return new URLConnection(url) {
+                        @Override
+                        public void connect() {}
+
+                        @Override
+                        public InputStream getInputStream() {
+                            return new ByteArrayInputStream(entry.bytes());
+                        }
+                    };
+                }
+            });
+        } catch (URISyntaxException | MalformedURLException e) {
+            throw new IllegalArgumentException(path, e);
+        }
+    }
+}
