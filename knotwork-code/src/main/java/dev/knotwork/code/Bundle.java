@@ -48,7 +48,8 @@ public final class Bundle {
         try {
             ClassPath path = new ClassPath();
             path.add(jar);
-            return new Bundle(ClassPath.attribute(jar, Attributes.Name.MAIN_CLASS).replace('/', '.'), path.read());
+            return new Bundle(
+                    ClassPath.attribute(jar, Attributes.Name.MAIN_CLASS).replace('/', '.'), path.read());
         } catch (IOException | IllegalArgumentException e) {
             throw ClassPath.unreadable(jar, e);
         }
@@ -107,7 +108,7 @@ public final class Bundle {
     }
 
     /** The binary name of the jar's Main-Class, or empty. */
-    String mainClass() {
+    public String mainClass() {
         return mainClass;
     }
 
@@ -120,8 +121,8 @@ public final class Bundle {
         byte[] main = mainClass.getBytes(StandardCharsets.UTF_8);
         ByteBuffer out = ByteBuffer.allocate(3 * Integer.BYTES + main.length + libraries.size() * Key.BYTES);
         out.putInt(VERSION).putInt(main.length).put(main).putInt(libraries.size());
-        libraries.forEach(
-                library -> out.putLong(library.key().high()).putLong(library.key().low()));
+        libraries.forEach(library ->
+                out.putLong(library.key().high()).putLong(library.key().low()));
         return new ByteArrayInputStream(out.array());
     }
 }

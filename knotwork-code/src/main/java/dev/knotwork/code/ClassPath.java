@@ -4,15 +4,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.knotwork.KnotworkException;
 import java.io.File;
-import java.io.UncheckedIOException;
-import java.util.zip.ZipException;
-import java.lang.classfile.constantpool.Utf8Entry;
-import java.util.concurrent.atomic.AtomicLong;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.PoolEntry;
+import java.lang.classfile.constantpool.Utf8Entry;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URL;
@@ -28,12 +26,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.jar.Attributes;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 
@@ -41,14 +40,6 @@ import org.jspecify.annotations.Nullable;
 final class ClassPath {
     /** The most bytes in a bundle before compression. Every worker holds the compressed bundle in memory. */
     static final long MAX_BYTES = 1L << 30;
-
-    private static final String MODULES =
-            "(values|code|protocol|net|store|replication|worker|hub|coordinator|client|cli)";
-    private static final Pattern OWN = Pattern.compile("dev/knotwork/(" + MODULES + "/.*|[^/]*)");
-
-    /** Tells a jar that has Knotwork in it from one that only uses its package names, as tests do. */
-    private static final Pattern MARK_OF_OWN =
-            Pattern.compile("dev/knotwork/(Knot|Cluster|" + MODULES + "/package-info)\\.class");
 
     private static final String SOURCE_LAUNCHER = "com.sun.tools.javac.launcher.MemoryClassLoader";
 
@@ -116,8 +107,9 @@ final class ClassPath {
                 addCompiled(loader, type.getName().replace('.', '/'));
             }
         } else {
-            throw new KnotworkException("Cannot list the code of a " + loader.getClass().getName()
-                    + ", so cannot send it to a cluster. Run the program from jars or folders on the class path.");
+            throw new KnotworkException(
+                    "Cannot list the code of a " + loader.getClass().getName()
+                            + ", so cannot send it to a cluster. Run the program from jars or folders on the class path.");
         }
     }
 
@@ -161,19 +153,20 @@ final class ClassPath {
     static String attribute(Path jar, Attributes.Name name) throws IOException {
         try (JarFile file = new JarFile(jar.toFile(), false)) {
             Manifest manifest = file.getManifest();
-            String value = manifest == null ? null : manifest.getMainAttributes().getValue(name);
+            String value =
+                    manifest == null ? null : manifest.getMainAttributes().getValue(name);
             return value == null ? "" : value.strip();
         } catch (ZipException e) {
             throw new IOException(jar + " is not a jar", e);
         }
     }
 
-    List<Library> read() {
+    List<Library> read() throws IOException {
         List<Library> libraries = new ArrayList<>();
         if (!compiled.isEmpty()) {
             libraries.add(new Library(compiled));
         }
-        libraries.addAll(paths.parallelStream()
+        libraries.addAll(OwnFiles.withoutInstallation(paths).parallelStream()
                 .map(path -> Files.isDirectory(path) ? readFolder(path) : readJar(path))
                 .filter(files -> files.keySet().stream().anyMatch(ClassPath::isPayload))
                 .map(Library::new)
@@ -214,10 +207,8 @@ final class ClassPath {
     }
 
     private Map<String, Library.Entry> pack(Path path, List<String> names, Opener opener) {
-        boolean hasOwn = names.stream().anyMatch(MARK_OF_OWN.asMatchPredicate());
         Map<String, Library.Entry> files = new ConcurrentHashMap<>();
-        names.parallelStream()
-                .filter(name -> !(hasOwn && OWN.matcher(name).matches()))
+        OwnFiles.without(names).parallelStream()
                 .forEach(name -> {
                     try (InputStream in = opener.open(name)) {
                         files.put(name, Library.Entry.of(name, withoutTimestamp(name, readWithinLimit(path, in))));

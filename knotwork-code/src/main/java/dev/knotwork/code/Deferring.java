@@ -17,7 +17,9 @@ import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.DynamicCallSiteDesc;
@@ -59,7 +61,8 @@ final class Deferring {
     @Nullable
     DynamicCallSiteDesc variantOf(Lambda lambda) {
         MethodModel target = lambda.isPlain() ? deferrable(lambda.target()) : null;
-        if (target == null || !arrivesUnchanged(returnType(target), lambda.instantiated().returnType())) {
+        if (target == null
+                || !arrivesUnchanged(returnType(target), lambda.instantiated().returnType())) {
             return null;
         }
         DirectMethodHandleDesc handle;
@@ -136,6 +139,10 @@ final class Deferring {
             if (next instanceof ReturnInstruction) {
                 // A short widens to an int with no instruction, so the types must be compared.
                 return type.isPrimitive() ? type.equals(returned) : !returned.isPrimitive();
+            } else if (next instanceof StoreInstruction store
+                    && code.instructions.get(code.after(at)) instanceof LoadInstruction load
+                    && load.slot() == store.slot()) {
+                at = code.after(at);
             } else if (type.isPrimitive()
                     && next instanceof InvokeInstruction box
                     && box.name().equalsString("valueOf")

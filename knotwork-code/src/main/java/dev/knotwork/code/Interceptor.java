@@ -82,12 +82,15 @@ final class Interceptor implements CodeTransform {
             } else if (instruction instanceof InvokeInstruction call && call.opcode() != Opcode.INVOKESPECIAL) {
                 MethodTypeDesc hook = hookFor(Member.of(call.method()), call.opcode() == Opcode.INVOKESTATIC);
                 if (hook != null) {
-                    edits.putIfAbsent(at, out -> out.invokestatic(Emit.HOOKS, call.name().stringValue(), hook));
+                    edits.putIfAbsent(
+                            at, out -> out.invokestatic(Emit.HOOKS, call.name().stringValue(), hook));
                 }
             } else if (instruction.opcode() == Opcode.MONITORENTER) {
-                edits.put(at, out -> out.dup()
-                        .invokestatic(Emit.HOOKS, "entering", MethodTypeDesc.of(CD_void, CD_Object))
-                        .monitorenter());
+                edits.put(
+                        at,
+                        out -> out.dup()
+                                .invokestatic(Emit.HOOKS, "entering", MethodTypeDesc.of(CD_void, CD_Object))
+                                .monitorenter());
             }
         }
         planMonitorExits(code);
@@ -152,7 +155,8 @@ final class Interceptor implements CodeTransform {
     /** The type of the hook of the same name that stands in for a method, or null if there is none. */
     private @Nullable MethodTypeDesc hookFor(Member called, boolean isStatic) {
         if (isStatic) {
-            boolean exits = called.owner().equals("java/lang/System") && called.name().equals("exit");
+            boolean exits =
+                    called.owner().equals("java/lang/System") && called.name().equals("exit");
             return exits || isBranch(called) ? called.type() : null;
         }
         String receiver = RECEIVERS.get(called.name());

@@ -45,7 +45,8 @@ final class Library {
         private static @Nullable Header header(String name, byte[] bytes) {
             try {
                 ClassModel model = ClassFile.of().parse(bytes);
-                boolean loadable = !model.isModuleInfo() && name.equals(model.thisClass().asInternalName() + CLASS);
+                boolean loadable =
+                        !model.isModuleInfo() && name.equals(model.thisClass().asInternalName() + CLASS);
                 return loadable ? Header.of(model) : null;
             } catch (IllegalArgumentException notAClass) {
                 return null; // As in plain Java, this is an error only for a program that loads it.

@@ -123,9 +123,13 @@ final class LoadedRoutine implements Routine {
             Class<?> owner = owner();
             byte[] bytes = ClassFile.of().build(ClassDesc.ofInternalName(method.owner() + "$Body"), out -> {
                 out.withInterfaceSymbols(Emit.desc(Hooks.Body.class));
-                out.withMethodBody(INIT_NAME, MTD_void, ACC_PUBLIC, code -> code.aload(0)
-                        .invokespecial(CD_Object, INIT_NAME, MTD_void)
-                        .return_());
+                out.withMethodBody(
+                        INIT_NAME,
+                        MTD_void,
+                        ACC_PUBLIC,
+                        code -> code.aload(0)
+                                .invokespecial(CD_Object, INIT_NAME, MTD_void)
+                                .return_());
                 out.withMethodBody(
                         "run", MethodTypeDesc.of(CD_Object, Emit.ARGUMENTS), ACC_PUBLIC, code -> call(code, owner));
             });

@@ -59,7 +59,9 @@ public final class Program {
         }
         Member named = Member.parse(name);
         MethodModel method = classes.isBundled(named.owner()) ? classes.resolve(named) : null;
-        if (method == null || method.code().isEmpty() || !classes.isBundled(Member.of(method).owner())) {
+        if (method == null
+                || method.code().isEmpty()
+                || !classes.isBundled(Member.of(method).owner())) {
             throw new KnotworkException("The program has no method " + name
                     + ". To call a method of the JDK or a constructor, write a lambda that does so.");
         }

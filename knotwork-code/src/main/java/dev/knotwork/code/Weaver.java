@@ -93,11 +93,14 @@ final class Weaver {
                     ACC_PRIVATE | ACC_STATIC | ACC_SYNTHETIC | (method.flags().flagsMask() & ACC_SYNCHRONIZED),
                     body -> body.transformCode(method.code().orElseThrow(), interceptor));
         } else {
-            replaceCode(out, method, code -> code.new_(ERROR)
-                    .dup()
-                    .loadConstant(notStatic(member))
-                    .invokespecial(ERROR, INIT_NAME, MethodTypeDesc.of(CD_void, CD_String))
-                    .athrow());
+            replaceCode(
+                    out,
+                    method,
+                    code -> code.new_(ERROR)
+                            .dup()
+                            .loadConstant(notStatic(member))
+                            .invokespecial(ERROR, INIT_NAME, MethodTypeDesc.of(CD_void, CD_String))
+                            .athrow());
         }
     }
 
