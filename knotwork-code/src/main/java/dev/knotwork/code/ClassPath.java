@@ -208,14 +208,13 @@ final class ClassPath {
 
     private Map<String, Library.Entry> pack(Path path, List<String> names, Opener opener) {
         Map<String, Library.Entry> files = new ConcurrentHashMap<>();
-        OwnFiles.without(names).parallelStream()
-                .forEach(name -> {
-                    try (InputStream in = opener.open(name)) {
-                        files.put(name, Library.Entry.of(name, withoutTimestamp(name, readWithinLimit(path, in))));
-                    } catch (IOException e) {
-                        throw unreadable(path, e);
-                    }
-                });
+        OwnFiles.without(names).parallelStream().forEach(name -> {
+            try (InputStream in = opener.open(name)) {
+                files.put(name, Library.Entry.of(name, withoutTimestamp(name, readWithinLimit(path, in))));
+            } catch (IOException e) {
+                throw unreadable(path, e);
+            }
+        });
         return files;
     }
 
