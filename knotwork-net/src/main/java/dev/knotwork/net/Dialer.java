@@ -1,0 +1,215 @@
+package dev.knotwork.net;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Wire;
+import dev.knotwork.protocol.WireWriter;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.net.InetSocketAddress;
+import java.security.cert.CertificateException;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+
+/** Opens one link from the calling end: the host's name, TCP, TLS, the Hello, and the answer to it. */
+final class Dialer extends ChannelInboundHandlerAdapter {
+    private static final long CONNECT_NANOS = 2_000_000_000L;
+
+    /** For a host that took the connection and says nothing. It may be frozen, or just busy: see {@link #strikes}. */
+    private static final long FIRST_WORD_NANOS = 3_000_000_000L;
+
+    /** For a node that has begun to answer, and so is alive, but may have hundreds of handshakes on its hands. */
+    private static final long HANDSHAKE_NANOS = 15_000_000_000L;
+
+    /** Looking a name up can block for many seconds, which a loop must never do. */
+    private static final ThreadPoolExecutor RESOLVERS = new ThreadPoolExecutor(
+            8,
+            8,
+            5,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(4096),
+            Thread.ofPlatform().name("knotwork-resolver").daemon().factory(),
+            new ThreadPoolExecutor.DiscardOldestPolicy());
+
+    static {
+        RESOLVERS.allowCoreThreadTimeOut(true);
+    }
+
+    private final SocketLoop loop;
+    private final SocketLink link;
+    private final Address address;
+    private final Frames incoming = new Frames(this::answered);
+
+    /** How many times in a row this address has been too slow. Each doubles our wait, so that retries end in success. */
+    private int strikes;
+
+    private @Nullable SocketChannel channel;
+    private long deadline;
+    private boolean connected;
+    private boolean heard;
+    private boolean welcomed;
+
+    Dialer(SocketLoop loop, SocketLink link, Address address) {
+        this.loop = loop;
+        this.link = link;
+        this.address = address;
+        deadline = loop.attentive() + CONNECT_NANOS;
+    }
+
+    void start() {
+        RESOLVERS.execute(() -> {
+            InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
+            loop.execute(() -> connect(resolved));
+        });
+    }
+
+    /** Gives up if it is time to. Returns whether there is nothing left to do. */
+    boolean sweep() {
+        if (!welcomed && !link.isClosed() && loop.attentive() >= deadline) {
+            if (connected && !heard) {
+                loop.strikes.put(address, Math.min(strikes + 1, 2));
+            }
+            link.abort(connected ? address + " does not answer" : "cannot reach " + address + ": timed out");
+        }
+        return welcomed || link.isClosed();
+    }
+
+    private void connect(InetSocketAddress resolved) {
+        if (link.isClosed()) {
+            return;
+        }
+        if (resolved.isUnresolved()) {
+            link.abort("cannot reach " + address + ": the host name is unknown");
+            return;
+        }
+        try {
+            SocketChannel socket = Sockets.newSocket();
+            loop.register(socket).addListener(registered -> {
+                if (registered.isSuccess()) {
+                    connect(socket, resolved);
+                } else {
+                    failed(registered.cause());
+                }
+            });
+        } catch (RuntimeException e) {
+            failed(e);
+        }
+    }
+
+    private void connect(SocketChannel socket, InetSocketAddress resolved) {
+        channel = socket;
+        link.attach(socket);
+        Sockets.configure(socket);
+        socket.pipeline().addLast(Sockets.tls(loop.tls(), true), this);
+        deadline = loop.attentive() + CONNECT_NANOS;
+        socket.connect(resolved).addListener(done -> {
+            if (!done.isSuccess()) {
+                failed(done.cause());
+            }
+        });
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        connected = true;
+        Integer earlier = loop.strikes.remove(address);
+        strikes = earlier == null ? 0 : earlier;
+        deadline = loop.attentive() + (FIRST_WORD_NANOS << strikes);
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (!heard) {
+            heard = true;
+            deadline = loop.attentive() + HANDSHAKE_NANOS;
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof SslHandshakeCompletionEvent handshake) {
+            if (handshake.isSuccess()) {
+                WireWriter frame = new WireWriter(Frames.HEADER);
+                Wire.writeHello(link.hello(), frame);
+                Frames.send(context.channel(), frame, 0);
+            } else {
+                failed(handshake.cause());
+            }
+        }
+    }
+
+    /** Takes the answer a byte at a time, so that whatever follows it is left for the link. */
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf bytes = (ByteBuf) message;
+        try {
+            while (bytes.isReadable() && !welcomed && !link.isClosed()) {
+                incoming.feed(bytes.readRetainedSlice(1));
+            }
+            if (welcomed) {
+                context.fireChannelRead(bytes.retain());
+                context.pipeline().remove(this);
+            }
+        } finally {
+            bytes.release();
+        }
+    }
+
+    private void answered(long patience, byte[] bytes, int start, int end) {
+        if (start < end) {
+            link.abort(SocketLoop.REFUSED + address + " says: " + new String(bytes, start, end - start, UTF_8));
+        } else if (channel != null) {
+            welcomed = true;
+            link.open(channel);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        link.abort(address + " closed the connection during the handshake");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        failed(cause);
+    }
+
+    private void failed(Throwable failure) {
+        if (failure instanceof Error) {
+            loop.fail(failure);
+        } else {
+            link.abort(explain(failure));
+        }
+    }
+
+    private String explain(Throwable failure) {
+        String detail = failure.toString();
+        boolean rejected = false;
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            if (cause instanceof NotSslRecordException) {
+                return address + " is not a Knotwork node. Check the port.";
+            }
+            if (cause.getMessage() != null) {
+                detail = cause.getMessage();
+            }
+            rejected |= cause instanceof SSLHandshakeException && detail.contains("certificate");
+            if (cause instanceof CertificateException) {
+                rejected = true;
+                break;
+            }
+        }
+        if (!rejected) {
+            return "cannot reach " + address + ": " + detail;
+        }
+        return SocketLoop.REFUSED + "the credentials in " + loop.credentials().path() + " do not fit " + address + " ("
+                + detail + "). Set " + Credentials.VARIABLE + " to the folder that came from that cluster's operator.";
+    }
+}

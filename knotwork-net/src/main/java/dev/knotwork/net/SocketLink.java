@@ -1,0 +1,307 @@
+package dev.knotwork.net;
+
+import static java.lang.System.Logger.Level.ERROR;
+import static java.lang.System.Logger.Level.WARNING;
+
+import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.Wire;
+import dev.knotwork.protocol.WireException;
+import dev.knotwork.protocol.WireReader;
+import dev.knotwork.protocol.WireWriter;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** A link over one TLS socket: it gathers messages into frames, hands on those that arrive, and watches for silence. */
+final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
+    static final int FULL_FRAME = 256 * 1024;
+    static final int MAX_MESSAGE = 32 << 20;
+
+    /** Half a second, less half of the time between sweeps. */
+    private static final long HEARTBEAT_NANOS = 450_000_000;
+
+    private static final long SILENCE_NANOS = 4_000_000_000L;
+
+    /** Longer than anyone waits, and short enough to add to a time. */
+    private static final long FOREVER = Long.MAX_VALUE / 4;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final SocketLoop loop;
+    private final Hello hello;
+    private final String peer;
+    private final Frames incoming = new Frames(this::receive);
+    private @Nullable Channel channel;
+    private boolean open;
+    private boolean closed;
+
+    private WireWriter frame = new WireWriter(Frames.HEADER);
+    private long framePatience = NEVER;
+    private long frameDeadline = NEVER;
+    private long pace;
+    private long lastFrame = -FOREVER;
+    private long lastWrite;
+
+    private long peerPatience;
+
+    /** On the loop's {@link SocketLoop#attentive} clock. */
+    private long lastHeard;
+
+    /** Whether the loop has it in its list of links with something to send. */
+    boolean listed;
+
+    SocketLink(SocketLoop loop, Hello hello, String peer) {
+        this.loop = loop;
+        this.hello = hello;
+        this.peer = peer;
+        incoming.limit(FULL_FRAME + MAX_MESSAGE);
+    }
+
+    /** Gives it the socket to close with it, though the greeting on that is still to come. */
+    void attach(Channel socket) {
+        channel = socket;
+    }
+
+    /** Takes over the socket, whose greeting is done, and tells the endpoint. */
+    void open(Channel socket) {
+        socket.pipeline().addLast(this);
+        open = true;
+        lastHeard = loop.attentive();
+        lastWrite = loop.now();
+        try {
+            loop.endpoint().opened(this);
+        } catch (RuntimeException | Error e) {
+            failed(e);
+        }
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    @Override
+    public Hello hello() {
+        return hello;
+    }
+
+    @Override
+    public long patience() {
+        return peerPatience;
+    }
+
+    @Override
+    public void pace(long nanos) {
+        pace = Math.clamp(nanos, 0, FOREVER);
+        hurry(NEVER);
+    }
+
+    @Override
+    public void send(Message message, long patienceNanos) {
+        if (!open) {
+            if (closed) {
+                return;
+            }
+            throw new IllegalStateException("The link to " + peer + " has not opened yet");
+        }
+        int start = frame.size();
+        try {
+            Wire.write(message, frame);
+        } catch (RuntimeException e) {
+            frame.truncate(start);
+            throw e;
+        }
+        if (frame.size() - start > MAX_MESSAGE) {
+            abort(
+                    WARNING,
+                    "a " + message.getClass().getSimpleName() + " is over the limit of " + MAX_MESSAGE + " bytes");
+            return;
+        }
+        // A later message with no less patience has a later deadline, so most need no look at the clock.
+        if (patienceNanos < framePatience || start == Frames.HEADER) {
+            framePatience = Math.max(0, patienceNanos);
+            hurry(loop.now() + Math.min(framePatience, FOREVER));
+        }
+        if (frame.size() >= FULL_FRAME) {
+            flush(loop.now());
+        }
+    }
+
+    /** Sends the pending frame if its time has come. Returns when it will, or {@code Long.MAX_VALUE} for none. */
+    long flushIfDue(long now) {
+        if (due() <= now) {
+            flush(now);
+        }
+        return due();
+    }
+
+    private long due() {
+        return Math.max(frameDeadline, lastFrame + pace);
+    }
+
+    private void hurry(long deadline) {
+        if (frame.size() > Frames.HEADER) {
+            frameDeadline = Math.min(frameDeadline, deadline);
+            loop.flushBy(this, due());
+        }
+    }
+
+    private void flush(long now) {
+        if (frame.size() > Frames.HEADER) {
+            lastFrame = now;
+            write(frame, framePatience, now);
+            discardFrame();
+        }
+    }
+
+    private void discardFrame() {
+        frame.truncate(Frames.HEADER);
+        framePatience = NEVER;
+        frameDeadline = NEVER;
+    }
+
+    private void write(WireWriter bytes, long patience, long now) {
+        if (channel != null) {
+            lastWrite = now;
+            Frames.send(channel, bytes, patience);
+            if (channel.isActive() && Sockets.isBackedUp(channel)) {
+                abort(WARNING, peer + " is not reading what it is sent");
+            }
+        }
+    }
+
+    /** Sends an empty frame. */
+    void beat(long now) {
+        write(new WireWriter(Frames.HEADER), 0, now);
+    }
+
+    /** Called a few times a second, just after the sockets have been read. */
+    void sweep(long now) {
+        if (!open) {
+            return;
+        }
+        if (loop.attentive() - lastHeard >= SILENCE_NANOS) {
+            abort(peer + " has been silent for 4 seconds");
+            return;
+        }
+        if (now - lastWrite >= HEARTBEAT_NANOS) {
+            beat(now);
+        }
+        incoming.trim();
+        if (frame.size() == Frames.HEADER && frame.array().length > Frames.KEPT_BYTES) {
+            frame = new WireWriter(Frames.HEADER);
+        }
+    }
+
+    @Override
+    public void close() {
+        close("closed by this end");
+    }
+
+    private void close(String reason) {
+        if (!open) {
+            abort(reason);
+            return;
+        }
+        flush(loop.now());
+        if (end(reason) && channel != null) {
+            loop.linger(channel.close());
+        }
+    }
+
+    /** Closes without sending anything more. */
+    void abort(String reason) {
+        if (end(reason) && channel != null) {
+            Sockets.abort(channel);
+        }
+    }
+
+    private void abort(System.Logger.Level level, String reason) {
+        SocketLoop.log().log(level, "Closing the link with " + peer + ": " + reason);
+        abort(reason);
+    }
+
+    private boolean end(String reason) {
+        if (closed) {
+            return false;
+        }
+        closed = true;
+        open = false;
+        discardFrame();
+        loop.ended(this, reason);
+        return true;
+    }
+
+    private void receive(long patience, byte[] bytes, int start, int end) {
+        if (start == end) {
+            return;
+        }
+        if (patience < peerPatience) {
+            hurry(loop.now() + Math.min(patience, FOREVER));
+        }
+        peerPatience = patience;
+        WireReader in = new WireReader(bytes, start, end);
+        var endpoint = loop.endpoint();
+        while (open && in.hasMore()) {
+            endpoint.received(this, Wire.read(in));
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+        loop.awake();
+        if (open) {
+            incoming.feed((ByteBuf) bytes);
+        } else {
+            ((ByteBuf) bytes).release();
+        }
+    }
+
+    /** Any bytes are a sign of life, even a part of a TLS record, so a slow link is not taken for a dead one. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        lastHeard = loop.attentive();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof SslCloseCompletionEvent) {
+            channelInactive(context);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        abort(peer + " closed the connection");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        failed(cause instanceof DecoderException && cause.getCause() != null ? cause.getCause() : cause);
+    }
+
+    private void failed(Throwable cause) {
+        if (cause instanceof Error) {
+            open = false;
+            loop.fail(cause);
+        } else if (cause instanceof IOException) {
+            abort("lost " + peer + ": " + cause);
+        } else if (cause instanceof WireException) {
+            abort(WARNING, "malformed input: " + cause.getMessage());
+        } else {
+            SocketLoop.log().log(ERROR, "Closing the link with " + peer + ", whose input could not be handled", cause);
+            close("its input could not be handled: " + cause);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "link with " + peer;
+    }
+}

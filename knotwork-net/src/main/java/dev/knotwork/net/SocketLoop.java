@@ -1,0 +1,348 @@
+package dev.knotwork.net;
+
+import static java.lang.System.Logger.Level.ERROR;
+
+import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Loop;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.DefaultChannelPromise;
+import io.netty.channel.EventLoop;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Loop} on real sockets. One daemon thread owns them and the endpoint. In each turn it reads the sockets, runs
+ * the tasks, ticks the endpoint, and sends the frames that are due.
+ *
+ * <p>An exception from {@code opened} or {@code received} closes that link. One that no link can be blamed for, and any
+ * {@link Error}, ends the loop, because the endpoint's state can no longer be trusted.
+ */
+public final class SocketLoop implements Loop, AutoCloseable {
+    /** Begins the reason for a close that trying again will not cure: wrong credentials, role or version. */
+    public static final String REFUSED = "refused: ";
+
+    private static final int HALT_STATUS = 70;
+    private static final long ORIGIN = System.nanoTime();
+    private static final long SWEEP_NANOS = 100_000_000;
+    private static final long TASK_BUDGET_NANOS = 2_000_000;
+    private static final int TASKS_PER_CLOCK_CHECK = 32;
+    private static final long LONGEST_ATTENTIVE_STEP = 1_000_000_000;
+    private static final long FAREWELL_NANOS = 1_000_000_000;
+
+    /** For each address, how many handshakes in a row it left unanswered. */
+    final Map<Address, Integer> strikes = new HashMap<>();
+
+    private final Credentials credentials;
+    private final SSLContext tls;
+    private final Consumer<Throwable> onFailure;
+    private final Thread thread;
+    private final ManualIoEventLoop io;
+
+    /** Its producers bound it: they are parked calls and log entries, whose numbers are limited. */
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+
+    private final Set<SocketLink> links = new LinkedHashSet<>();
+    private final List<Dialer> dialers = new ArrayList<>();
+    private final List<SocketLink> unflushed = new ArrayList<>();
+    private final List<Runnable> notices = new ArrayList<>();
+    private @Nullable Endpoint endpoint;
+    private @Nullable Throwable failure;
+    private long nextFlush = Long.MAX_VALUE;
+    private long lastSweep = now();
+    private long attentive;
+    private int lingering;
+    private volatile boolean asleep;
+    private volatile boolean stopping;
+
+    private SocketLoop(String name, Credentials credentials, Consumer<Throwable> onFailure) {
+        this.credentials = credentials;
+        this.tls = credentials.sslContext();
+        this.onFailure = onFailure;
+        thread = new FastThreadLocalThread(this::run, name);
+        thread.setDaemon(true);
+        io = new ManualIoEventLoop(thread, Sockets.poller()) {
+            @Override
+            protected boolean canBlock() {
+                return tasks.isEmpty();
+            }
+        };
+    }
+
+    /** Starts a node's loop. If the loop fails it halts the JVM, so that no half-dead node stays in the cluster. */
+    public static SocketLoop start(String name, Credentials credentials, Function<Loop, Endpoint> factory) {
+        return start(name, credentials, factory, failure -> {
+            try {
+                log().log(ERROR, "Halting, because the loop " + name + " failed", failure);
+            } finally {
+                Runtime.getRuntime().halt(HALT_STATUS);
+            }
+        });
+    }
+
+    /**
+     * Starts a loop inside somebody else's program.
+     *
+     * @param factory called on this thread, before the loop's own starts
+     * @param onFailure told what ended the loop, on its thread. Its sockets are then closed, and the endpoint hears no
+     *     more.
+     */
+    public static SocketLoop start(
+            String name, Credentials credentials, Function<Loop, Endpoint> factory, Consumer<Throwable> onFailure) {
+        SocketLoop loop = new SocketLoop(name, credentials, onFailure);
+        try {
+            loop.endpoint = factory.apply(loop);
+        } finally {
+            // Without an endpoint, the thread only gives back the poller.
+            loop.thread.start();
+        }
+        return loop;
+    }
+
+    @Override
+    public long now() {
+        return System.nanoTime() - ORIGIN;
+    }
+
+    /** Runs a task in this turn or the next. Once the loop has stopped, it drops it. */
+    @Override
+    public void execute(Runnable task) {
+        if (!stopping) {
+            tasks.add(task);
+            if (asleep) {
+                asleep = false;
+                io.wakeup();
+            }
+        }
+    }
+
+    @Override
+    public Link connect(Address address, Hello hello) {
+        SocketLink link = new SocketLink(this, hello, address.toString());
+        links.add(link);
+        Dialer dialer = new Dialer(this, link, address);
+        dialers.add(dialer);
+        dialer.start();
+        return link;
+    }
+
+    /** Runs the tasks given so far, closes every link, and waits for the thread to end, unless called on it. */
+    @Override
+    public void close() {
+        execute(() -> stopping = true);
+        if (Thread.currentThread() != thread) {
+            try {
+                thread.join(TimeUnit.NANOSECONDS.toMillis(5 * FAREWELL_NANOS));
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+
+    private void run() {
+        try {
+            if (endpoint != null) {
+                for (long next = 0; !stopping; ) {
+                    next = turn(next);
+                }
+                sayFarewell();
+            }
+        } catch (Throwable e) {
+            fail(e);
+        }
+        try {
+            if (failure != null) {
+                onFailure.accept(failure);
+            }
+        } finally {
+            stopping = true;
+            tasks.clear();
+            var unused = io.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+            while (!io.isTerminated()) {
+                io.runNow();
+            }
+        }
+    }
+
+    /** Takes one turn, sleeping no later than {@code wakeBy}, and returns when the next is needed. */
+    private long turn(long wakeBy) {
+        long wait = deliverNotices() ? 0 : wakeBy - now();
+        if (wait > 0) {
+            asleep = true;
+            io.run(wait);
+            asleep = false;
+        } else {
+            io.runNow();
+        }
+        long now = runTasks();
+        if (failure != null) {
+            return now;
+        }
+        long next = endpoint().tick(now);
+        now = now();
+        if (now >= nextFlush) {
+            flush(now);
+        }
+        if (now - lastSweep >= SWEEP_NANOS) {
+            sweep(now);
+        }
+        return Math.max(0, Math.min(next, Math.min(nextFlush, lastSweep + SWEEP_NANOS)));
+    }
+
+    private boolean deliverNotices() {
+        if (notices.isEmpty()) {
+            return false;
+        }
+        List<Runnable> due = List.copyOf(notices);
+        notices.clear();
+        due.forEach(Runnable::run);
+        return true;
+    }
+
+    /** Stops after a while, so that a flood of tasks cannot keep the loop from its sockets. Returns the time. */
+    private long runTasks() {
+        long start = now();
+        int count = 0;
+        for (Runnable task; !stopping && (task = tasks.poll()) != null; ) {
+            task.run();
+            if (++count % TASKS_PER_CLOCK_CHECK == 0 && now() - start > TASK_BUDGET_NANOS) {
+                break;
+            }
+        }
+        return count == 0 ? start : now();
+    }
+
+    private void flush(long now) {
+        nextFlush = Long.MAX_VALUE;
+        int kept = 0;
+        for (int i = 0; i < unflushed.size(); i++) {
+            SocketLink link = unflushed.get(i);
+            long due = link.flushIfDue(now);
+            link.listed = due != Long.MAX_VALUE;
+            if (link.listed) {
+                unflushed.set(kept++, link);
+                nextFlush = Math.min(nextFlush, due);
+            }
+        }
+        unflushed.subList(kept, unflushed.size()).clear();
+    }
+
+    private void sweep(long now) {
+        attentive += Math.min(now - lastSweep, LONGEST_ATTENTIVE_STEP);
+        lastSweep = now;
+        for (SocketLink link : List.copyOf(links)) {
+            link.sweep(now);
+        }
+        dialers.removeIf(Dialer::sweep);
+    }
+
+    private void sayFarewell() {
+        if (failure == null) {
+            List.copyOf(links).forEach(SocketLink::close);
+            deliverNotices();
+            for (long end = now() + FAREWELL_NANOS; lingering > 0 && now() < end; ) {
+                io.run(SWEEP_NANOS / 10);
+            }
+        }
+    }
+
+    /**
+     * A clock for judging others by. It stands still, after the first second, while this loop is paused or starved, so
+     * the loop reads its sockets many times before it calls anyone silent.
+     */
+    long attentive() {
+        return attentive;
+    }
+
+    /** The poller has returned, so other threads need not wake it. */
+    void awake() {
+        if (asleep) {
+            asleep = false;
+        }
+    }
+
+    void flushBy(SocketLink link, long due) {
+        nextFlush = Math.min(nextFlush, due);
+        if (!link.listed) {
+            link.listed = true;
+            unflushed.add(link);
+        }
+    }
+
+    void ended(SocketLink link, String reason) {
+        links.remove(link);
+        notices.add(() -> endpoint().closed(link, reason));
+    }
+
+    /** Keeps a stopping loop alive for a moment, while a socket sends its last bytes. */
+    void linger(ChannelFuture closing) {
+        lingering++;
+        closing.addListener(done -> lingering--);
+    }
+
+    void fail(Throwable cause) {
+        failure = failure == null ? cause : failure;
+        stopping = true;
+    }
+
+    /** From a listener's thread: takes over a socket that has said Hello and belongs to no loop, and welcomes it. */
+    void adopt(Channel channel, Hello hello) {
+        register(channel).addListener(registered -> {
+            if (!registered.isSuccess() || stopping) {
+                channel.unsafe().closeForcibly();
+                return;
+            }
+            SocketLink link = new SocketLink(this, hello, hello.name() + " at " + channel.remoteAddress());
+            links.add(link);
+            link.attach(channel);
+            link.beat(now());
+            link.open(channel);
+        });
+    }
+
+    ChannelFuture register(Channel channel) {
+        return io.register(new DefaultChannelPromise(channel, io));
+    }
+
+    boolean isStopping() {
+        return stopping;
+    }
+
+    EventLoop io() {
+        return io;
+    }
+
+    Endpoint endpoint() {
+        return Objects.requireNonNull(endpoint);
+    }
+
+    Credentials credentials() {
+        return credentials;
+    }
+
+    SSLContext tls() {
+        return tls;
+    }
+
+    /** The platform's logger, since SLF4J would warn in a client program that has no provider for it. */
+    static System.Logger log() {
+        return System.getLogger(SocketLoop.class.getName());
+    }
+}

@@ -1,0 +1,91 @@
+package dev.knotwork.net;
+
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslHandler;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
+
+/** How Netty is set up: the transport, its memory, and TLS. */
+final class Sockets {
+    /** Epoll has timers finer than a millisecond. Loading it makes a JVM warn, unless native access was enabled. */
+    private static final boolean EPOLL = Sockets.class.getModule().isNativeAccessEnabled() && Epoll.isAvailable();
+
+    /** The classic pool, in chunks of 2 MB, since the adaptive one has been reported to run out of memory. */
+    private static final PooledByteBufAllocator ALLOCATOR =
+            new PooledByteBufAllocator(true, 8, 8, 8192, 8, 64, 16, false);
+
+    private static final long MEMORY = Runtime.getRuntime().maxMemory();
+
+    /** The most that one link may have waiting for its peer to read. */
+    static final int BACKLOG_LIMIT = Math.clamp(MEMORY / 4, 64 << 20, 512 << 20);
+
+    /** The same, once all links together take half as much memory as the heap may. */
+    private static final int CROWDED_BACKLOG_LIMIT = 8 << 20;
+
+    private Sockets() {}
+
+    static IoHandlerFactory poller() {
+        return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    }
+
+    static SocketChannel newSocket() {
+        return EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
+    }
+
+    static ServerSocketChannel newServerSocket() {
+        return EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+    }
+
+    static void configure(SocketChannel channel) {
+        channel.config()
+                .setTcpNoDelay(true)
+                .setAllocator(ALLOCATOR)
+                .setConnectTimeoutMillis(0)
+                .setWriteBufferWaterMark(new WriteBufferWaterMark(BACKLOG_LIMIT, BACKLOG_LIMIT))
+                // A few reads for each socket in a turn, so that one busy peer cannot hold up the others.
+                .setRecvByteBufAllocator(
+                        new AdaptiveRecvByteBufAllocator(8192, 8192, 256 * 1024).maxMessagesPerRead(4));
+    }
+
+    static boolean isBackedUp(Channel channel) {
+        long room = channel.bytesBeforeUnwritable();
+        return BACKLOG_LIMIT - room > CROWDED_BACKLOG_LIMIT
+                && (room == 0 || ALLOCATOR.metric().usedDirectMemory() > MEMORY / 2);
+    }
+
+    /** Mutual TLS 1.3. Its time limits are left to the loop, whose clock allows for its own pauses. */
+    static SslHandler tls(SSLContext context, boolean caller) {
+        SSLEngine engine = context.createSSLEngine();
+        engine.setUseClientMode(caller);
+        SSLParameters parameters = new SSLParameters(new String[] {"TLS_AES_128_GCM_SHA256"}, new String[] {"TLSv1.3"});
+        parameters.setNamedGroups(new String[] {"x25519"});
+        parameters.setNeedClientAuth(true);
+        engine.setSSLParameters(parameters);
+        SslHandler handler = new SslHandler(engine);
+        handler.setHandshakeTimeoutMillis(0);
+        // Closing a socket with unread bytes resets it, which could destroy our last frame on its way.
+        handler.setCloseNotifyReadTimeoutMillis(1000);
+        return handler;
+    }
+
+    /** Closes at once, without the farewell of TLS, which would wait behind whatever is unsent. */
+    static void abort(Channel channel) {
+        ChannelHandlerContext first = channel.pipeline().firstContext();
+        var unused = first == null ? channel.close() : first.close();
+    }
+}

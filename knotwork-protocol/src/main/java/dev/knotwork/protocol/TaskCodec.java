@@ -1,0 +1,89 @@
+package dev.knotwork.protocol;
+
+import dev.knotwork.values.Key;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A list of tasks. Each routine is spelt out where it first appears and numbered after that, and so is shared. */
+final class TaskCodec {
+    private static final int NO_TICKET = 0;
+    private static final int SAME_JOB = 1;
+    private static final int NEW_JOB = 2;
+
+    private record Origin(Key bundle, String routine) {}
+
+    private TaskCodec() {}
+
+    static void write(List<Task> tasks, WireWriter out) {
+        out.number(tasks.size());
+        Map<Origin, Integer> numbers = new HashMap<>();
+        Task previous = null;
+        int number = 0;
+        long job = 0;
+        for (Task task : tasks) {
+            if (previous != null
+                    && previous.routine().equals(task.routine())
+                    && previous.bundle().equals(task.bundle())) {
+                out.number(number);
+            } else {
+                number = writeOrigin(new Origin(task.bundle(), task.routine()), numbers, out);
+            }
+            previous = task;
+            out.bytes(task.arguments());
+            out.number(task.depth());
+            job = writeTicket(task.ticket(), job, out);
+        }
+    }
+
+    private static int writeOrigin(Origin origin, Map<Origin, Integer> numbers, WireWriter out) {
+        Integer known = numbers.putIfAbsent(origin, numbers.size());
+        int number = known == null ? numbers.size() - 1 : known;
+        out.number(number);
+        if (known == null) {
+            out.key(origin.bundle());
+            out.text(origin.routine());
+        }
+        return number;
+    }
+
+    private static long writeTicket(@Nullable Ticket ticket, long lastJob, WireWriter out) {
+        if (ticket == null) {
+            out.tag(NO_TICKET);
+            return lastJob;
+        }
+        if (ticket.job() == lastJob) {
+            out.tag(SAME_JOB);
+        } else {
+            out.tag(NEW_JOB);
+            out.number(ticket.job());
+        }
+        out.number(ticket.index());
+        return ticket.job();
+    }
+
+    static List<Task> read(WireReader in) {
+        int count = in.count();
+        List<Task> tasks = new ArrayList<>(count);
+        List<Origin> origins = new ArrayList<>();
+        long job = 0;
+        for (int i = 0; i < count; i++) {
+            int number = in.below(origins.size() + 1);
+            if (number == origins.size()) {
+                origins.add(new Origin(in.key(), in.text()));
+            }
+            Origin origin = origins.get(number);
+            byte[] arguments = in.bytes();
+            int depth = in.integer();
+            int form = in.below(NEW_JOB + 1);
+            if (form == NEW_JOB) {
+                job = in.number();
+            }
+            Ticket ticket = form == NO_TICKET ? null : new Ticket(job, in.integer());
+            tasks.add(new Task(origin.bundle(), origin.routine(), arguments, depth, ticket));
+        }
+        return tasks;
+    }
+}
