@@ -29,6 +29,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
         subcommands = {
             UpCommand.class,
             DownCommand.class,
+            HubCommand.class,
+            CredentialsCommand.class,
             HelpCommand.class,
         })
 public final class Main {

@@ -1,0 +1,90 @@
+package dev.knotwork.cli;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.net.Credentials;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** What the commands that run one node in the foreground have in common. */
+abstract class NodeCommand implements Callable<Integer> {
+    static final Logger LOG = LoggerFactory.getLogger("dev.knotwork.Node");
+
+    @Mixin
+    ClusterOptions cluster = new ClusterOptions();
+
+    @Option(names = "--name", paramLabel = "NAME", description = "The node's name, unique in its cluster.")
+    private @Nullable String name;
+
+    @Option(names = "--verbose", description = "Logs in detail.")
+    private boolean verbose;
+
+    /** A temporary cluster's parent holds the other end of standard input, which the kernel closes however it ends. */
+    @Option(names = "--exit-with-parent", hidden = true)
+    private boolean exitWithParent;
+
+    private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+
+    /** Starts the node, passing each part to {@link #keep}. */
+    abstract void start(Credentials credentials) throws IOException;
+
+    @Override
+    public final Integer call() throws IOException, InterruptedException {
+        Logging.forNode(verbose);
+        if (exitWithParent) {
+            InputStream parent = System.in;
+            System.setIn(InputStream.nullInputStream());
+            Thread.ofPlatform().name("parent").daemon().start(() -> haltAtEndOf(parent));
+        }
+        Credentials credentials = Credentials.find();
+        if (!credentials.isNode()) {
+            throw new KnotworkException(credentials.path() + " holds a client's credentials. Set "
+                    + Credentials.VARIABLE + " to the node folder that `knotwork credentials` made.");
+        }
+        Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "stop"));
+        start(credentials);
+        new CountDownLatch(1).await();
+        return 0;
+    }
+
+    final String nameOr(String usual) {
+        if (name != null && !name.matches("[\\w.:@-]{1,64}")) {
+            throw new KnotworkException("--name takes up to 64 letters, digits and any of . : @ _ -");
+        }
+        return name == null ? usual : name;
+    }
+
+    /** Closes the part when the process is asked to stop, before any that was kept earlier. */
+    final synchronized <T extends AutoCloseable> T keep(T part) {
+        parts.push(part);
+        return part;
+    }
+
+    private synchronized void stop() {
+        for (AutoCloseable part : parts) {
+            try {
+                part.close();
+            } catch (Exception e) {
+                LOG.warn("Could not stop cleanly", e);
+            }
+        }
+    }
+
+    private static void haltAtEndOf(InputStream parent) {
+        try {
+            parent.transferTo(OutputStream.nullOutputStream());
+        } catch (IOException e) {
+            LOG.warn("Lost touch with the parent process", e);
+        }
+        Runtime.getRuntime().halt(0);
+    }
+}
