@@ -1,5 +1,7 @@
 package dev.knotwork;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Lets a type be an argument or a result, by mapping it to a type that already can.
  *
@@ -10,7 +12,7 @@ package dev.knotwork;
  * @param <T> the type to support
  * @param <U> the supported type that stands for it
  */
-public interface Codec<T, U> {
+public interface Codec<T, U extends @Nullable Object> {
     /** Must keep everything that a function can observe: values with the same encoding share their results. */
     U encode(T value);
 

@@ -1,8 +1,5 @@
 package dev.knotwork.values;
 
-import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 
 /** The name of a saved value: the first 128 bits of a SHA-256 digest. Every bit is uniformly random. */
@@ -14,13 +11,7 @@ public record Key(long high, long low) {
 
     /** The key of a call. */
     public static Key ofCall(Key function, byte[] arguments) {
-        MessageDigest digest = sha256();
-        digest.update(ByteBuffer.allocate(BYTES)
-                .putLong(function.high)
-                .putLong(function.low)
-                .array());
-        ByteBuffer hash = ByteBuffer.wrap(digest.digest(arguments));
-        return new Key(hash.getLong(), hash.getLong());
+        return Sha256.hash(function, arguments);
     }
 
     /** The key of bytes that are named by what they hold. */
@@ -46,13 +37,5 @@ public record Key(long high, long low) {
     @Override
     public String toString() {
         return HexFormat.of().toHexDigits(high) + HexFormat.of().toHexDigits(low);
-    }
-
-    private static MessageDigest sha256() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException(e);
-        }
     }
 }

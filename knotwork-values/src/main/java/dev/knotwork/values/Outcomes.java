@@ -1,39 +1,108 @@
 package dev.knotwork.values;
 
-import java.nio.charset.StandardCharsets;
+import dev.knotwork.KnotworkException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.concurrent.CancellationException;
 
 /** What can be told about an encoded outcome, or made into one, without the user's classes. */
 public final class Outcomes {
-    private static final byte FAILURE = -1;
+    private static final int MAX_MESSAGE_CHARS = 30_000;
 
     private Outcomes() {}
 
     /** Whether this is a failure of circumstance, which must never be saved. */
     public static boolean isFailure(byte[] outcome) {
-        return outcome[0] == FAILURE;
+        return Envelope.isFailed(outcome);
+    }
+
+    /** Whether the call threw, be it a saved exception or a failure of circumstance. */
+    public static boolean isThrown(byte[] outcome) {
+        return Envelope.kind(outcome) != Envelope.VALUE;
+    }
+
+    /** Whether the bytes only name stored content, so that decoding them blocks while it is fetched. */
+    public static boolean isSpilled(byte[] encoded) {
+        return Envelope.isSpilled(encoded);
     }
 
     /** A failure of circumstance that decodes, under any signature, to a {@code KnotworkException}. */
     public static byte[] failure(String message) {
-        byte[] text = message.getBytes(StandardCharsets.UTF_8);
-        byte[] outcome = new byte[text.length + 1];
-        outcome[0] = FAILURE;
-        System.arraycopy(text, 0, outcome, 1, text.length);
-        return outcome;
+        return Thrown.writeAll(
+                new ByteSink(null, Envelope.FAILED, ChunkStore.MAX_BYTES),
+                List.of(Thrown.failure(Preview.clip(message, MAX_MESSAGE_CHARS))));
     }
 
-    /** Not written yet. */
+    /**
+     * Whether another try might not throw this: it, a cause or a suppressed exception is an {@code Error}, is the
+     * system's own, or comes from I/O, interruption or a timeout.
+     */
     public static boolean isCircumstance(Throwable thrown) {
-        throw new UnsupportedOperationException("not written yet");
+        Set<Throwable> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        Queue<Throwable> open = new ArrayDeque<>(List.of(thrown));
+        for (Throwable next; (next = open.poll()) != null; ) {
+            if (seen.add(next)) {
+                if (isCircumstanceItself(next) || seen.size() > Throwables.MAX_THROWABLES) {
+                    return true;
+                }
+                Optional.ofNullable(next.getCause()).ifPresent(open::add);
+                Collections.addAll(open, next.getSuppressed());
+            }
+        }
+        return false;
     }
 
-    /** Not written yet. */
+    /** One line for a result. For an exception, its class and message, then its trace and causes on further lines. */
     public static String describe(byte[] outcome) {
-        throw new UnsupportedOperationException("not written yet");
+        if (!isThrown(outcome)) {
+            return Envelope.isSpilled(outcome) ? "a large result" : "a result of " + outcome.length + " bytes";
+        }
+        if (Envelope.isSpilled(outcome)) {
+            return "a large exception";
+        }
+        List<Thrown> all = Thrown.readAll(new ByteSource(outcome));
+        StringJoiner text = new StringJoiner("\n");
+        Set<Integer> shown = new HashSet<>();
+        for (int at = 0; at >= 0 && shown.add(at); at = all.get(at).cause()) {
+            text.add((at == 0 ? "" : "Caused by: ") + all.get(at));
+            all.get(at).frames().forEach(frame -> text.add("\tat " + frame));
+        }
+        return text.toString();
     }
 
-    /** Not written yet. */
-    public static java.util.List<Key> namedContent(byte[] encoded) {
-        throw new UnsupportedOperationException("not written yet");
+    /**
+     * The keys of the {@link Manifest}s that an outcome, or a list of arguments, needs. Given a chunk of content
+     * instead, it never throws, but may by chance return keys that name nothing.
+     */
+    public static List<Key> namedContent(byte[] encoded) {
+        return Envelope.names(encoded);
+    }
+
+    static boolean isCircumstanceItself(Throwable thrown) {
+        if (thrown instanceof Error
+                || thrown instanceof KnotworkException
+                || thrown instanceof IOException
+                || thrown instanceof UncheckedIOException
+                || thrown instanceof InterruptedException
+                || thrown instanceof CancellationException) {
+            return true;
+        }
+        // Libraries have timeouts of their own, and JDBC reports a lost connection without an IOException.
+        for (Class<?> type = thrown.getClass(); type != Throwable.class; type = type.getSuperclass()) {
+            String name = type.getName();
+            if (name.endsWith("TimeoutException") || name.equals("java.sql.SQLException")) {
+                return true;
+            }
+        }
+        return false;
     }
 }

@@ -1,13 +1,40 @@
 package dev.knotwork.values;
 
 import java.lang.reflect.Method;
+import org.jspecify.annotations.Nullable;
 
-/** Encodes the values of one class loader's program. Signatures only: the encoding is not written yet. */
-@SuppressWarnings({"UnusedVariable", "DoNotCallSuggester"})
+/** Encodes the values of one program. Keep one for each class loader: it holds the content of {@code Ref}s. */
 public final class Values {
-    public Values(ClassLoader loader, ChunkStore store) {}
+    /** The limit on a list of arguments, or on a result, not counting the content of its {@code Ref}s. */
+    static final long MAX_VALUE_BYTES = 256L << 20;
+
+    /** The limit on the content of one {@code Ref}: a gigabyte of data, and room to describe it. */
+    static final long MAX_CONTENT_BYTES = 1100L << 20;
+
+    final ChunkStore store;
+    final Forms forms;
+    final Refs refs;
+
+    public Values(ClassLoader loader, ChunkStore store) {
+        this.store = store;
+        this.forms = new Forms(loader);
+        this.refs = new Refs(this);
+    }
 
     public Signature signature(Method method) {
-        throw new UnsupportedOperationException("not written yet");
+        return new MethodSignature(this, method);
+    }
+
+    /**
+     * Stores a value as it is now, and returns a small stand-in that may take its place as an argument whose type is
+     * not primitive. The stand-in decodes to the value itself, fetched once and shared like the content of a {@code
+     * Ref}.
+     */
+    public Object byDigest(@Nullable Object value) {
+        try {
+            return new Refs.StandIn(Depth.walk(() -> refs.store(value, 0)));
+        } catch (RuntimeException e) {
+            throw Refusal.explain("Cannot send a captured value", e);
+        }
     }
 }

@@ -1,0 +1,78 @@
+package dev.knotwork.values;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The mirror of {@link Encoder}. */
+final class Decoder extends ByteSource {
+    final Values values;
+    private int depth;
+    private int mutablesRead;
+    private @Nullable List<@Nullable Object> remembered;
+    private @Nullable List<Form> classes;
+
+    Decoder(Values values, byte[] encoded) {
+        super(encoded, values.store);
+        this.values = values;
+    }
+
+    /** A count that stands still for as long as all that is read is deeply immutable. */
+    int mutablesRead() {
+        return mutablesRead;
+    }
+
+    @Nullable
+    Object read(Slot slot) {
+        if (slot.primitive != null) {
+            return slot.primitive.read(this);
+        }
+        long start = position();
+        int tag = readByte();
+        if (tag == Form.NULL) {
+            return null;
+        }
+        if (tag == Form.AGAIN) {
+            mutablesRead++;
+            return remembered().get(readInt());
+        }
+        Form form = switch (tag) {
+            case Form.DECLARED -> slot.bind(slot.type, values.forms).form();
+            case Form.NAMED -> readClass();
+            default -> Forms.builtIn(tag);
+        };
+        Depth.check(++depth);
+        Object value = form.read(this, slot);
+        depth--;
+        if (form.nature == Form.Nature.MUTABLE) {
+            mutablesRead++;
+        }
+        if (form.isRemembered(value, start)) {
+            remembered().add(value);
+        }
+        return value;
+    }
+
+    private List<@Nullable Object> remembered() {
+        if (remembered == null) {
+            remembered = new ArrayList<>();
+        }
+        return remembered;
+    }
+
+    private Form readClass() {
+        if (classes == null) {
+            classes = new ArrayList<>();
+        }
+        int index = readInt();
+        if (index >= 0) {
+            return classes.get(index);
+        }
+        Form form = values.forms.bind(values.forms.load(readString())).form();
+        if (form.shape() != readInt()) {
+            throw new Refusal("it was made with a different version of " + form.type.getTypeName());
+        }
+        classes.add(form);
+        return form;
+    }
+}

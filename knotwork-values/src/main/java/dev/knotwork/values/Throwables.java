@@ -1,0 +1,183 @@
+package dev.knotwork.values;
+
+import dev.knotwork.values.ScalarForms.ClassName;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Takes an exception apart into {@link Thrown}s, and puts it together again without running its constructors. */
+final class Throwables {
+    /** How many causes and suppressed exceptions one outcome can hold. */
+    static final int MAX_THROWABLES = 1000;
+
+    private static final Field DETAIL = RawObjects.field(Throwable.class, "detailMessage");
+
+    /** A class's own fields, and whether it computes its message. */
+    private record Layout(Map<String, Field> fields, boolean ownMessage) {}
+
+    private static final ClassValue<Layout> LAYOUTS = new ClassValue<>() {
+        @Override
+        protected Layout computeValue(Class<?> type) {
+            Map<String, Field> fields = new TreeMap<>();
+            // A NullPointerException's fields only cache its helpful message, which is carried as a plain one.
+            for (Class<?> owner = type;
+                    owner != Throwable.class && owner != NullPointerException.class;
+                    owner = owner.getSuperclass()) {
+                for (Field field : owner.getDeclaredFields()) {
+                    if (!Modifier.isStatic(field.getModifiers())) {
+                        fields.put(owner.getName() + "." + field.getName(), field);
+                    }
+                }
+            }
+            Class<?> source =
+                    RawObjects.reflect(() -> type.getMethod("getMessage")).getDeclaringClass();
+            return new Layout(fields, source != Throwable.class && source != NullPointerException.class);
+        }
+    };
+
+    private final Values values;
+    private final List<Throwable> found = new ArrayList<>();
+    private final Map<Throwable, Integer> positions = new IdentityHashMap<>();
+    private @Nullable String leftOut;
+
+    private Throwables(Values values) {
+        this.values = values;
+    }
+
+    static byte[] encode(Values values, Throwable thrown, String call) {
+        try {
+            return new Throwables(values).takeApart(thrown, call);
+        } catch (RuntimeException | Error problem) {
+            String why = problem instanceof Refusal ? problem.getMessage() : problem.toString();
+            return Outcomes.failure(
+                    call + " threw a " + thrown.getClass().getName() + " that cannot be passed on: " + why);
+        }
+    }
+
+    static Throwable decode(Values values, byte[] outcome) {
+        List<Thrown> all = Thrown.readAll(new ByteSource(outcome, values.store));
+        try {
+            return rebuild(values, all, Traces.here()).getFirst();
+        } catch (Refusal refusal) {
+            throw new Refusal("it threw " + all.getFirst() + ", but " + refusal.getMessage());
+        }
+    }
+
+    private byte[] takeApart(Throwable thrown, String call) {
+        positionOf(thrown);
+        List<Thrown> all = new ArrayList<>();
+        for (int i = 0; i < found.size(); i++) {
+            all.add(describe(found.get(i), i == 0 ? call : null));
+        }
+        if (leftOut != null) {
+            checkMessages(all, leftOut);
+        }
+        int kind = found.stream().anyMatch(Outcomes::isCircumstanceItself) ? Envelope.FAILED : Envelope.THROWN;
+        return Thrown.writeAll(new Encoder(values, kind), all);
+    }
+
+    /** A field of an unsupported type is left null, unless the message depends on it. */
+    private void checkMessages(List<Thrown> all, String field) {
+        List<Throwable> copies = rebuild(values, all, List.of());
+        try {
+            if (IntStream.range(0, all.size())
+                    .allMatch(i -> Objects.equals(
+                            copies.get(i).getMessage(), all.get(i).message()))) {
+                return;
+            }
+        } catch (RuntimeException _) {
+            // Its getMessage tripped over the null.
+        }
+        throw new Refusal("its message, '" + all.getFirst().message() + "', needs the field " + field);
+    }
+
+    private int positionOf(Throwable throwable) {
+        return positions.computeIfAbsent(throwable, _ -> {
+            if (found.size() == MAX_THROWABLES) {
+                throw new Refusal("it has more than " + MAX_THROWABLES + " causes and suppressed exceptions");
+            }
+            found.add(throwable);
+            return found.size() - 1;
+        });
+    }
+
+    private Thrown describe(Throwable throwable, @Nullable String call) {
+        Layout layout = LAYOUTS.get(throwable.getClass());
+        Map<String, byte[]> fields = new TreeMap<>();
+        Map<String, Integer> links = new TreeMap<>();
+        layout.fields.forEach((name, field) -> {
+            Object value = RawObjects.get(field, throwable);
+            if (value instanceof Throwable linked) {
+                links.put(name, positionOf(linked));
+            } else if (value != null) {
+                try {
+                    fields.put(name, encodeField(value instanceof Class<?> type ? new ClassName(type) : value));
+                } catch (Refusal refusal) {
+                    leftOut = name + ", and " + refusal.getMessage();
+                }
+            }
+        });
+        String message = throwable.getMessage();
+        Throwable cause = throwable.getCause();
+        return new Thrown(
+                throwable.getClass().getName(),
+                message,
+                layout.ownMessage ? (String) RawObjects.get(DETAIL, throwable) : message,
+                Traces.leaving(throwable.getStackTrace(), call),
+                cause == null ? -1 : positionOf(cause),
+                Arrays.stream(throwable.getSuppressed()).map(this::positionOf).toList(),
+                fields,
+                links);
+    }
+
+    private byte[] encodeField(Object value) {
+        return Depth.walk(() -> {
+            Encoder out = new Encoder(values, Envelope.VALUE);
+            out.write(value, Slot.ANY);
+            return out.finish();
+        });
+    }
+
+    private static List<Throwable> rebuild(Values values, List<Thrown> all, List<StackTraceElement> caller) {
+        List<Throwable> made = new ArrayList<>();
+        for (Thrown thrown : all) {
+            Class<? extends Throwable> type = values.forms.load(thrown.type()).asSubclass(Throwable.class);
+            Throwable throwable = RawObjects.throwable(type, thrown.detail());
+            List<StackTraceElement> below = made.isEmpty() ? caller : List.of();
+            throwable.setStackTrace(
+                    Stream.concat(thrown.frames().stream(), below.stream()).toArray(StackTraceElement[]::new));
+            made.add(throwable);
+        }
+        for (int i = 0; i < all.size(); i++) {
+            Thrown thrown = all.get(i);
+            Throwable throwable = made.get(i);
+            thrown.fields().forEach((name, encoded) -> {
+                Object value = Depth.<@Nullable Object>walk(() -> new Decoder(values, encoded).read(Slot.ANY));
+                set(throwable, name, value instanceof ClassName named ? named.type() : value);
+            });
+            thrown.links().forEach((name, position) -> set(throwable, name, made.get(position)));
+            if (thrown.cause() >= 0 && throwable.getCause() != made.get(thrown.cause())) {
+                throwable.initCause(made.get(thrown.cause()));
+            }
+            thrown.suppressed().forEach(position -> throwable.addSuppressed(made.get(position)));
+        }
+        return made;
+    }
+
+    private static void set(Throwable throwable, String name, @Nullable Object value) {
+        Field field = LAYOUTS.get(throwable.getClass()).fields.get(name);
+        if (field == null) {
+            throw new Refusal("this version of its class has no field " + name);
+        }
+        RawObjects.set(field, throwable, value);
+    }
+}
