@@ -18,6 +18,7 @@
     <module>knotwork-worker</module>
     <module>knotwork-hub</module>
     <module>knotwork-coordinator</module>
+    <module>knotwork-session</module>
     <module>knotwork-client</module>
     <module>knotwork-stress</module>
     <module>knotwork-cli</module>

@@ -27,7 +27,7 @@
     </dependency>
     <dependency>
       <groupId>dev.knotwork</groupId>
-      <artifactId>knotwork-client</artifactId>
+      <artifactId>knotwork-session</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

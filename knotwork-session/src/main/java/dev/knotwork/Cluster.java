@@ -1,0 +1,208 @@
+package dev.knotwork;
+
+import dev.knotwork.client.Call;
+import dev.knotwork.client.Caller;
+import dev.knotwork.client.Session;
+import dev.knotwork.net.Credentials;
+import dev.knotwork.protocol.Address;
+import java.io.Serializable;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.NullMarked;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection to a cluster, through which any Java program makes top-level calls. Its calls form one run, and any
+ * number of threads may share it.
+ *
+ * {@snippet :
+ * try (Cluster cluster = Cluster.connect("risk1:7400,risk2:7400")) {
+ *     double one = cluster.call(() -> value(portfolio, scenario));
+ *     List<Double> all = cluster.map(portfolios, p -> value(p, scenario));
+ * }
+ * }
+ *
+ * <p>A lambda runs on a worker, with the program's class path, which is uploaded at the first call. It may capture
+ * supported values only, and not {@code this}. What it throws is thrown here.
+ */
+@NullMarked
+public final class Cluster implements AutoCloseable {
+    /** A lambda to run on the cluster. */
+    @FunctionalInterface
+    public interface Work<R extends @Nullable Object, E extends Exception> extends Serializable {
+        R get() throws E;
+    }
+
+    /** A lambda, or a reference to a static method, to run on the cluster for each item. */
+    @FunctionalInterface
+    public interface ItemWork<T extends @Nullable Object, R extends @Nullable Object, E extends Exception>
+            extends Serializable {
+        R apply(T item) throws E;
+    }
+
+    private final Session session;
+    private final Caller caller;
+    private final boolean patient;
+
+    private Cluster(Session session, boolean patient) {
+        this.session = session;
+        this.caller = new Caller(session);
+        this.patient = patient;
+    }
+
+    /**
+     * Connects with the credentials that {@code KNOTWORK_CREDENTIALS} names, if it is set.
+     *
+     * @param addresses {@code host:port[,host:port...]}
+     * @throws KnotworkException within a few seconds, if the cluster is out of reach or refuses the credentials
+     */
+    public static Cluster connect(String addresses) {
+        return at(addresses).connect();
+    }
+
+    /** Connects to any of these addresses, or with none, to those in {@code KNOTWORK_CLUSTER}. */
+    public static Cluster connect(String... addresses) {
+        return connect(List.of(addresses));
+    }
+
+    /** Connects to any of these addresses, or with none, to those in {@code KNOTWORK_CLUSTER}. */
+    public static Cluster connect(List<String> addresses) {
+        String all = addresses.isEmpty() ? System.getenv("KNOTWORK_CLUSTER") : String.join(",", addresses);
+        if (all == null) {
+            throw new KnotworkException("No cluster is named. Give host:port[,host:port...], or set KNOTWORK_CLUSTER.");
+        }
+        return connect(all);
+    }
+
+    /** Connects with the credentials in a folder. */
+    public static Cluster connect(String addresses, Path credentials) {
+        return at(addresses).credentials(credentials).connect();
+    }
+
+    /** Starts to describe a connection that needs more than an address. */
+    public static Builder at(String addresses) {
+        return new Builder(Address.parseAll(addresses));
+    }
+
+    /**
+     * Makes one call, and waits for its result.
+     *
+     * @throws BusyException if the cluster is overloaded, and did not accept it
+     */
+    @SuppressWarnings("unchecked")
+    public <R extends @Nullable Object, E extends Exception> R call(Work<R, E> work) throws E {
+        return (R) caller.submit(work).result();
+    }
+
+    /**
+     * Makes one call, and returns once the cluster has accepted it. It then finishes even if this program dies.
+     *
+     * @throws BusyException if the cluster is overloaded, and did not accept it
+     */
+    @SuppressWarnings("unchecked")
+    public <R extends @Nullable Object> CompletableFuture<R> submit(Work<R, ?> work) {
+        Call call = caller.submit(work);
+        call.awaitAcceptance();
+        return (CompletableFuture<R>) call.future();
+    }
+
+    /**
+     * Makes a call for each item, in batches and at the cluster's pace. If several throw, the first in order is thrown.
+     *
+     * @return a new mutable list of the results, in the order of the items
+     */
+    public <T extends @Nullable Object, R extends @Nullable Object, E extends Exception> List<R> map(
+            Collection<? extends T> items, ItemWork<? super T, ? extends R, E> work) throws E {
+        List<R> results = new ArrayList<>(items.size());
+        this.<T, R, E>map(items, work, (_, result) -> results.add(result));
+        return results;
+    }
+
+    /**
+     * Makes a call for each of any number of items, in bounded memory. Items are read as there is room for them.
+     *
+     * @param results is given each item and its result, in order, on this thread
+     */
+    @SuppressWarnings("unchecked")
+    public <T extends @Nullable Object, R extends @Nullable Object, E extends Exception> void map(
+            Iterable<? extends T> items,
+            ItemWork<? super T, ? extends R, E> work,
+            BiConsumer<? super T, ? super R> results)
+            throws E {
+        caller.<T>stream(items, work, patient, (item, result) -> results.accept(item, (R) result));
+    }
+
+    /** The id by which {@code knotwork runs}, {@code attach}, {@code logs} and {@code cancel} know this run. */
+    public String runId() {
+        return session.id();
+    }
+
+    /** How many calls have been answered so far, in any order. */
+    public long answered() {
+        return session.answered();
+    }
+
+    /** The longest that the run has gone from one answer to the next with calls outstanding. */
+    public Duration longestStall() {
+        return session.longestStall();
+    }
+
+    /** Drops the run's unfinished calls, which fail here at once, as does any later one. Saved results stay. */
+    public void cancel() {
+        session.cancel();
+    }
+
+    /** Disconnects. Calls that are still waiting fail here, but the cluster finishes those that it has accepted. */
+    @Override
+    public void close() {
+        session.close();
+    }
+
+    /** How to connect. */
+    public static final class Builder {
+        private final List<Address> addresses;
+        private @Nullable Path credentials;
+        private String name = System.getProperty("sun.java.command", "").split(" ", 2)[0];
+        private boolean waitWhenBusy = true;
+        private Consumer<String> notices = Session.STANDARD_ERROR;
+
+        private Builder(List<Address> addresses) {
+            this.addresses = addresses;
+        }
+
+        /** The folder of credentials. By default it is the one that {@code KNOTWORK_CREDENTIALS} names. */
+        public Builder credentials(Path folder) {
+            credentials = folder;
+            return this;
+        }
+
+        /** What the list of runs calls this one. By default it is the program's main class or jar. */
+        public Builder name(String runName) {
+            name = runName;
+            return this;
+        }
+
+        /** Whether {@code map} waits and tries again when the cluster is busy, as by default, or else throws. */
+        public Builder waitWhenBusy(boolean wait) {
+            waitWhenBusy = wait;
+            return this;
+        }
+
+        /** Takes the lines that say why calls are waiting. By default they go to standard error. */
+        public Builder notices(Consumer<String> listener) {
+            notices = listener;
+            return this;
+        }
+
+        public Cluster connect() {
+            Credentials found = credentials == null ? Credentials.find() : Credentials.load(credentials);
+            return new Cluster(Session.connect(addresses, found, name, notices), waitWhenBusy);
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package dev.knotwork.client;
+
+import dev.knotwork.BusyException;
+import dev.knotwork.KnotworkException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/** Brings what happened on another thread to the caller's. */
+public final class Blocking {
+    private Blocking() {}
+
+    /** Waits for a future that the loop completes. A failure is made anew, so that its trace shows the caller. */
+    static <T extends @Nullable Object> T get(Future<T> future) {
+        try {
+            return future.state() == Future.State.SUCCESS ? future.resultNow() : future.get();
+        } catch (InterruptedException e) {
+            throw interrupted(e);
+        } catch (ExecutionException e) {
+            Throwable cause = e.getCause() == null ? e : e.getCause();
+            String message = String.valueOf(cause.getMessage());
+            throw cause instanceof BusyException ? new BusyException(message) : new KnotworkException(message);
+        }
+    }
+
+    public static KnotworkException interrupted(InterruptedException cause) {
+        Thread.currentThread().interrupt();
+        return new KnotworkException("Interrupted while waiting for the cluster. Accepted calls still finish.", cause);
+    }
+
+    /** Throws it as it is, checked or not, as the call would have on this machine. */
+    @SuppressWarnings("unchecked")
+    public static <T extends Throwable> RuntimeException rethrow(Throwable thrown) throws T {
+        throw (T) thrown;
+    }
+}

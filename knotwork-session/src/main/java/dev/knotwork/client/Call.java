@@ -1,0 +1,112 @@
+package dev.knotwork.client;
+
+import dev.knotwork.BusyException;
+import dev.knotwork.KnotworkException;
+import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.Ticket;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.Signature;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/** One top-level call, from its encoding to its answer. Its futures complete on the loop's thread. */
+public final class Call {
+    private final Key bundle;
+    private final String routine;
+    private final Signature signature;
+    private final byte[] arguments;
+    private final CompletableFuture<@Nullable Void> accepted = new CompletableFuture<>();
+    private final CompletableFuture<byte[]> outcome = new CompletableFuture<>();
+
+    /** When the cluster is busy it waits and tries again, where another call would get a {@link BusyException}. */
+    boolean patient;
+
+    @Nullable
+    Window window;
+
+    /** When the loop first saw it. */
+    long since;
+
+    /** Encodes the arguments, which can block. */
+    public Call(Key bundle, String routine, Signature signature, @Nullable Object[] arguments) {
+        this.bundle = bundle;
+        this.routine = routine;
+        this.signature = signature;
+        this.arguments = signature.encodeArguments(arguments);
+    }
+
+    public byte[] arguments() {
+        return arguments;
+    }
+
+    public boolean isDone() {
+        return outcome.isDone();
+    }
+
+    public void awaitAcceptance() {
+        Blocking.get(accepted);
+    }
+
+    /** Waits for the answer, and returns a fresh copy of the result or throws what the call threw. */
+    public @Nullable Object result() {
+        byte[] bytes = Blocking.get(outcome);
+        try {
+            return signature.decodeOutcome(bytes);
+        } catch (Throwable thrown) {
+            throw Blocking.rethrow(thrown);
+        }
+    }
+
+    /** The result, decoded and delivered on a thread of its own, so that no callback can hold up another. */
+    public CompletableFuture<@Nullable Object> future() {
+        CompletableFuture<@Nullable Object> future = new CompletableFuture<>();
+        var _ = outcome.whenComplete((_, _) -> Thread.startVirtualThread(() -> {
+            try {
+                future.complete(result());
+            } catch (Throwable thrown) {
+                future.completeExceptionally(thrown);
+            }
+        }));
+        return future;
+    }
+
+    Task task(Ticket ticket) {
+        return new Task(bundle, routine, arguments, 0, ticket);
+    }
+
+    /** At most what it adds to a job's message. */
+    int bytes() {
+        return arguments.length + routine.length() + 48;
+    }
+
+    /** What it holds in memory, once it is done. */
+    int heldBytes() {
+        return bytes() + 100 + (outcome.state() == Future.State.SUCCESS ? outcome.resultNow().length : 0);
+    }
+
+    /** A stream that has begun counts as accepted, so that a pause in the cluster does not end a night's run. */
+    boolean outlastsOutage() {
+        return patient && window != null && window.hasBegun();
+    }
+
+    void accept() {
+        accepted.complete(null);
+        if (window != null) {
+            window.accepted();
+        }
+    }
+
+    void answer(byte[] bytes) {
+        if (outcome.complete(bytes) && window != null) {
+            window.finished(this);
+        }
+    }
+
+    void fail(KnotworkException why) {
+        accepted.completeExceptionally(why);
+        if (outcome.completeExceptionally(why) && window != null) {
+            window.finished(this);
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package dev.knotwork.client;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.protocol.NodeMessage;
+import dev.knotwork.protocol.Uplink;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Queries that await the control leader's reply. Each is repeated until it gets one. */
+final class Questions {
+    /** Longer than the leader's poll of the workers, which a repeat would start again. */
+    private static final long AGAIN_NANOS = 3_000_000_000L;
+
+    private static final class Question {
+        final NodeMessage.Query query;
+        final CompletableFuture<String> reply;
+        final long since;
+        long sentAt;
+
+        Question(NodeMessage.Query query, CompletableFuture<String> reply, long since) {
+            this.query = query;
+            this.reply = reply;
+            this.since = since;
+        }
+    }
+
+    private final Uplink uplink;
+    private final Map<Long, Question> open = new HashMap<>();
+    private long nextId;
+
+    Questions(Uplink uplink) {
+        this.uplink = uplink;
+    }
+
+    void ask(String verb, List<String> arguments, CompletableFuture<String> reply, long now) {
+        Question question = new Question(new NodeMessage.Query(nextId++, verb, arguments), reply, now);
+        open.put(question.query.id(), question);
+        send(question, now);
+    }
+
+    void replied(NodeMessage.Reply reply) {
+        Question question = open.remove(reply.id());
+        if (question != null && reply.ok()) {
+            question.reply.complete(reply.text());
+        } else if (question != null) {
+            question.reply.completeExceptionally(new KnotworkException(reply.text()));
+        }
+    }
+
+    void repeatAll(long now) {
+        open.values().forEach(question -> send(question, now));
+    }
+
+    void repeatStale(long now) {
+        for (Question question : open.values()) {
+            if (now - question.sentAt >= AGAIN_NANOS) {
+                send(question, now);
+            }
+        }
+    }
+
+    void failAskedBy(long time, String why) {
+        for (Question question : List.copyOf(open.values())) {
+            if (question.since <= time) {
+                open.remove(question.query.id());
+                question.reply.completeExceptionally(new KnotworkException(why));
+            }
+        }
+    }
+
+    private void send(Question question, long now) {
+        question.sentAt = now;
+        uplink.send(question.query, 0);
+    }
+}

@@ -1,0 +1,143 @@
+package dev.knotwork.client;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.net.Credentials;
+import dev.knotwork.net.SocketLoop;
+import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.RunMessage;
+import dev.knotwork.values.ChunkStore;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** A connection to a cluster, and the one run that its calls belong to. Any thread may use it. */
+public final class Session implements AutoCloseable {
+    /** Writes a notice to standard error. */
+    public static final Consumer<String> STANDARD_ERROR = line -> System.err.println("knotwork: " + line);
+
+    private static final int MOST_NAME_CHARS = 200;
+
+    private final long run = new SecureRandom().nextLong();
+    private final SocketLoop loop;
+    private final RunEndpoint endpoint;
+
+    private Session(List<Address> addresses, Credentials credentials, String name, Consumer<String> notices) {
+        RunMessage.Open open = new RunMessage.Open(
+                run, name.substring(0, Math.min(name.length(), MOST_NAME_CHARS)), System.getProperty("user.name"));
+        // A notice may block on a full pipe, or be the user's own code, so it stays off the loop's thread.
+        Executor printer = new ThreadPoolExecutor(
+                0,
+                1,
+                1,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(100),
+                Thread.ofPlatform().name("knotwork-notices").daemon().factory(),
+                new ThreadPoolExecutor.DiscardOldestPolicy());
+        CompletableFuture<RunEndpoint> made = new CompletableFuture<>();
+        loop = SocketLoop.start(
+                "knotwork-client",
+                credentials,
+                on -> {
+                    made.complete(
+                            new RunEndpoint(on, addresses, open, line -> printer.execute(() -> notices.accept(line))));
+                    return made.join();
+                },
+                failure -> made.join().abort(failure));
+        endpoint = made.join();
+    }
+
+    /** Connects, to ask questions. */
+    public static Session connect(List<Address> addresses, Credentials credentials) {
+        return connect(addresses, credentials, "", STANDARD_ERROR);
+    }
+
+    /**
+     * Connects, or says within a few seconds why it cannot.
+     *
+     * @param name shown in the list of runs
+     * @param notices takes lines that tell the user why calls are waiting
+     */
+    public static Session connect(
+            List<Address> addresses, Credentials credentials, String name, Consumer<String> notices) {
+        Session session = new Session(addresses, credentials, name, notices);
+        try {
+            Blocking.get(session.endpoint.connected());
+            return session;
+        } catch (KnotworkException e) {
+            session.close();
+            throw new KnotworkException("Cannot connect to the cluster at "
+                    + addresses.stream().map(Address::toString).collect(Collectors.joining(","))
+                    + " with the credentials in " + credentials.path() + ": " + e.getMessage()
+                    + "\nCheck that it is up, and that " + Credentials.VARIABLE + " names its credentials.");
+        }
+    }
+
+    /** The run's id, as queries and commands take it. */
+    public String id() {
+        return HexFormat.of().toHexDigits(run);
+    }
+
+    public ChunkStore chunks() {
+        return endpoint.chunks();
+    }
+
+    /** Sends one call, which a busy cluster refuses. A {@link Window} sends many. */
+    public void submit(Call call) {
+        submit(call, false);
+    }
+
+    void submit(Call call, boolean patient) {
+        endpoint.submit(call, patient);
+    }
+
+    /** Adds to the calls that the run means to make, from which the cluster shows its progress. */
+    public void expect(long calls) {
+        endpoint.expect(calls);
+    }
+
+    /** How many calls have been answered. */
+    public long answered() {
+        return endpoint.answered();
+    }
+
+    /** Whether any call is still waiting. */
+    public boolean hasUnanswered() {
+        return endpoint.hasUnanswered();
+    }
+
+    /** The longest that the run has gone from one answer to the next with calls outstanding. */
+    public Duration longestStall() {
+        return Duration.ofNanos(endpoint.longestStall());
+    }
+
+    /** Asks the control leader, and returns its JSON. */
+    public String query(String verb, String... arguments) {
+        CompletableFuture<String> reply = new CompletableFuture<>();
+        loop.execute(() -> endpoint.ask(verb, List.of(arguments), reply));
+        // A loop that has stopped drops its tasks.
+        CompletableFuture.anyOf(reply, endpoint.left()).exceptionally(_ -> null).join();
+        reply.completeExceptionally(new KnotworkException(RunEndpoint.CLOSED));
+        return Blocking.get(reply);
+    }
+
+    /** Tells the cluster to drop the run's calls, which all fail at once. */
+    public void cancel() {
+        loop.execute(endpoint::cancel);
+    }
+
+    /** Fails the calls that are still waiting. The cluster finishes those that it has accepted. */
+    @Override
+    public void close() {
+        loop.execute(endpoint::leave);
+        endpoint.left().join();
+        loop.close();
+    }
+}

@@ -1,0 +1,70 @@
+package dev.knotwork.client;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.protocol.Loop;
+import dev.knotwork.values.ChunkStore;
+import dev.knotwork.values.Key;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's chunks. An upload comes before its call is accepted, so it can be given up like that call. A read belongs
+ * to a call that has finished, so it waits for as long as the session lasts.
+ */
+final class Transfers implements ChunkStore {
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final Loop loop;
+    private final ChunkStore chunks;
+
+    /** When each began. */
+    private final Map<CompletableFuture<?>, Long> open = new ConcurrentHashMap<>();
+
+    private @Nullable String closed;
+
+    Transfers(Loop loop, ChunkStore chunks) {
+        this.loop = loop;
+        this.chunks = chunks;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> read(Key key) {
+        return start(NEVER, () -> chunks.read(key));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> has(Key key) {
+        return start(loop.now(), () -> chunks.has(key));
+    }
+
+    @Override
+    public CompletableFuture<?> write(Key key, byte[] chunk) {
+        return start(loop.now(), () -> chunks.write(key, chunk).thenApply(_ -> true));
+    }
+
+    private synchronized <T> CompletableFuture<T> start(long since, Supplier<CompletableFuture<T>> transfer) {
+        if (closed != null) {
+            return CompletableFuture.failedFuture(new KnotworkException(closed));
+        }
+        CompletableFuture<T> future = transfer.get().copy();
+        open.put(future, since);
+        var _ = future.whenComplete((_, _) -> open.remove(future));
+        return future;
+    }
+
+    void failBegunBy(long time, String why) {
+        open.forEach((future, since) -> {
+            if (since <= time) {
+                future.completeExceptionally(new KnotworkException(why));
+            }
+        });
+    }
+
+    synchronized void close(String why) {
+        closed = why;
+        failBegunBy(NEVER, why);
+    }
+}
