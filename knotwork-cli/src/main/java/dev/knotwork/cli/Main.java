@@ -27,6 +27,12 @@ import picocli.CommandLine.UnmatchedArgumentException;
         sortSynopsis = false,
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
+            StressCommand.class,
+            RunCommand.class,
+            RunsCommand.class,
+            AttachCommand.class,
+            LogsCommand.class,
+            CancelCommand.class,
             UpCommand.class,
             DownCommand.class,
             HubCommand.class,

@@ -1,0 +1,132 @@
+package dev.knotwork.cli;
+
+import dev.knotwork.Fork;
+import dev.knotwork.client.Call;
+import dev.knotwork.client.Session;
+import dev.knotwork.client.Window;
+import dev.knotwork.code.Dispatcher;
+import dev.knotwork.code.Routine;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the {@code @Knot} calls of a program that runs here into top-level calls on a cluster. */
+final class MainDispatcher implements Dispatcher {
+    /** How many lambdas of maps may be under way at once, and likewise of forks. Beyond it their callers run them. */
+    private static final int MOST_THREADS = 16_384;
+
+    /** A smaller map may be one of thousands, and says nothing about the size of the run. */
+    private static final int LEAST_EXPECTED = 100;
+
+    private final Session session;
+    private final Window window;
+    private final @Nullable Verifier verifier;
+    private final BiConsumer<Integer, Boolean> exit;
+    private final Semaphore mapThreads = new Semaphore(MOST_THREADS);
+    private final Semaphore forkThreads = new Semaphore(MOST_THREADS);
+
+    /** The locks and class initializers that a thread is inside. A branch on another thread could wait for those. */
+    private final ThreadLocal<int[]> held = ThreadLocal.withInitial(() -> new int[1]);
+
+    private final Runnable beforeCall;
+
+    /** A call on its way, whose result stands for a branch's. */
+    record Sent(Call call, Verifier.@Nullable Sample sample) {}
+
+    /**
+     * @param beforeCall makes sure that the cluster has the program
+     * @param exit is given the status, and whether to halt
+     */
+    MainDispatcher(
+            Session session,
+            boolean patient,
+            @Nullable Verifier verifier,
+            Runnable beforeCall,
+            BiConsumer<Integer, Boolean> exit) {
+        this.session = session;
+        this.window = new Window(session, patient);
+        this.verifier = verifier;
+        this.beforeCall = beforeCall;
+        this.exit = exit;
+    }
+
+    @Override
+    public Object attach(Routine routine) {
+        return routine;
+    }
+
+    @Override
+    public @Nullable Object call(Routine function, @Nullable Object[] arguments) {
+        return receive(send(function, arguments));
+    }
+
+    Sent send(Routine function, @Nullable Object[] arguments) {
+        beforeCall.run();
+        Call call = new Call(function.bundle(), function.name(), function.signature(), arguments);
+        window.send(call);
+        return new Sent(call, verifier == null ? null : verifier.sample(function, call));
+    }
+
+    @Nullable
+    Object receive(Sent sent) {
+        if (sent.sample != null) {
+            sent.sample.check();
+        }
+        return sent.call.result();
+    }
+
+    @Override
+    public List<@Nullable Object> map(Collection<?> items, Function<@Nullable Object, ?> function, boolean deferring) {
+        Branches branches = new Branches(this, items.toArray(), function, mapThreads);
+        if (deferring && branches.size() >= LEAST_EXPECTED) {
+            session.expect(branches.size());
+        }
+        branches.start(mayUseThreads());
+        List<@Nullable Object> results = new ArrayList<>(branches.size());
+        try {
+            for (int index = 0; index < branches.size(); index++) {
+                results.add(branches.take(index));
+            }
+        } finally {
+            branches.abandon();
+        }
+        return results;
+    }
+
+    @Override
+    public Fork<?> fork(Supplier<?> branch, boolean deferring) {
+        Branches one = new Branches(this, new Object[1], _ -> branch.get(), forkThreads);
+        one.start(mayUseThreads());
+        return one.asFork();
+    }
+
+    private boolean mayUseThreads() {
+        return held.get()[0] == 0;
+    }
+
+    /** Plain Java runs a fork's lambda whether or not it is joined. */
+    void awaitForks() {
+        forkThreads.acquireUninterruptibly(MOST_THREADS);
+        forkThreads.release(MOST_THREADS);
+    }
+
+    @Override
+    public void initializing(int change) {
+        held.get()[0] += change;
+    }
+
+    @Override
+    public void locking(int change) {
+        held.get()[0] += change;
+    }
+
+    @Override
+    public void exit(int status, boolean halt) {
+        exit.accept(status, halt);
+    }
+}

@@ -1,0 +1,33 @@
+package dev.knotwork.cli;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.knotwork.KnotworkException;
+import dev.knotwork.client.Session;
+import dev.knotwork.net.Credentials;
+import dev.knotwork.protocol.RunSummary;
+
+/** Asks the control leader, and reads its JSON. */
+final class Replies {
+    private static final ObjectMapper JSON =
+            new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+    private Replies() {}
+
+    static Session connect(ClusterOptions cluster) {
+        return Session.connect(cluster.required(), Credentials.find());
+    }
+
+    static <T> T ask(Session session, Class<T> type, String verb, String... arguments) {
+        try {
+            return JSON.readValue(session.query(verb, arguments), type);
+        } catch (JsonProcessingException e) {
+            throw new KnotworkException("Cannot read the cluster's reply. Does it run this version of Knotwork?", e);
+        }
+    }
+
+    static RunSummary summary(Session session, String run) {
+        return ask(session, RunSummary.class, "run", run);
+    }
+}

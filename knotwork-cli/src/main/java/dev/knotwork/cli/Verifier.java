@@ -1,0 +1,99 @@
+package dev.knotwork.cli;
+
+import dev.knotwork.client.Call;
+import dev.knotwork.code.Routine;
+import dev.knotwork.values.Outcomes;
+import dev.knotwork.values.Signature;
+import java.io.PrintWriter;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a sample of function bodies here, where they see {@code main}'s static state, and compares each with the
+ * cluster's answer. The calls that a body makes are answered by the cluster and sampled in turn. So a check costs one
+ * body however large the tree beneath it, and a difference is blamed on the function that causes it.
+ */
+final class Verifier {
+    /** A function's call number {@code n} is checked with chance {@code FIRST / n}: about 100 in a million. */
+    private static final int FIRST = 8;
+
+    private static final int MOST_CHARS = 200;
+
+    private final Map<Routine, AtomicLong> seen = new ConcurrentHashMap<>();
+    private final Map<String, String> impure = new ConcurrentSkipListMap<>();
+    private final AtomicLong checked = new AtomicLong();
+
+    /** @param identity the encoded result, or the class and message of the exception */
+    private record Outcome(Object identity, String text) {}
+
+    final class Sample {
+        private final Routine function;
+        private final Call call;
+
+        private Sample(Routine function, Call call) {
+            this.function = function;
+            this.call = call;
+        }
+
+        void check() {
+            Signature signature = function.signature();
+            Outcome there = outcomeOf(signature, call::result);
+            Outcome here = there == null
+                    ? null
+                    : outcomeOf(signature, () -> function.runBody(signature.decodeArguments(call.arguments())));
+            if (there != null && here != null) {
+                checked.incrementAndGet();
+                if (!Objects.deepEquals(there.identity, here.identity)) {
+                    impure.putIfAbsent(
+                            function.label(),
+                            "for " + signature.describeArguments(call.arguments()) + " it " + there.text
+                                    + " on the cluster, and " + here.text + " here");
+                }
+            }
+        }
+    }
+
+    private interface Body {
+        @Nullable
+        Object run() throws Throwable;
+    }
+
+    /** Decides whether to check a call. */
+    @Nullable
+    Sample sample(Routine function, Call call) {
+        long number = seen.computeIfAbsent(function, _ -> new AtomicLong()).incrementAndGet();
+        return ThreadLocalRandom.current().nextLong(number) < FIRST ? new Sample(function, call) : null;
+    }
+
+    /** Null after a failure of circumstance, which says nothing about the function. */
+    private static @Nullable Outcome outcomeOf(Signature signature, Body body) {
+        try {
+            Object result = body.run();
+            String text = Arrays.deepToString(new Object[] {result});
+            return new Outcome(
+                    signature.encodeResult(result), "returned " + shortened(text.substring(1, text.length() - 1)));
+        } catch (Throwable thrown) {
+            String text = thrown.getClass().getName() + ": " + thrown.getMessage();
+            return Outcomes.isCircumstance(thrown) ? null : new Outcome(text, "threw " + shortened(text));
+        }
+    }
+
+    private static String shortened(String text) {
+        return text.length() <= MOST_CHARS ? text : text.substring(0, MOST_CHARS) + "...";
+    }
+
+    /** Says what was found, and returns whether every function passed. */
+    boolean report(PrintWriter err) {
+        impure.forEach((function, evidence) ->
+                err.println("knotwork: " + Table.printable(function + " is impure: " + evidence + ".")));
+        err.println("knotwork: Verified " + checked + " calls of " + seen.size() + " functions. "
+                + (impure.isEmpty() ? "All agree with the cluster." : impure.size() + " proved impure."));
+        return impure.isEmpty();
+    }
+}
