@@ -40,10 +40,14 @@ public final class Batch {
      * @param nowMillis the leader's wall clock, by which the results are later forgotten
      */
     public byte[] finish(long nowMillis) {
-        byte[] entry =
-                Frame.of(Frame.Kind.RESULTS, size, nowMillis, body.flip()).toEntry();
+        return finishFrame(nowMillis).toEntry();
+    }
+
+    /** The frame shares the batch's memory until the next {@link #add}. */
+    Frame finishFrame(long time) {
+        Frame frame = Frame.of(Frame.Kind.RESULTS, size, time, body.slice(0, body.position()));
         body.clear();
         size = 0;
-        return entry;
+        return frame;
     }
 }

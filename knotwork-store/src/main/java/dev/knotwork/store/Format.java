@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
-/** The version and the checksum that all of the store's formats share. Numbers are big-endian. */
+/** The version and the checksum that all of the store's formats share. */
 final class Format {
     static final byte VERSION = 1;
 

@@ -53,6 +53,10 @@ final class Records {
         return new Key(bytes.getLong(at + KEY), bytes.getLong(at + KEY + Long.BYTES));
     }
 
+    static long hash(ByteBuffer bytes, int at) {
+        return Hashes.of(bytes.getLong(at + KEY), bytes.getLong(at + KEY + Long.BYTES));
+    }
+
     static byte[] value(ByteBuffer bytes, int at) {
         int head = Byte.toUnsignedInt(bytes.get(at + LENGTH)) < LONG_FORM ? LENGTH + 1 : MAX_HEAD_BYTES;
         byte[] value = new byte[size(bytes, at) - head];

@@ -1,47 +1,96 @@
 package dev.knotwork.store;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import dev.knotwork.values.Key;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** One shard's write-once map on one coordinator: a log of entries, with every value also on the heap. */
+/**
+ * One shard's write-once map from keys to values, on one coordinator. Replicas that apply the same entries give the
+ * same answers. It is durable only as of a {@link #checkpoint}, since the Raft log has whatever came later.
+ *
+ * <p>One thread calls {@link #apply} and {@link #checkpoint}. Any thread may call the rest meanwhile. Damage is
+ * reported as a {@link CorruptStoreException}, never as a value or as absence. After a failed write, all later writes
+ * fail. After {@link #close}, calls throw {@link java.nio.channels.ClosedChannelException}. Interrupt a thread in here
+ * only in {@link #scan} or {@link #verify}, or to close: elsewhere it closes files that all threads share.
+ */
 public final class ResultStore implements Closeable {
     /** The first bytes of a file in the folder. They do not change while the file exists. */
     public record Part(Path file, long length) {}
 
-    private final Map<Key, byte[]> values = new ConcurrentHashMap<>();
-    private final Path file;
-    private final FileChannel log;
-    private long openedAt = -1;
-
-    private ResultStore(Path dir) throws IOException {
-        file = Files.createDirectories(dir).resolve("log");
-        log = FileChannel.open(file, CREATE, READ, WRITE);
-        ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
-        while (bytes.remaining() >= 12 && bytes.getInt(bytes.position()) <= bytes.remaining() - 12) {
-            int length = bytes.getInt();
-            openedAt = bytes.getLong();
-            insert(bytes.slice(bytes.position(), length));
-            bytes.position(bytes.position() + length);
-        }
-        log.truncate(bytes.position()).position(bytes.position());
+    /** Receives the results of a {@link #scan}. */
+    public interface Visitor {
+        /** @param savedMillis the time by which {@link Forget} judges the result */
+        void visit(Key key, byte[] value, long savedMillis) throws IOException;
     }
 
+    private static final int KEPT_BATCH_BYTES = 1024 * 1024;
+
+    private final Guard guard = new Guard();
+    private final Folder folder;
+    private final Log log;
+    private final Index index;
+    private final Sieve sieve;
+    private final Merger merger;
+    private final Background merging;
+    private final Background syncing;
+    private final long openedAt;
+    private long applied;
+    private long syncRequestedAt;
+    private volatile @Nullable Throwable failure;
+
+    private ResultStore(Folder folder, Limits limits, Manifest manifest) {
+        this.folder = folder;
+        log = new Log(folder, guard, limits, manifest);
+        index = new Index(guard, limits, log, manifest.indexedTo());
+        sieve = new Sieve(index, log);
+        merger = new Merger(folder, guard, log, index, manifest);
+        merging = new Background("store-merge", this::merge, this::fail);
+        syncing = new Background("store-sync", log::sync, this::fail);
+        openedAt = manifest.index();
+        applied = openedAt;
+    }
+
+    /**
+     * Opens the folder's last checkpoint, or a new store if it has none.
+     *
+     * @param memoryBytes the most memory for recent results, at least 1 MiB. It lies outside the heap, and is taken as
+     *     needed. Older results add 1.8 bytes each.
+     */
     public static ResultStore open(Path dir, long memoryBytes) throws IOException {
-        return new ResultStore(dir);
+        return open(dir, Limits.forMemory(memoryBytes));
+    }
+
+    static ResultStore open(Path dir, Limits limits) throws IOException {
+        Folder folder = new Folder(dir);
+        Manifest manifest = folder.recover();
+        ResultStore store = new ResultStore(folder, limits, manifest);
+        try {
+            store.write(() -> store.load(manifest));
+            return store;
+        } catch (IOException | RuntimeException e) {
+            store.close();
+            throw e;
+        }
+    }
+
+    private List<Key> load(Manifest manifest) throws IOException {
+        log.load(manifest.segments());
+        for (Run.Info run : manifest.runs()) {
+            index.add(Run.open(folder.run(run.id()), run));
+        }
+        try (LogReader reader = log.reader(manifest.indexedTo())) {
+            for (Frame batch = reader.next(); batch != null; batch = reader.next()) {
+                addToIndex(batch, reader.position() - batch.size());
+            }
+        }
+        if (!manifest.runs().isEmpty()) {
+            merging.request();
+        }
+        return List.of();
     }
 
     /** The index of the last entry that the store held when it was opened, or -1. */
@@ -49,48 +98,195 @@ public final class ResultStore implements Closeable {
         return openedAt;
     }
 
-    /** The value, or null if there is none. Any thread may call it. */
+    /** The key's value, or null if it has none. */
     public byte @Nullable [] get(Key key) throws IOException {
-        return values.get(key);
+        guard.beginRead();
+        try {
+            return index.find(key, log.floor());
+        } finally {
+            guard.endRead();
+        }
     }
 
-    /** Applies an entry, and gives the keys whose records lost to an earlier value. */
-    public List<Key> apply(long index, ByteBuffer entry) throws IOException {
-        ByteBuffer head = ByteBuffer.allocate(12).putInt(entry.remaining()).putLong(index);
-        log.write(new ByteBuffer[] {head.flip(), entry.slice()});
-        return insert(entry.slice());
+    /**
+     * Applies an entry from {@link Batch} or {@link Forget}. The buffer is neither changed nor kept.
+     *
+     * @param entryIndex greater than that of any entry or checkpoint before
+     * @return the key of each record that lost to an earlier value, which {@link #get} gives
+     */
+    public List<Key> apply(long entryIndex, ByteBuffer entry) throws IOException {
+        requireAtLeast(entryIndex, applied + 1);
+        return write(() -> {
+            Frame frame = Frame.read(entry.slice(), Frame.IN_ENTRY);
+            applied = entryIndex;
+            return switch (frame.kind()) {
+                case RESULTS -> save(frame);
+                case KEEP -> keep(Forget.keys(frame), frame.time());
+                case FORGET -> forget(frame.time());
+            };
+        });
     }
 
-    private List<Key> insert(ByteBuffer entry) throws IOException {
-        ByteBuffer body = Frame.read(entry, Frame.IN_ENTRY).body();
-        List<Key> lost = new ArrayList<>();
-        for (int at = 0; at < body.limit(); at += Records.size(body, at)) {
-            if (values.putIfAbsent(Records.key(body, at), Records.value(body, at)) != null) {
-                lost.add(Records.key(body, at));
+    private List<Key> save(Frame batch) throws IOException {
+        Sieve.Sifted sifted = sieve.sift(batch);
+        append(sifted.winners());
+        return sifted.lost();
+    }
+
+    /** Copies results to the log's end, out of reach of the coming cut. */
+    private List<Key> keep(List<Key> keys, long before) throws IOException {
+        long cut = log.firstSince(before);
+        Batch copies = new Batch();
+        for (Key key : keys) {
+            byte[] value = index.find(key, log.floor());
+            if (value != null && index.find(key, cut) == null) {
+                copies.add(key, value);
+            }
+            if (copies.bytes() >= KEPT_BATCH_BYTES) {
+                append(copies.finishFrame(before));
             }
         }
-        return lost;
+        append(copies.finishFrame(before));
+        return List.of();
     }
 
-    /** Makes all that is applied durable, and gives what another member must copy to open the same state. */
-    public List<Part> checkpoint(long index) throws IOException {
-        apply(index, ByteBuffer.wrap(new Batch().finish(0)));
-        log.force(false);
-        return List.of(new Part(file, log.size()));
+    private List<Key> forget(long before) throws IOException {
+        log.forgetBefore(before);
+        merging.request();
+        syncing.request();
+        return List.of();
     }
 
-    /** How many results it holds. */
+    private void append(Frame batch) throws IOException {
+        if (batch.count() == 0) {
+            return;
+        }
+        long position = log.end();
+        log.append(batch);
+        addToIndex(batch, position);
+        if (position - syncRequestedAt >= Disk.SYNC_BYTES) {
+            syncRequestedAt = position;
+            syncing.request();
+        }
+    }
+
+    private void addToIndex(Frame batch, long position) throws IOException {
+        if (index.isFull(batch.count(), position)) {
+            guard.await(() -> index.spilling() == null || failure != null);
+            requireSound();
+            index.startSpill(position);
+            merging.request();
+        }
+        index.reserve(batch.count());
+        ByteBuffer body = batch.body();
+        for (int at = 0; at < body.limit(); at += Records.size(body, at)) {
+            index.add(Records.hash(body, at), position + Frame.HEADER_BYTES + at);
+        }
+    }
+
+    /**
+     * Makes all that is applied durable, as of this index. Most of the data was synced in the background already.
+     *
+     * @return what another member must copy into an empty folder to open the same state. The files stay until the
+     *     second checkpoint after this one.
+     */
+    public List<Part> checkpoint(long entryIndex) throws IOException {
+        requireAtLeast(entryIndex, applied);
+        return write(() -> {
+            applied = entryIndex;
+            log.sync();
+            List<Run.Info> runs = index.runs().stream().map(Run::info).toList();
+            List<Part> parts = folder.commit(
+                    new Manifest(entryIndex, log.end(), log.clock(), index.indexedTo(), log.infos(), runs));
+            merging.request();
+            return parts;
+        });
+    }
+
+    /** Visits the results saved at or after a time, oldest first, up to the last that was applied before this call. */
+    public void scan(long sinceMillis, Visitor visitor) throws IOException {
+        try (LogReader reader = log.readerNear(sinceMillis)) {
+            for (Frame batch = reader.next(); batch != null; batch = reader.next()) {
+                ByteBuffer body = batch.body();
+                for (int at = 0; batch.time() >= sinceMillis && at < body.limit(); at += Records.size(body, at)) {
+                    visitor.visit(Records.key(body, at), Records.value(body, at), batch.time());
+                }
+            }
+        }
+    }
+
+    /** Reads and checks everything on disk, no faster than this. It takes long, so give it a thread of its own. */
+    public void verify(long bytesPerSecond) throws IOException {
+        Verifier verifier = new Verifier(bytesPerSecond);
+        verifier.verify(index, guard);
+        verifier.verify(log);
+        folder.readManifest();
+    }
+
+    /** How many results it holds. While a {@link Forget} is under way, those that it keeps count twice. */
     public long count() {
-        return values.size();
+        return log.infos().stream().mapToLong(Segment.Info::count).sum();
     }
 
-    /** The size of its files. */
+    /** The size of all its files, with those that await deletion. */
     public long diskBytes() {
-        return file.toFile().length();
+        return folder.bytes();
     }
 
+    private void merge() throws IOException {
+        requireSound();
+        merger.run();
+    }
+
+    private interface Change<T> {
+        T make() throws IOException;
+    }
+
+    private <T> T write(Change<T> change) throws IOException {
+        guard.beginWrite();
+        try {
+            requireSound();
+            return change.make();
+        } catch (IOException | RuntimeException | Error e) {
+            fail(e);
+            throw e;
+        } finally {
+            guard.endWrite();
+        }
+    }
+
+    private static void requireAtLeast(long entryIndex, long least) {
+        if (entryIndex < least) {
+            throw new IllegalArgumentException("Index " + entryIndex + " is out of order: the least is " + least);
+        }
+    }
+
+    private void fail(Throwable cause) {
+        if (failure == null) {
+            failure = cause;
+        }
+        guard.wakeWriter();
+    }
+
+    private void requireSound() throws IOException {
+        Throwable cause = failure;
+        if (cause instanceof IOException known) {
+            throw known;
+        } else if (cause != null) {
+            throw new IOException("The store has failed", cause);
+        }
+    }
+
+    /** Closes it without a checkpoint. */
     @Override
     public void close() throws IOException {
-        log.close();
+        if (guard.close()) {
+            try (log;
+                    index;
+                    merger) {
+                merging.close();
+                syncing.close();
+            }
+        }
     }
 }

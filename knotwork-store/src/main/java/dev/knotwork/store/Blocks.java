@@ -1,0 +1,43 @@
+package dev.knotwork.store;
+
+import java.nio.ByteBuffer;
+
+/** The layout of a {@link Run}'s entries: pages of 341 times a hash (6) and a position (6), and then a checksum (4). */
+final class Blocks {
+    static final int BYTES = 4096;
+    static final int ENTRIES = 341;
+
+    private static final int ENTRY_BYTES = 12;
+    private static final int CHECKSUM = ENTRIES * ENTRY_BYTES;
+
+    private Blocks() {}
+
+    static long count(long entries) {
+        return Math.ceilDiv(entries, ENTRIES);
+    }
+
+    static void put(ByteBuffer bytes, int block, int entry, long hash, long position) {
+        bytes.putLong(block + entry * ENTRY_BYTES, (hash << 16) | (position >>> 32));
+        bytes.putInt(block + entry * ENTRY_BYTES + Long.BYTES, (int) position);
+    }
+
+    static long hash(ByteBuffer bytes, int block, int entry) {
+        return bytes.getLong(block + entry * ENTRY_BYTES) >>> 16;
+    }
+
+    static long position(ByteBuffer bytes, int block, int entry) {
+        return bytes.getLong(block + entry * ENTRY_BYTES + Integer.BYTES) & (Positions.LIMIT - 1);
+    }
+
+    static void seal(ByteBuffer bytes, int block, long runId, long number) {
+        bytes.putInt(block + CHECKSUM, checksum(bytes, block, runId, number));
+    }
+
+    static boolean isSound(ByteBuffer bytes, int block, long runId, long number) {
+        return bytes.getInt(block + CHECKSUM) == checksum(bytes, block, runId, number);
+    }
+
+    private static int checksum(ByteBuffer bytes, int block, long runId, long number) {
+        return Format.checksum(bytes, block, CHECKSUM, (runId << 32) + number);
+    }
+}

@@ -1,0 +1,176 @@
+package dev.knotwork.store;
+
+import dev.knotwork.values.Key;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds keys in the log. The newest are in a table that is filling, the next in one that is spilling, and the rest in
+ * runs. Every method is for a writer or a reader of the {@link Guard}, and only a writer changes anything.
+ */
+final class Index implements Closeable {
+    private static final int FIRST_CAPACITY = 4096;
+
+    private final Guard guard;
+    private final Limits limits;
+    private final Log log;
+
+    private RecentTable filling;
+    private @Nullable RecentTable spilling;
+    private @Nullable RecentTable spare;
+
+    /** Each partition's runs, oldest first. */
+    private final Run[][] runs = new Run[Hashes.PARTITIONS][0];
+
+    Index(Guard guard, Limits limits, Log log, long indexedTo) {
+        this.guard = guard;
+        this.limits = limits;
+        this.log = log;
+        filling = new RecentTable(Math.min(FIRST_CAPACITY, limits.recentKeys()), indexedTo);
+    }
+
+    /** The key's value, if it has a record at or after a log position. */
+    byte @Nullable [] find(Key key, long from) throws IOException {
+        long hash = Hashes.of(key);
+        Run[] candidates = runs[Hashes.partition(hash)];
+        // The filters go first: nothing waits for them, so their cache misses overlap the table's.
+        long passed = passedFilters(candidates, hash);
+        byte[] value = read(filling.positions(hash), key, from);
+        if (value == null && spilling != null) {
+            value = read(spilling.positions(hash), key, from);
+        }
+        for (int i = candidates.length - 1; value == null && passed != 0; i--, passed >>>= 1) {
+            if ((passed & 1) != 0) {
+                value = read(candidates[i].positions(hash), key, from);
+            }
+        }
+        return value;
+    }
+
+    /** False means that no key has this hash. It reads memory only. */
+    boolean mayHold(long hash) {
+        return passedFilters(runs[Hashes.partition(hash)], hash) != 0
+                || filling.positions(hash).length > 0
+                || (spilling != null && spilling.positions(hash).length > 0);
+    }
+
+    /** One bit for each run, the newest lowest. */
+    private static long passedFilters(Run[] candidates, long hash) {
+        long passed = 0;
+        for (Run run : candidates) {
+            passed = (passed << 1) | run.summary().mayHold(hash);
+        }
+        return passed;
+    }
+
+    /** Brings what {@link #mayHold} needs into the processor's cache. Keep the result, or the reads are compiled away. */
+    long touch(long hash) {
+        long sum = filling.touch(hash) + (spilling == null ? 0 : spilling.touch(hash));
+        for (Run run : runs[Hashes.partition(hash)]) {
+            sum += run.summary().touch(hash);
+        }
+        return sum;
+    }
+
+    private byte @Nullable [] read(long[] positions, Key key, long from) throws IOException {
+        for (long position : positions) {
+            byte[] value = position < from ? null : log.value(position, key);
+            if (value != null) {
+                return value;
+            }
+        }
+        return null;
+    }
+
+    /** Whether the table must start to spill before it takes the batch at this log position. */
+    boolean isFull(int count, long position) {
+        return filling.count() > 0
+                && (filling.count() + count > limits.recentKeys()
+                        || position - filling.start() > limits.recentLogBytes());
+    }
+
+    /** Starts a new table at this log position. The last one must have finished spilling. */
+    void startSpill(long position) {
+        RecentTable fresh = spare == null ? new RecentTable(filling.capacity(), position) : spare.reusedFrom(position);
+        spare = null;
+        guard.swap(() -> {
+            spilling = filling;
+            filling = fresh;
+        });
+    }
+
+    @Nullable
+    RecentTable spilling() {
+        return spilling;
+    }
+
+    /** Puts runs in the place of the spilling table. */
+    void finishSpill(List<Run> spilled) {
+        guard.swap(() -> {
+            spilled.forEach(this::add);
+            spare = spilling;
+            spilling = null;
+        });
+    }
+
+    /** Makes room for this many calls of {@link #add(long, long)}. */
+    void reserve(int count) {
+        RecentTable old = filling;
+        if (old.count() + count > old.capacity()) {
+            RecentTable grown =
+                    old.grownTo(Math.max(old.count() + count, Math.min(4 * old.capacity(), limits.recentKeys())));
+            guard.swap(() -> filling = grown);
+            old.close();
+        }
+    }
+
+    void add(long hash, long position) {
+        filling.add(hash, position);
+    }
+
+    /** Adds its partition's newest run. There must be no reader. */
+    void add(Run run) {
+        Run[] old = runs[run.info().partition()];
+        Run[] more = Arrays.copyOf(old, old.length + 1);
+        more[old.length] = run;
+        runs[run.info().partition()] = more;
+    }
+
+    /** Puts at most one run in the place of some neighbours, which the caller then closes. */
+    void replace(List<Run> old, List<Run> merged) {
+        int partition = old.getFirst().info().partition();
+        List<Run> changed = new ArrayList<>(runs(partition));
+        changed.addAll(changed.indexOf(old.getFirst()), merged);
+        changed.removeAll(old);
+        guard.swap(() -> runs[partition] = changed.toArray(Run[]::new));
+    }
+
+    List<Run> runs(int partition) {
+        return List.of(runs[partition]);
+    }
+
+    List<Run> runs() {
+        return Arrays.stream(runs).flatMap(Arrays::stream).toList();
+    }
+
+    /** The runs cover the log up to this position. */
+    long indexedTo() {
+        return (spilling == null ? filling : spilling).start();
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (RecentTable table : Arrays.asList(filling, spilling, spare)) {
+            if (table != null) {
+                table.close();
+            }
+        }
+        for (Run run : runs()) {
+            run.close();
+        }
+    }
+}

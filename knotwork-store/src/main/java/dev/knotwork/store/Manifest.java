@@ -1,0 +1,57 @@
+package dev.knotwork.store;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * One checkpoint. Bytes that the newest manifest does not name do not count, so nothing half-written is ever read.
+ *
+ * @param index the last Raft entry that it holds, or -1
+ * @param end the log position after the last batch
+ * @param clock the time of the last batch
+ * @param indexedTo the runs cover the log up to this position. Opening indexes the rest again.
+ * @param segments oldest first
+ * @param runs oldest first within each partition
+ */
+record Manifest(long index, long end, long clock, long indexedTo, List<Segment.Info> segments, List<Run.Info> runs) {
+    static final Manifest EMPTY = new Manifest(-1, 0, 0, 0, List.of(), List.of());
+
+    byte[] encode() {
+        int longs = 4 * (1 + segments.size() + runs.size());
+        ByteBuffer out = ByteBuffer.allocate(1 + longs * Long.BYTES + 3 * Integer.BYTES);
+        out.put(Format.VERSION).putLong(index).putLong(end).putLong(clock).putLong(indexedTo);
+        out.putInt(segments.size());
+        for (Segment.Info segment : segments) {
+            out.putLong(segment.start()).putLong(segment.length());
+            out.putLong(segment.count()).putLong(segment.newest());
+        }
+        out.putInt(runs.size());
+        for (Run.Info run : runs) {
+            out.putLong(run.id()).putLong(run.partition()).putLong(run.count()).putLong(run.oldest());
+        }
+        return out.putInt(Format.checksum(out, 0, out.position())).array();
+    }
+
+    static Manifest decode(Path file, byte[] bytes) throws IOException {
+        ByteBuffer in = ByteBuffer.wrap(bytes);
+        int length = bytes.length - Integer.BYTES;
+        if (length < 1 || in.getInt(length) != Format.checksum(in, 0, length)) {
+            throw new CorruptStoreException(file + " is damaged");
+        }
+        Format.requireVersion(in.get(), file);
+        return new Manifest(
+                in.getLong(),
+                in.getLong(),
+                in.getLong(),
+                in.getLong(),
+                Stream.generate(() -> new Segment.Info(in.getLong(), in.getLong(), in.getLong(), in.getLong()))
+                        .limit(in.getInt())
+                        .toList(),
+                Stream.generate(() -> new Run.Info(in.getLong(), (int) in.getLong(), in.getLong(), in.getLong()))
+                        .limit(in.getInt())
+                        .toList());
+    }
+}

@@ -1,0 +1,163 @@
+package dev.knotwork.store;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The index's background work: it spills full tables to runs, merges runs so that a search meets few, and rewrites
+ * those that point at forgotten results. One thread runs it, and only that thread adds or closes runs.
+ */
+final class Merger implements Closeable {
+    /** A run is merged with those after it once it is no more than this many times their size. */
+    private static final int RATIO = 2;
+
+    /** With this many runs in a partition, merging goes before spilling, and so in the end before applying. */
+    private static final int MAX_RUNS = 12;
+
+    private final Folder folder;
+    private final Guard guard;
+    private final Log log;
+    private final Index index;
+    private long nextId;
+
+    /** Runs that are written but not yet in the index. */
+    private final List<Run> made = new ArrayList<>();
+
+    Merger(Folder folder, Guard guard, Log log, Index index, Manifest manifest) {
+        this.folder = folder;
+        this.guard = guard;
+        this.log = log;
+        this.index = index;
+        nextId = manifest.runs().stream().mapToLong(Run.Info::id).max().orElse(0) + 1;
+    }
+
+    /** Works until nothing is left to do. */
+    void run() throws IOException {
+        while (true) {
+            folder.sweep();
+            RecentTable spilling;
+            List<Run> due = List.of();
+            int mostRuns = 0;
+            guard.beginRead();
+            try {
+                spilling = index.spilling();
+                for (int partition = 0; partition < Hashes.PARTITIONS; partition++) {
+                    List<Run> runs = index.runs(partition);
+                    if (runs.size() > mostRuns && !due(runs).isEmpty()) {
+                        mostRuns = runs.size();
+                        due = due(runs);
+                    }
+                }
+            } finally {
+                guard.endRead();
+            }
+            if (spilling != null && mostRuns < MAX_RUNS) {
+                spill(spilling);
+            } else if (!due.isEmpty()) {
+                merge(due);
+            } else {
+                return;
+            }
+        }
+    }
+
+    /** The runs of a partition that should become one, if any. */
+    private List<Run> due(List<Run> runs) {
+        List<Run> due = List.of();
+        long newer = 0;
+        for (int i = runs.size() - 1; i >= 0; i--) {
+            Run.Info run = runs.get(i).info();
+            if (run.count() <= RATIO * newer) {
+                due = runs.subList(i, runs.size());
+            } else if (due.isEmpty() && run.oldest() < log.floor()) {
+                due = List.of(runs.get(i));
+            }
+            newer += run.count();
+        }
+        return due;
+    }
+
+    private void spill(RecentTable table) throws IOException {
+        for (int partition = 0; partition < Hashes.PARTITIONS; partition++) {
+            RecentTable.Entries entries = table.sorted(partition);
+            if (entries.length() > 0) {
+                made.add(write(entries));
+            }
+        }
+        install(index::finishSpill);
+    }
+
+    private Run write(RecentTable.Entries entries) throws IOException {
+        try (RunWriter writer = new RunWriter(folder, nextId++, entries.length() / 2)) {
+            for (int i = 0; i < entries.length(); i += 2) {
+                writer.add(entries.pairs()[i], entries.pairs()[i + 1]);
+            }
+            return writer.finish();
+        }
+    }
+
+    private void merge(List<Run> runs) throws IOException {
+        long floor = log.floor();
+        long count = countFrom(runs, floor);
+        if (count > 0) {
+            made.add(write(runs, floor, count));
+        }
+        install(merged -> index.replace(runs, merged));
+        for (Run run : runs) {
+            run.close();
+            folder.retire(run.file());
+        }
+    }
+
+    private static long countFrom(List<Run> runs, long floor) throws IOException {
+        long count = 0;
+        for (Run run : runs) {
+            if (run.info().oldest() >= floor) {
+                count += run.info().count();
+            } else {
+                for (RunCursor cursor = new RunCursor(run, floor); cursor.hash != RunCursor.END; cursor.advance()) {
+                    count++;
+                }
+            }
+        }
+        return count;
+    }
+
+    private Run write(List<Run> runs, long floor, long count) throws IOException {
+        RunCursor[] cursors = new RunCursor[runs.size()];
+        for (int i = 0; i < cursors.length; i++) {
+            cursors[i] = new RunCursor(runs.get(i), floor);
+        }
+        try (RunWriter writer = new RunWriter(folder, nextId++, count)) {
+            for (long left = count; left > 0; left--) {
+                RunCursor least = cursors[0];
+                for (RunCursor cursor : cursors) {
+                    least = cursor.hash < least.hash ? cursor : least;
+                }
+                writer.add(least.hash, least.position);
+                least.advance();
+            }
+            return writer.finish();
+        }
+    }
+
+    private void install(Consumer<List<Run>> change) throws IOException {
+        guard.beginWrite();
+        try {
+            change.accept(made);
+            made.clear();
+        } finally {
+            guard.endWrite();
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (Run run : made) {
+            run.close();
+        }
+    }
+}

@@ -1,0 +1,19 @@
+package dev.knotwork.store;
+
+import java.util.Arrays;
+
+/** The log positions that a hash leads to: nearly always none or one. A position is a byte's offset in the whole log. */
+final class Positions {
+    /** An index entry has 48 bits for a position. */
+    static final long LIMIT = 1L << 48;
+
+    static final long[] NONE = {};
+
+    private Positions() {}
+
+    static long[] plus(long[] positions, long position) {
+        long[] more = Arrays.copyOf(positions, positions.length + 1);
+        more[positions.length] = position;
+        return more;
+    }
+}

@@ -1,0 +1,65 @@
+package dev.knotwork.store;
+
+import static java.nio.file.StandardOpenOption.READ;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/** An older part of the index, in a file that never changes: {@link Blocks} sorted by hash, then a {@link Summary}. */
+record Run(Info info, Path file, FileChannel channel, Summary summary) implements Closeable {
+    /** @param oldest the least log position in it */
+    record Info(long id, int partition, long count, long oldest) {
+        long fileBytes() {
+            return Blocks.count(count) * Blocks.BYTES + Summary.fileBytes(count);
+        }
+    }
+
+    static Run open(Path file, Info info) throws IOException {
+        FileChannel channel = Disk.openExisting(file, info.fileBytes(), READ);
+        try {
+            return new Run(info, file, channel, Summary.read(file, channel, info));
+        } catch (IOException e) {
+            channel.close();
+            throw e;
+        }
+    }
+
+    long[] positions(long hash) throws IOException {
+        long[] positions = Positions.NONE;
+        // Entries with equal hashes may lie across blocks.
+        for (long number = summary.firstBlockFor(hash); summary.firstHash(number) <= hash; number++) {
+            ByteBuffer block = read(number, ByteBuffer.allocate(Blocks.BYTES));
+            for (int entry = 0, entries = entriesIn(number); entry < entries; entry++) {
+                if (Blocks.hash(block, 0, entry) == hash) {
+                    positions = Positions.plus(positions, Blocks.position(block, 0, entry));
+                }
+            }
+        }
+        return positions;
+    }
+
+    int entriesIn(long number) {
+        return Math.clamp(info.count - number * Blocks.ENTRIES, 0, Blocks.ENTRIES);
+    }
+
+    /** Reads and checks as many blocks as fit and exist. */
+    ByteBuffer read(long first, ByteBuffer into) throws IOException {
+        into.clear().limit((int) Math.min(into.capacity(), (Blocks.count(info.count) - first) * Blocks.BYTES));
+        Disk.read(file, channel, first * Blocks.BYTES, into);
+        for (int i = 0; i * Blocks.BYTES < into.limit(); i++) {
+            if (!Blocks.isSound(into, i * Blocks.BYTES, info.id, first + i)) {
+                throw new CorruptStoreException("Block " + (first + i) + " of " + file + " is damaged");
+            }
+        }
+        return into;
+    }
+
+    @Override
+    public void close() throws IOException {
+        summary.close();
+        channel.close();
+    }
+}

@@ -1,0 +1,141 @@
+package dev.knotwork.store;
+
+import static dev.knotwork.store.Samples.key;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.knotwork.store.ResultStore.Part;
+import dev.knotwork.values.Key;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+
+/** Whatever its limits, crashes and copies, a store must answer as a plain map that got the same entries. */
+class ReplicaModelTest {
+    private static final int KEYS = 4_000;
+
+    private record Saved(ByteBuffer value, long time) {}
+
+    private record Entry(byte[] bytes, List<Key> lost) {}
+
+    private final Map<Key, Saved> model = new HashMap<>();
+    private final List<Entry> entries = new ArrayList<>();
+    private long clock;
+
+    @Property(tries = 12, seed = "1", shrinking = ShrinkingMode.OFF)
+    void answersAsAPlainMap(@ForAll long seed) throws IOException {
+        model.clear();
+        entries.clear();
+        clock = 0;
+        SplittableRandom random = new SplittableRandom(seed);
+        Path root = Files.createTempDirectory("store");
+        Path dir = root.resolve("first");
+        ResultStore store = ResultStore.open(dir, limits(random));
+        try {
+            long checkpoint = -1;
+            int applied = 0;
+            for (int step = 0; step < 120; step++) {
+                switch (random.nextInt(20)) {
+                    case 0 -> forget(random);
+                    case 1, 2 -> {
+                        checkpoint = applied - 1L;
+                        store.checkpoint(checkpoint);
+                    }
+                    case 3 -> {
+                        store.close();
+                        store = ResultStore.open(dir, limits(random));
+                        assertThat(store.openedAt()).isEqualTo(checkpoint);
+                        applied = (int) checkpoint + 1;
+                    }
+                    case 4 -> {
+                        checkpoint = applied - 1L;
+                        List<Part> parts = store.checkpoint(checkpoint);
+                        dir = Samples.copy(parts, root.resolve("copy" + step));
+                        store.close();
+                        store = ResultStore.open(dir, limits(random));
+                    }
+                    default -> save(random, 10L * step + random.nextInt(50));
+                }
+                for (; applied < entries.size(); applied++) {
+                    Entry entry = entries.get(applied);
+                    assertThat(store.apply(applied, ByteBuffer.wrap(entry.bytes)))
+                            .isEqualTo(entry.lost);
+                }
+                if (step % 20 == 19) {
+                    compare(store);
+                }
+            }
+        } finally {
+            store.close();
+            Samples.delete(root);
+        }
+    }
+
+    private static Limits limits(SplittableRandom random) {
+        return new Limits(
+                random.nextInt(1 << 20),
+                random.nextInt(100, 1_500),
+                random.nextInt(50_000, 1_000_000),
+                random.nextInt(1, 200_000));
+    }
+
+    private void save(SplittableRandom random, long time) {
+        Batch batch = new Batch();
+        List<Key> lost = new ArrayList<>();
+        for (int left = random.nextInt(150); left > 0; left--) {
+            Key key = key(random.nextInt(KEYS));
+            byte[] value = new byte[random.nextInt(1_000) == 0 ? 256 * 1024 : random.nextInt(600)];
+            random.nextBytes(value);
+            batch.add(key, value);
+            if (model.containsKey(key)) {
+                lost.add(key);
+            } else {
+                clock = Math.max(clock, time);
+                model.put(key, new Saved(ByteBuffer.wrap(value), clock));
+            }
+        }
+        entries.add(new Entry(batch.finish(time), lost));
+    }
+
+    private void forget(SplittableRandom random) {
+        long before = clock + random.nextInt(-400, 50);
+        Set<Key> keep = new LinkedHashSet<>();
+        random.ints(random.nextInt(600), 0, KEYS).forEach(number -> keep.add(key(number)));
+        for (Key key : keep) {
+            Saved saved = model.get(key);
+            if (saved != null && saved.time < before) {
+                clock = Math.max(clock, before);
+                model.put(key, new Saved(saved.value, clock));
+            }
+        }
+        model.values().removeIf(saved -> saved.time < before);
+        Forget.entries(before, keep).forEach(bytes -> entries.add(new Entry(bytes, List.of())));
+    }
+
+    private void compare(ResultStore store) throws IOException {
+        Map<Key, Saved> scanned = new HashMap<>();
+        store.scan(0, (key, value, time) -> scanned.put(key, new Saved(ByteBuffer.wrap(value), time)));
+        assertThat(scanned).isEqualTo(model);
+        store.scan(clock - 100, (key, value, time) -> scanned.remove(key));
+        assertThat(scanned).hasSize((int) model.values().stream()
+                .filter(saved -> saved.time < clock - 100)
+                .count());
+        assertThat(store.count()).isEqualTo(model.size());
+        for (int number = 0; number < KEYS; number++) {
+            Saved saved = model.get(key(number));
+            byte[] found = store.get(key(number));
+            assertThat(found == null ? null : ByteBuffer.wrap(found)).isEqualTo(saved == null ? null : saved.value);
+        }
+        store.verify(Long.MAX_VALUE);
+    }
+}

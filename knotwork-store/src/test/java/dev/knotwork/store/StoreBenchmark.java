@@ -1,0 +1,144 @@
+package dev.knotwork.store;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.knotwork.values.Key;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+
+/** Loads a store in ten stages, and reports its rate, the cost of reads, its memory and its restart. Linux only. */
+public final class StoreBenchmark {
+    private static final int BATCH = 2_000;
+    private static final int CHECKPOINT_EVERY = 2_000_000;
+    private static final int STAGES = 10;
+
+    private final Path dir;
+    private final boolean small;
+    private final long memoryBytes;
+    private final SplittableRandom random = new SplittableRandom();
+    private final long seed = random.nextLong();
+    private ResultStore store;
+    private long saved;
+
+    private StoreBenchmark(Path dir, boolean small, long memoryBytes) throws IOException {
+        this.dir = dir;
+        this.small = small;
+        this.memoryBytes = memoryBytes;
+        store = ResultStore.open(dir, memoryBytes);
+    }
+
+    public static void main(String[] args) throws IOException {
+        if (args.length != 4 || !(args[2].equals("small") || args[2].equals("mixed"))) {
+            System.err.println("Usage: StoreBenchmark PARENT_FOLDER MILLIONS_OF_RESULTS small|mixed MEMORY_MIB");
+            System.exit(2);
+        }
+        Path dir = Files.createTempDirectory(Path.of(args[0]), "store");
+        try {
+            new StoreBenchmark(dir, args[2].equals("small"), Long.parseLong(args[3]) << 20)
+                    .run(Long.parseLong(args[1]) * 1_000_000);
+        } finally {
+            Samples.delete(dir);
+        }
+    }
+
+    private void run(long results) throws IOException {
+        long emptyBytes = residentBytes();
+        System.out.println("Times are in ns for each result or read, and the worst pauses in ms.");
+        System.out.println(
+                "millions  M/s  apply  all-CPU  worst-apply  worst-checkpoint  miss  recent    old  RAM-MiB  disk-MiB");
+        for (int stage = 1; stage <= STAGES; stage++) {
+            load(results * stage / STAGES);
+            System.out.printf(
+                    " %5d %7d %6d %8d %9d%n",
+                    read(saved, Long.MAX_VALUE, 2_000_000),
+                    read(Math.max(0, saved - 200_000), saved, 500_000),
+                    read(0, saved / 2, 100_000),
+                    (residentBytes() - emptyBytes) >> 20,
+                    store.diskBytes() >> 20);
+        }
+        long beyond = Math.max(0, residentBytes() - emptyBytes - memoryBytes);
+        System.out.printf("Memory beyond the budget: %.2f bytes a key%n", (double) beyond / saved);
+
+        store.checkpoint(saved);
+        store.close();
+        long start = System.nanoTime();
+        store = ResultStore.open(dir, memoryBytes);
+        System.out.printf("Restart: %d ms%n", NANOSECONDS.toMillis(System.nanoTime() - start));
+        read(0, saved, 100_000);
+        store.close();
+    }
+
+    private void load(long target) throws IOException {
+        Batch batch = new Batch();
+        long count = target - saved;
+        long applyNanos = 0;
+        long worstApply = 0;
+        long worstCheckpoint = 0;
+        long startCpu = cpuNanos();
+        long start = System.nanoTime();
+        while (saved < target) {
+            for (int i = 0; i < BATCH; i++, saved++) {
+                batch.add(key(saved), value(saved));
+            }
+            ByteBuffer entry =
+                    ByteBuffer.wrap(batch.finish(System.currentTimeMillis())).asReadOnlyBuffer();
+            long before = System.nanoTime();
+            if (!store.apply(saved, entry).isEmpty()) {
+                throw new AssertionError("A new key lost");
+            }
+            long after = System.nanoTime();
+            applyNanos += after - before;
+            worstApply = Math.max(worstApply, after - before);
+            if (saved % CHECKPOINT_EVERY == 0) {
+                store.checkpoint(saved);
+                worstCheckpoint = Math.max(worstCheckpoint, System.nanoTime() - after);
+            }
+        }
+        System.out.printf(
+                "%8d %4.2f %6d %8d %12d %17d",
+                saved / 1_000_000,
+                count * 1e3 / (System.nanoTime() - start),
+                applyNanos / count,
+                (cpuNanos() - startCpu) / count,
+                NANOSECONDS.toMillis(worstApply),
+                NANOSECONDS.toMillis(worstCheckpoint));
+    }
+
+    /** Reads and checks random results from a range of numbers, and gives the mean time. */
+    private long read(long from, long to, int count) throws IOException {
+        long start = System.nanoTime();
+        for (int i = 0; i < count; i++) {
+            long number = random.nextLong(from, to);
+            if (!Arrays.equals(store.get(key(number)), number < saved ? value(number) : null)) {
+                throw new AssertionError("Wrong answer for result " + number);
+            }
+        }
+        return (System.nanoTime() - start) / count;
+    }
+
+    private Key key(long number) {
+        return Samples.key(seed + number);
+    }
+
+    private byte[] value(long number) {
+        return small ? ByteBuffer.allocate(4).putInt((int) number).array() : Samples.value(number);
+    }
+
+    private static long cpuNanos() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
+    }
+
+    /** The whole process, so run it with a fixed heap that is touched at the start. */
+    private static long residentBytes() throws IOException {
+        return Files.readAllLines(Path.of("/proc/self/status")).stream()
+                .filter(line -> line.startsWith("VmRSS:"))
+                .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
+                .sum();
+    }
+}
