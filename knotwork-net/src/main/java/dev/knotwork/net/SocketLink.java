@@ -24,6 +24,9 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     static final int FULL_FRAME = 256 * 1024;
     static final int MAX_MESSAGE = 32 << 20;
 
+    /** Room for a full frame and the largest job several times over, yet little enough for any hub to decode. */
+    static final int MAX_CLIENT_FRAME = 4 << 20;
+
     /** Half a second, less half of the time between sweeps. */
     private static final long HEARTBEAT_NANOS = 450_000_000;
 
@@ -67,6 +70,16 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     /** Gives it the socket to close with it, though the greeting on that is still to come. */
     void attach(Channel socket) {
         channel = socket;
+    }
+
+    /** Opens the accepting end. */
+    void welcome(Channel socket) {
+        if (hello.role() == Hello.Role.CLIENT) {
+            incoming.limit(MAX_CLIENT_FRAME);
+        }
+        attach(socket);
+        beat(loop.now());
+        open(socket);
     }
 
     /** Takes over the socket, whose greeting is done, and tells the endpoint. */
@@ -177,7 +190,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     }
 
     /** Sends an empty frame. */
-    void beat(long now) {
+    private void beat(long now) {
         write(new WireWriter(Frames.HEADER), 0, now);
     }
 
@@ -256,7 +269,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
         loop.awake();
-        if (open) {
+        if (open && !loop.hasFailed()) {
             incoming.feed((ByteBuf) bytes);
         } else {
             ((ByteBuf) bytes).release();

@@ -9,6 +9,7 @@ import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
@@ -127,7 +128,6 @@ public final class SocketLoop implements Loop, AutoCloseable {
         if (!stopping) {
             tasks.add(task);
             if (asleep) {
-                asleep = false;
                 io.wakeup();
             }
         }
@@ -304,21 +304,25 @@ public final class SocketLoop implements Loop, AutoCloseable {
 
     /** From a listener's thread: takes over a socket that has said Hello and belongs to no loop, and welcomes it. */
     void adopt(Channel channel, Hello hello) {
-        register(channel).addListener(registered -> {
+        // The link joins in the same step as the socket registers, so that it misses no event.
+        ChannelPromise registration = new DefaultChannelPromise(channel, io);
+        io.register(registration.addListener(registered -> {
             if (!registered.isSuccess() || stopping) {
-                channel.unsafe().closeForcibly();
+                Sockets.abort(channel);
                 return;
             }
             SocketLink link = new SocketLink(this, hello, hello.name() + " at " + channel.remoteAddress());
             links.add(link);
-            link.attach(channel);
-            link.beat(now());
-            link.open(channel);
-        });
+            link.welcome(channel);
+        }));
     }
 
     ChannelFuture register(Channel channel) {
         return io.register(new DefaultChannelPromise(channel, io));
+    }
+
+    boolean hasFailed() {
+        return failure != null;
     }
 
     boolean isStopping() {

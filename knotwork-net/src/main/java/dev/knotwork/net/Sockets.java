@@ -34,8 +34,8 @@ final class Sockets {
     /** The most that one link may have waiting for its peer to read. */
     static final int BACKLOG_LIMIT = Math.clamp(MEMORY / 4, 64 << 20, 512 << 20);
 
-    /** The same, once all links together take half as much memory as the heap may. */
-    private static final int CROWDED_BACKLOG_LIMIT = 8 << 20;
+    /** The same, once all links together have most of the memory that the JVM allows for buffers. */
+    private static final int CROWDED_BACKLOG_LIMIT = 1 << 20;
 
     private Sockets() {}
 
@@ -65,7 +65,7 @@ final class Sockets {
     static boolean isBackedUp(Channel channel) {
         long room = channel.bytesBeforeUnwritable();
         return BACKLOG_LIMIT - room > CROWDED_BACKLOG_LIMIT
-                && (room == 0 || ALLOCATOR.metric().usedDirectMemory() > MEMORY / 2);
+                && (room == 0 || ALLOCATOR.metric().usedDirectMemory() > MEMORY / 4 * 3);
     }
 
     /** Mutual TLS 1.3. Its time limits are left to the loop, whose clock allows for its own pauses. */

@@ -21,6 +21,7 @@ final class Visitor extends ChannelInboundHandlerAdapter {
     /** All that it may send before it is admitted. A real handshake and Hello take about 2 KB. */
     private static final int BYTE_LIMIT = 16 * 1024;
 
+    private static final String SPOKE_TOO_SOON = "it spoke before it was welcomed";
     private static final long FIRST_BYTE_NANOS = 5_000_000_000L;
     private static final long HANDSHAKE_NANOS = 20_000_000_000L;
 
@@ -81,7 +82,7 @@ final class Visitor extends ChannelInboundHandlerAdapter {
 
     private void greeted(long patience, byte[] bytes, int start, int end) {
         if (greeted) {
-            throw new WireException("it spoke before it was welcomed");
+            throw new WireException(SPOKE_TOO_SOON);
         }
         greeted = true;
         Hello hello;
@@ -116,8 +117,10 @@ final class Visitor extends ChannelInboundHandlerAdapter {
     }
 
     private void admit(Hello hello, SocketLoop service) {
-        if (!incoming.isEmpty() || service.isStopping()) {
-            drop("it spoke before it was welcomed, or the node is stopping");
+        if (!incoming.isEmpty()) {
+            drop(SPOKE_TOO_SOON);
+        } else if (service.isStopping()) {
+            Sockets.abort(channel);
         } else if (channel.isActive() && lobby.leave(this)) {
             channel.pipeline().remove(meter).remove(this);
             channel.deregister().addListener(done -> service.adopt(channel, hello));

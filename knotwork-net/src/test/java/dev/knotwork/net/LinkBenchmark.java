@@ -46,8 +46,7 @@ public final class LinkBenchmark {
             loop.execute(() -> loop.connect(listener.address(), Node.WORKER));
             Link link = caller.opened.join();
             System.out.printf(
-                    "start    %8d ms %8d ms of CPU%n",
-                    (System.nanoTime() - begun) / 1_000_000, cpu().toMillis());
+                    "start    %8d ms %8d ms of CPU%n", (System.nanoTime() - begun) / 1_000_000, cpu().toMillis());
             for (int i = 2; i < args.length; i++) {
                 Round round = round(args[i]);
                 Duration before = cpu();

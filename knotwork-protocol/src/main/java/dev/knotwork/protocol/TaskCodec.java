@@ -66,7 +66,7 @@ final class TaskCodec {
 
     static List<Task> read(WireReader in) {
         int count = in.count();
-        List<Task> tasks = new ArrayList<>(count);
+        List<Task> tasks = new ArrayList<>(Math.min(count, RunMessage.Submit.MAX_TASKS));
         List<Origin> origins = new ArrayList<>();
         long job = 0;
         for (int i = 0; i < count; i++) {
