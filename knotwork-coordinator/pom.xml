@@ -26,6 +26,21 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>dev.knotwork</groupId>
+      <artifactId>knotwork-net</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.knotwork</groupId>
+      <artifactId>knotwork-hub</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>

@@ -74,7 +74,8 @@ final class Clients {
     /** Returns false if a client may not send this. */
     boolean received(Link client, RunMessage message) {
         switch (message) {
-            case Open open when routes.size() < MAX_RUNS || routes.containsKey(open.run()) -> {
+            case Open open
+            when routes.size() < MAX_RUNS || routes.containsKey(open.run()) -> {
                 routes.put(open.run(), new Route(client, open));
                 control.send(open, 0);
                 if (unavailable) {

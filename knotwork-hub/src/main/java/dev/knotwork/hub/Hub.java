@@ -177,7 +177,8 @@ public final class Hub implements Endpoint {
         switch (message) {
             case Watch watch when claims.size() < MAX_KEYS -> claims.received(client, watch);
             case Release release -> claims.received(client, release);
-            case Commit commit when isChunk(commit) && claims.size() < MAX_KEYS -> {
+            case Commit commit
+            when isChunk(commit) && claims.size() < MAX_KEYS -> {
                 if (claims.unsavedBytes() > 2 * memoryBytes) {
                     return false;
                 }

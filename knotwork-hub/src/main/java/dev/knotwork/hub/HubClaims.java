@@ -79,7 +79,8 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         Merged merged = get(message.key());
         switch (message) {
             case Granted granted when merged == null -> sendUp(new Release(granted.key(), granted.suspect()), 0);
-            case Granted granted when merged != null -> {
+            case Granted granted
+            when merged != null -> {
                 merged.granted = true;
                 merged.suspect |= granted.suspect();
                 settle(merged, 0);

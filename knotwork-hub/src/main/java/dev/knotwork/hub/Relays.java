@@ -80,7 +80,7 @@ final class Relays {
             if (relay == null) {
                 relay = new RunRelay(run.run(), control, workers::isStaying);
             }
-            relay.backlog(run.backlog());
+            relay.listed(run.backlog());
             kept.put(run.run(), relay);
         }
         relays = kept;

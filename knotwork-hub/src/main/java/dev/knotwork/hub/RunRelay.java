@@ -29,15 +29,15 @@ final class RunRelay {
     /** How many tasks the control leader has asked for and not had. */
     private int owed;
 
-    private Give give = Give.NONE;
+    private Debt debt = Debt.NONE;
     private long nextReport;
     private long due;
 
-    /** How far the answer to the control leader's last Give has come. */
-    private enum Give {
+    /** What the control leader must be sent, whether or not anything has changed. */
+    private enum Debt {
         NONE,
-        OWES_TASKS,
-        OWES_DEMAND
+        TASKS,
+        DEMAND
     }
 
     /** @param staying whether a worker is not about to leave for another hub */
@@ -49,8 +49,10 @@ final class RunRelay {
         this.reported = new Demand(run, 0, 0, false, 0);
     }
 
-    void backlog(boolean backlog) {
+    /** The run is listed as open. The leader may have only now heard of it, and have dropped an earlier Demand. */
+    void listed(boolean backlog) {
         this.backlog = backlog;
+        debt = debt == Debt.NONE ? Debt.DEMAND : debt;
         due = 0;
     }
 
@@ -59,7 +61,7 @@ final class RunRelay {
         reported = new Demand(run, 0, 0, false, 0);
         received = 0;
         owed = 0;
-        give = Give.NONE;
+        debt = Debt.NONE;
         due = 0;
     }
 
@@ -75,7 +77,7 @@ final class RunRelay {
 
     void give(int count) {
         owed = Math.max(owed, count);
-        give = Give.OWES_TASKS;
+        debt = Debt.TASKS;
         due = 0;
     }
 
@@ -126,12 +128,12 @@ final class RunRelay {
         if (owed > 0) {
             return due;
         }
-        if (give == Give.OWES_TASKS) {
+        if (debt == Debt.TASKS) {
             control.send(new Tasks(run, List.of()), 0);
         }
         Demand position = position(totals);
-        if (give != Give.NONE || (now >= nextReport && differs(position))) {
-            give = Give.NONE;
+        if (debt != Debt.NONE || (now >= nextReport && differs(position))) {
+            debt = Debt.NONE;
             reported = position;
             nextReport = now + GAP_NANOS;
             control.send(position, 0);
@@ -164,7 +166,7 @@ final class RunRelay {
     private void sendUp(List<Task> tasks) {
         Link leader = control.leader();
         if (leader != null && !tasks.isEmpty()) {
-            give = give == Give.OWES_TASKS ? Give.OWES_DEMAND : give;
+            debt = debt == Debt.TASKS ? Debt.DEMAND : debt;
             Market.send(leader, run, tasks, 0);
         }
     }

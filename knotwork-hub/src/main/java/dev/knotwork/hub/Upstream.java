@@ -70,7 +70,8 @@ final class Upstream {
         if (terms.isEmpty()) {
             return;
         }
-        Link best = Collections.max(terms.entrySet(), Map.Entry.comparingByValue()).getKey();
+        Link best =
+                Collections.max(terms.entrySet(), Map.Entry.comparingByValue()).getKey();
         if (best != leader) {
             if (leader != null) {
                 // It may not know that it is deposed. Closing makes it forget what this hub told it.

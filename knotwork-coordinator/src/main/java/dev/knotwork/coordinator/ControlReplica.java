@@ -1,0 +1,128 @@
+package dev.knotwork.coordinator;
+
+import dev.knotwork.coordinator.control.Control;
+import dev.knotwork.coordinator.control.Ledger;
+import dev.knotwork.protocol.Loop;
+import dev.knotwork.replication.Group;
+import dev.knotwork.replication.Replica;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Joins a {@link Control} on its loop to its Raft group, and keeps the ledger's checkpoints. A checkpoint is a file
+ * named for its index: entries, each after its length, and then an end mark. The entries carry the version and
+ * the checksums.
+ */
+final class ControlReplica implements Replica {
+    private static final String PREFIX = "ledger-";
+    private static final int END = 0x454E4421;
+
+    /** An older one may still be on its way to another member. */
+    private static final int KEPT = 2;
+
+    private final Path dir;
+    private final Group group;
+    private final Loop loop;
+    private final Control control;
+    private final Ledger ledger = new Ledger();
+    private final long openedAt;
+
+    ControlReplica(Path dir, Group group, Loop loop, Control control) throws IOException {
+        this.dir = Files.createDirectories(dir);
+        this.group = group;
+        this.loop = loop;
+        this.control = control;
+        List<Long> checkpoints = checkpoints();
+        openedAt = checkpoints.isEmpty() ? -1 : checkpoints.getFirst();
+        if (openedAt >= 0) {
+            load(file(openedAt));
+        }
+    }
+
+    @Override
+    public long openedAt() {
+        return openedAt;
+    }
+
+    @Override
+    public void apply(long index, ByteBuffer entry) throws IOException {
+        ledger.apply(entry);
+    }
+
+    @Override
+    public List<Part> checkpoint(long index) throws IOException {
+        Path draft = dir.resolve("draft");
+        try (DataOutputStream out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(draft)))) {
+            for (Iterator<byte[]> entries = ledger.snapshot().iterator(); entries.hasNext(); ) {
+                byte[] entry = entries.next();
+                out.writeInt(entry.length);
+                out.write(entry);
+            }
+            out.writeInt(END);
+        }
+        sync(draft);
+        Path file = Files.move(draft, file(index), StandardCopyOption.ATOMIC_MOVE);
+        sync(dir);
+        for (long old : checkpoints().stream().skip(KEPT).toList()) {
+            Files.delete(file(old));
+        }
+        return List.of(new Part(file, Files.size(file)));
+    }
+
+    @Override
+    public void leading(long term) {
+        loop.execute(() -> control.lead(term, group, ledger));
+    }
+
+    @Override
+    public void following() {
+        loop.execute(control::follow);
+    }
+
+    @Override
+    public void close() {}
+
+    private void load(Path file) throws IOException {
+        try (DataInputStream in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+            for (int length = in.readInt(); length != END; length = in.readInt()) {
+                if (length < 0 || length > Group.MAX_ENTRY_BYTES) {
+                    throw new IOException(file + " is corrupt.");
+                }
+                ledger.apply(ByteBuffer.wrap(in.readNBytes(length)));
+            }
+        }
+    }
+
+    /** Their indexes, latest first. */
+    private List<Long> checkpoints() throws IOException {
+        try (Stream<Path> files = Files.list(dir)) {
+            return files.map(file -> file.getFileName().toString())
+                    .filter(name -> name.matches(PREFIX + "\\d+"))
+                    .map(name -> Long.parseLong(name.substring(PREFIX.length())))
+                    .sorted(Comparator.reverseOrder())
+                    .toList();
+        }
+    }
+
+    private Path file(long index) {
+        return dir.resolve(PREFIX + index);
+    }
+
+    private static void sync(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+}

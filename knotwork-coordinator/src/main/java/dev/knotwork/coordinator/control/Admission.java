@@ -1,0 +1,61 @@
+package dev.knotwork.coordinator.control;
+
+import dev.knotwork.protocol.RunMessage.Submit;
+import java.util.Optional;
+
+/**
+ * Decides whether a job is accepted. A run may have some seconds of work waiting, at the rate its calls have been
+ * finishing, plus enough to fill every slot before any rate is known. The cluster may have twice that. Beyond it,
+ * only runs with less than their share get in, and far beyond it only small ones.
+ *
+ * <p>Limits are checked before a job is counted, so a job of any size gets into an idle cluster.
+ */
+final class Admission {
+    private static final int SECONDS_OF_WORK = 5;
+    private static final int BASE_CALLS = 512;
+    private static final int CALLS_PER_SLOT = 32;
+    private static final int SMALL_CALLS = 64;
+    private static final int SMALL_BYTES = 64 * 1024;
+
+    private final Backlog cluster;
+    private final long memoryBytes;
+
+    /**
+     * @param slots over all workers
+     * @param busyRuns how many runs have unfinished calls
+     */
+    record Load(int slots, int busyRuns, Optional<String> lowDisk) {}
+
+    Admission(Backlog cluster, long memoryBytes) {
+        this.cluster = cluster;
+        this.memoryBytes = memoryBytes;
+    }
+
+    /** Why a new job cannot be accepted now, if it cannot. */
+    Optional<String> refusal(Backlog run, Job job, Load load, long now) {
+        if (load.lowDisk().isPresent()) {
+            return load.lowDisk();
+        }
+        if (run.calls() >= limit(run, load, now) || run.bytes() >= memoryBytes / 4) {
+            return Optional.of("this run has " + run.calls() + " unfinished calls");
+        }
+        long limit = 2 * limit(cluster, load, now);
+        boolean small = run.calls() + job.size() <= SMALL_CALLS && run.bytes() + job.bytes() <= SMALL_BYTES;
+        boolean crowded = cluster.calls() >= limit && run.calls() >= limit / (load.busyRuns() + 1);
+        boolean full = cluster.calls() >= 4 * (limit + Submit.MAX_TASKS) || cluster.bytes() >= memoryBytes / 2;
+        return !hasRoom() || (!small && (crowded || full))
+                ? Optional.of("the cluster has " + cluster.calls() + " unfinished calls")
+                : Optional.empty();
+    }
+
+    /** Whether there is memory for any job at all. New jobs stop well short of this, which leaves room for repeats. */
+    boolean hasRoom() {
+        return cluster.bytes() < memoryBytes;
+    }
+
+    private static long limit(Backlog backlog, Load load, long now) {
+        return BASE_CALLS
+                + (long) CALLS_PER_SLOT * load.slots()
+                + (long) (SECONDS_OF_WORK * backlog.callsPerSecond(now));
+    }
+}

@@ -1,0 +1,72 @@
+package dev.knotwork.coordinator.control;
+
+import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.Ticket;
+import dev.knotwork.values.Key;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The stored form of a job's calls: a table of the routines that they use, and then each call's row and arguments. */
+final class Calls {
+    private record Target(Key bundle, String routine) {}
+
+    private Calls() {}
+
+    static byte[] encode(List<Task> tasks) {
+        Map<Target, Integer> targets = new LinkedHashMap<>();
+        int[] rows = new int[tasks.size()];
+        int size = 2 * Integer.BYTES;
+        for (int i = 0; i < rows.length; i++) {
+            Task task = tasks.get(i);
+            rows[i] = targets.computeIfAbsent(new Target(task.bundle(), task.routine()), unused -> targets.size());
+            size += Short.BYTES + Integer.BYTES + task.arguments().length;
+        }
+        for (Target target : targets.keySet()) {
+            size += Key.BYTES + Integer.BYTES + target.routine().getBytes(StandardCharsets.UTF_8).length;
+        }
+        ByteBuffer out = ByteBuffer.allocate(size).putInt(targets.size());
+        for (Target target : targets.keySet()) {
+            putText(out.putLong(target.bundle().high()).putLong(target.bundle().low()), target.routine());
+        }
+        out.putInt(rows.length);
+        for (int i = 0; i < rows.length; i++) {
+            putBytes(out.putShort((short) rows[i]), tasks.get(i).arguments());
+        }
+        return out.array();
+    }
+
+    /** The calls, each with its ticket. */
+    static List<Task> decode(long job, byte[] calls) {
+        ByteBuffer in = ByteBuffer.wrap(calls);
+        Target[] targets = new Target[in.getInt()];
+        Arrays.setAll(targets, unused -> new Target(new Key(in.getLong(), in.getLong()), getText(in)));
+        Task[] tasks = new Task[in.getInt()];
+        for (int i = 0; i < tasks.length; i++) {
+            Target target = targets[in.getShort()];
+            tasks[i] = new Task(target.bundle(), target.routine(), getBytes(in), 0, new Ticket(job, i));
+        }
+        return Arrays.asList(tasks);
+    }
+
+    static void putBytes(ByteBuffer out, byte[] bytes) {
+        out.putInt(bytes.length).put(bytes);
+    }
+
+    static byte[] getBytes(ByteBuffer in) {
+        byte[] bytes = new byte[in.getInt()];
+        in.get(bytes);
+        return bytes;
+    }
+
+    static void putText(ByteBuffer out, String text) {
+        putBytes(out, text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    static String getText(ByteBuffer in) {
+        return new String(getBytes(in), StandardCharsets.UTF_8);
+    }
+}

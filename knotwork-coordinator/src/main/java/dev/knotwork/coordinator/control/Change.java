@@ -1,0 +1,107 @@
+package dev.knotwork.coordinator.control;
+
+import dev.knotwork.replication.Group;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * One change to the {@link Ledger}. Each sets something outright, so applying an entry twice does no harm.
+ *
+ * <p>An entry is a version byte, any number of changes, and a CRC-32C of both.
+ */
+sealed interface Change {
+    byte VERSION = 1;
+
+    /** The most bytes of changes in one entry. */
+    int MAX_BYTES = Group.MAX_ENTRY_BYTES - 16;
+
+    long run();
+
+    /**
+     * What is kept of a run beside its jobs. Cancelling it drops them.
+     *
+     * @param accepted how many calls in all
+     * @param lastJob the highest job counted in that
+     */
+    record Header(long run, String name, String user, long accepted, long lastJob, boolean cancelled)
+            implements Change {}
+
+    /** @param calls as {@link Calls} encodes them */
+    record Added(long run, long job, byte[] calls) implements Change {}
+
+    record Finished(long run, long job) implements Change {}
+
+    /** No less than what it adds to an entry. */
+    default int size() {
+        return switch (this) {
+            case Header header ->
+                48 + 3 * (header.name().length() + header.user().length());
+            case Added added -> 24 + added.calls().length;
+            case Finished unused -> 24;
+        };
+    }
+
+    static byte[] toEntry(List<Change> changes) {
+        ByteBuffer out =
+                ByteBuffer.allocate(16 + changes.stream().mapToInt(Change::size).sum());
+        out.put(VERSION);
+        for (Change change : changes) {
+            out.putLong(change.run());
+            switch (change) {
+                case Header header -> {
+                    out.put((byte) 'H').putLong(header.accepted()).putLong(header.lastJob());
+                    out.put((byte) (header.cancelled() ? 1 : 0));
+                    Calls.putText(out, header.name());
+                    Calls.putText(out, header.user());
+                }
+                case Added added -> Calls.putBytes(out.put((byte) 'A').putLong(added.job()), added.calls());
+                case Finished finished -> out.put((byte) 'F').putLong(finished.job());
+            }
+        }
+        out.putInt(checksum(out.slice(0, out.position())));
+        return Arrays.copyOf(out.array(), out.position());
+    }
+
+    static List<Change> fromEntry(ByteBuffer entry) throws IOException {
+        int length = entry.remaining() - Integer.BYTES;
+        ByteBuffer in = entry.slice(entry.position(), Math.max(0, length));
+        if (length < 1 || checksum(in.slice()) != entry.getInt(entry.position() + length)) {
+            throw new IOException("An entry of the control log is corrupt.");
+        }
+        byte version = in.get();
+        if (version != VERSION) {
+            throw new IOException(
+                    "The control log has format " + version + ", and this release reads " + VERSION + ".");
+        }
+        List<Change> changes = new ArrayList<>();
+        while (in.hasRemaining()) {
+            changes.add(read(in));
+        }
+        return changes;
+    }
+
+    private static Change read(ByteBuffer in) throws IOException {
+        long run = in.getLong();
+        return switch (in.get()) {
+            case 'H' -> {
+                long accepted = in.getLong();
+                long lastJob = in.getLong();
+                boolean cancelled = in.get() != 0;
+                yield new Header(run, Calls.getText(in), Calls.getText(in), accepted, lastJob, cancelled);
+            }
+            case 'A' -> new Added(run, in.getLong(), Calls.getBytes(in));
+            case 'F' -> new Finished(run, in.getLong());
+            default -> throw new IOException("An entry of the control log holds a change of an unknown kind.");
+        };
+    }
+
+    private static int checksum(ByteBuffer bytes) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes);
+        return (int) crc.getValue();
+    }
+}

@@ -1,0 +1,81 @@
+package dev.knotwork.coordinator.control;
+
+import dev.knotwork.coordinator.member.Member;
+import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Loop;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.Polled;
+import dev.knotwork.replication.Group;
+
+/**
+ * One coordinator's member of the control group. While it leads, it accepts top-level calls and deals them out, passes
+ * work between hubs, finds cycles, and answers queries.
+ */
+public final class Control extends Member<ControlLeader> {
+    private final Loop loop;
+    private final ControlConfig config;
+    private final Coordinators coordinators;
+
+    public Control(Loop loop, ControlConfig config) {
+        this.loop = loop;
+        this.config = config;
+        this.coordinators = new Coordinators(loop, config.name(), config.coordinators(), config.shards());
+    }
+
+    /** Starts to lead, with all that was committed applied to {@code ledger}. Call it on the loop's thread. */
+    public void lead(long term, Group group, Ledger ledger) {
+        coordinators.watch(true);
+        begin(term, new ControlLeader(loop, config, coordinators, group, ledger));
+    }
+
+    @Override
+    public void follow() {
+        coordinators.watch(false);
+        super.follow();
+    }
+
+    @Override
+    public void opened(Link link) {
+        if (isToShard(link)) {
+            coordinators.opened(link);
+        } else {
+            link.send(config.directory(), 0);
+            super.opened(link);
+        }
+    }
+
+    @Override
+    public void received(Link link, Message message) {
+        ControlLeader leader = leader();
+        if (!isToShard(link)) {
+            super.received(link, message);
+        } else if (message instanceof Polled && leader != null) {
+            leader.received(link, message);
+        } else {
+            coordinators.received(link, message);
+        }
+    }
+
+    @Override
+    public void closed(Link link, String reason) {
+        ControlLeader leader = leader();
+        if (!isToShard(link)) {
+            super.closed(link, reason);
+            return;
+        }
+        coordinators.closed(link, reason);
+        if (leader != null) {
+            leader.shardClosed(link);
+        }
+    }
+
+    @Override
+    public long tick(long now) {
+        return Math.min(coordinators.tick(now), super.tick(now));
+    }
+
+    private static boolean isToShard(Link link) {
+        return link.hello().service() != Hello.CONTROL;
+    }
+}

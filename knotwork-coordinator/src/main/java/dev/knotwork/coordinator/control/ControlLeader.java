@@ -1,0 +1,105 @@
+package dev.knotwork.coordinator.control;
+
+import dev.knotwork.coordinator.member.Appends;
+import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Loop;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.HubReport;
+import dev.knotwork.protocol.NodeMessage.Polled;
+import dev.knotwork.protocol.NodeMessage.Query;
+import dev.knotwork.protocol.NodeMessage.Report;
+import dev.knotwork.protocol.RunMessage;
+import dev.knotwork.protocol.WorkMessage.Answer;
+import dev.knotwork.protocol.WorkMessage.Demand;
+import dev.knotwork.protocol.WorkMessage.Stalled;
+import dev.knotwork.protocol.WorkMessage.Tasks;
+import dev.knotwork.protocol.relay.Polls;
+import dev.knotwork.replication.Group;
+import java.util.stream.Stream;
+
+/** The control group for one term of leading. It hands each message to the part that it concerns. */
+final class ControlLeader implements Endpoint {
+    /** How long hubs get to repeat their runs and workers, before anything is announced or dealt. */
+    private static final long HEARING_NANOS = 500_000_000;
+
+    /** Longer than a hub waits for its workers. */
+    private static final long POLL_NANOS = 1_800_000_000;
+
+    private final Loop loop;
+    private final LedgerWriter writer;
+    private final Fleet fleet;
+    private final RunBook runs;
+    private final Stalls stalls = new Stalls();
+    private final Polls polls;
+    private final Queries queries;
+    private final long hearingEnd;
+
+    /** When this turn of the loop began, or -1 between turns. It saves reading the clock for every answer. */
+    private long turn = -1;
+
+    ControlLeader(Loop loop, ControlConfig config, Coordinators coordinators, Group group, Ledger ledger) {
+        this.loop = loop;
+        this.writer = new LedgerWriter(new Appends(loop, group));
+        this.fleet = new Fleet(config.directory());
+        this.runs = new RunBook(ledger, writer, fleet, coordinators, config.memoryBytes(), loop.now());
+        this.polls = new Polls(
+                () -> Stream.concat(fleet.links().stream(), coordinators.links().stream())
+                        .toList(),
+                POLL_NANOS);
+        this.queries = new Queries(config.name(), runs, fleet, coordinators, stalls, polls, loop);
+        this.hearingEnd = loop.now() + HEARING_NANOS;
+    }
+
+    @Override
+    public void opened(Link hub) {
+        fleet.opened(hub);
+        runs.opened(hub);
+    }
+
+    @Override
+    public void received(Link link, Message message) {
+        if (turn < 0) {
+            turn = loop.now();
+        }
+        long now = turn;
+        switch (message) {
+            case Answer answer -> runs.answer(answer, now);
+            case Demand demand -> runs.withDealer(demand.run(), dealer -> dealer.demand(link, demand, now));
+            case Tasks tasks ->
+                runs.withDealer(tasks.run(), dealer -> dealer.given(link, tasks.tasks(), fleet::hasWorkers));
+            case RunMessage run -> runs.received(link, run, now);
+            case Stalled stalled -> stalled.edges().forEach(edge -> stalls.add(link, edge, now));
+            case Report report -> {
+                fleet.reported(report, now);
+                runs.tally(report);
+            }
+            case HubReport report -> fleet.reported(link, report);
+            case Polled polled -> polls.polled(link, polled.id());
+            case Query query -> queries.answer(link, query);
+            default -> {}
+        }
+    }
+
+    @Override
+    public void closed(Link link, String reason) {
+        fleet.closed(link);
+        runs.closed(link);
+        polls.closed(link);
+    }
+
+    void shardClosed(Link link) {
+        polls.closed(link);
+    }
+
+    @Override
+    public long tick(long now) {
+        turn = -1;
+        long next = writer.tick(now);
+        if (now < hearingEnd) {
+            return Math.min(next, hearingEnd);
+        }
+        next = Math.min(next, Math.min(runs.tick(now), fleet.tick(now, runs.isWorking())));
+        return Math.min(next, Math.min(stalls.tick(now), polls.tick(now)));
+    }
+}

@@ -1,0 +1,129 @@
+package dev.knotwork.coordinator.control;
+
+import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Loop;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.Heat;
+import dev.knotwork.protocol.NodeMessage.Poll;
+import dev.knotwork.protocol.NodeMessage.ShardReport;
+import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.relay.Dialer;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The control leader's view of the coordinators, through a link to each member of each shard. */
+final class Coordinators implements Endpoint {
+    private static final long POLL_NANOS = 1_000_000_000;
+
+    /** Accepted calls need room to finish in: a twentieth of the disk, or this much on a large one. */
+    private static final long MAX_RESERVE_BYTES = 4L << 30;
+
+    private final List<Address> addresses;
+    private final List<Dialer> dialers;
+    private final Set<Link> links = new LinkedHashSet<>();
+    private final Map<Link, ShardReport> reports = new LinkedHashMap<>();
+    private final Map<Address, String> names = new HashMap<>();
+    private long nextPoll;
+
+    Coordinators(Loop loop, String name, List<Address> addresses, int shards) {
+        this.addresses = addresses;
+        this.dialers = IntStream.range(0, shards)
+                .mapToObj(shard -> new Dialer(loop, new Hello(Hello.Role.COORDINATOR, name, shard), List.of()))
+                .toList();
+    }
+
+    /** Opens the links, or closes them. Only a leader needs them. */
+    void watch(boolean leading) {
+        dialers.forEach(dialer -> dialer.dial(leading ? addresses : List.of()));
+    }
+
+    Collection<Link> links() {
+        return links;
+    }
+
+    @Override
+    public void opened(Link link) {
+        links.add(link);
+        nextPoll = 0;
+    }
+
+    @Override
+    public void received(Link link, Message message) {
+        Address address = dialer(link).addressOf(link);
+        if (message instanceof ShardReport report && address != null) {
+            reports.put(link, report);
+            names.put(address, report.coordinator().name());
+        }
+    }
+
+    @Override
+    public void closed(Link link, String reason) {
+        dialer(link).closed(link);
+        links.remove(link);
+        reports.remove(link);
+    }
+
+    @Override
+    public long tick(long now) {
+        if (now >= nextPoll) {
+            nextPoll = now + POLL_NANOS;
+            links.forEach(link -> link.send(new Poll(0), 0));
+        }
+        long next = nextPoll;
+        for (Dialer dialer : dialers) {
+            next = Math.min(next, dialer.tick(now));
+        }
+        return next;
+    }
+
+    /** The reason to refuse new calls, if a coordinator is short of disk. */
+    Optional<String> lowDisk() {
+        return reports.values().stream()
+                .map(ShardReport::coordinator)
+                .filter(host -> host.freeDiskBytes() < Math.min(host.totalDiskBytes() / 20, MAX_RESERVE_BYTES))
+                .findFirst()
+                .map(host -> "coordinator " + host.name() + " has only " + (host.freeDiskBytes() >> 20)
+                        + " MB of disk left, so free some or give it a larger one");
+    }
+
+    List<Status.Coordinator> coordinators() {
+        Map<Address, Status.Coordinator> all = new LinkedHashMap<>();
+        for (Address address : addresses) {
+            all.put(address, new Status.Coordinator(names.getOrDefault(address, ""), address.toString(), false, 0, 0));
+        }
+        reports.forEach((link, report) -> all.replace(dialer(link).addressOf(link), report.coordinator()));
+        return List.copyOf(all.values());
+    }
+
+    /** Of two that claim to lead a shard, the one with more results is the later. */
+    List<Status.Shard> shards() {
+        return IntStream.range(0, dialers.size())
+                .mapToObj(number -> reports.values().stream()
+                        .map(ShardReport::shard)
+                        .filter(shard ->
+                                shard.number() == number && !shard.leader().isEmpty())
+                        .max(Comparator.comparingLong(Status.Shard::results))
+                        .orElse(new Status.Shard(number, "", 0, 0, 0)))
+                .toList();
+    }
+
+    Stream<Heat> hotKeys() {
+        return reports.values().stream().flatMap(report -> report.hot().stream());
+    }
+
+    private Dialer dialer(Link link) {
+        return dialers.get(link.hello().service());
+    }
+}

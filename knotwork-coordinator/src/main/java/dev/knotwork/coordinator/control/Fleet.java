@@ -1,0 +1,194 @@
+package dev.knotwork.coordinator.control;
+
+import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.Directory;
+import dev.knotwork.protocol.NodeMessage.HubReport;
+import dev.knotwork.protocol.NodeMessage.Move;
+import dev.knotwork.protocol.NodeMessage.Report;
+import dev.knotwork.protocol.Status;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The hubs and workers that the control leader knows of. It keeps the workers spread over the hubs. */
+final class Fleet {
+    private static final long CHECK_NANOS = 100_000_000;
+
+    /** How long moved workers get to arrive and be reported, before the counts are believed again. */
+    private static final long MOVE_NANOS = 1_500_000_000;
+
+    private static final long LOAD_NANOS = 900_000_000;
+    private static final long FORGET_NANOS = 30_000_000_000L;
+
+    private final Set<Link> links = new LinkedHashSet<>();
+    private final Map<Link, HubReport> hubs = new LinkedHashMap<>();
+    private final Map<Long, Seen> workers = new HashMap<>();
+    private final Directory plain;
+    private @Nullable Directory announced;
+    private long nextCheck;
+    private long nextMove;
+
+    /** A worker's latest report, and its load between two earlier ones. */
+    private record Seen(Report report, long at, double load, long markedBusy, long markedAt) {
+        Seen then(Report latest, long now) {
+            if (now - markedAt < LOAD_NANOS) {
+                return new Seen(latest, now, load, markedBusy, markedAt);
+            }
+            double share = (double) (latest.busyNanos() - markedBusy) / (now - markedAt) / Math.max(1, latest.slots());
+            return new Seen(latest, now, Math.clamp(share, 0, 1), latest.busyNanos(), now);
+        }
+    }
+
+    /** @param plain the directory of a cluster without separate hubs */
+    Fleet(Directory plain) {
+        this.plain = plain;
+    }
+
+    Collection<Link> links() {
+        return links;
+    }
+
+    Collection<HubReport> hubs() {
+        return hubs.values();
+    }
+
+    void opened(Link hub) {
+        links.add(hub);
+        if (announced != null) {
+            hub.send(announced, 0);
+        }
+    }
+
+    void closed(Link hub) {
+        links.remove(hub);
+        hubs.remove(hub);
+    }
+
+    void reported(Link hub, HubReport report) {
+        hubs.put(hub, report);
+    }
+
+    void reported(Report report, long now) {
+        Seen seen = workers.getOrDefault(report.incarnation(), new Seen(report, now, 0, report.busyNanos(), now));
+        workers.put(report.incarnation(), seen.then(report, now));
+    }
+
+    void tellAll(Message message) {
+        links.forEach(hub -> hub.send(message, 0));
+    }
+
+    boolean hasWorkers(Link hub) {
+        HubReport report = hubs.get(hub);
+        return report != null && report.hub().workers() > 0;
+    }
+
+    int slots() {
+        return hubs.values().stream().mapToInt(HubReport::slots).sum();
+    }
+
+    List<Status.Worker> workers() {
+        Map<Long, Status.Worker> listed = new LinkedHashMap<>();
+        for (HubReport hub : hubs.values()) {
+            for (long incarnation : hub.incarnations()) {
+                Seen seen = workers.get(incarnation);
+                if (seen != null) {
+                    listed.put(incarnation, status(seen.report(), hub.hub().name(), seen.load()));
+                }
+            }
+        }
+        return listed.values().stream()
+                .sorted(Comparator.comparing(Status.Worker::name))
+                .toList();
+    }
+
+    /**
+     * Announces the hubs, and moves workers. Returns when to call it again.
+     *
+     * @param working there are calls under way, so a move costs something and needs a better reason
+     */
+    long tick(long now, boolean working) {
+        if (now < nextCheck) {
+            return nextCheck;
+        }
+        nextCheck = now + CHECK_NANOS;
+        workers.values().removeIf(seen -> now - seen.at() > FORGET_NANOS);
+        List<Address> separate = hubs.values().stream()
+                .filter(report -> report.hub().separate())
+                .map(report -> report.hub().address())
+                .sorted()
+                .distinct()
+                .map(Address::parse)
+                .toList();
+        Directory directory =
+                separate.isEmpty() ? plain : new Directory(plain.coordinators(), separate, plain.shards());
+        if (!directory.equals(announced)) {
+            announced = directory;
+            tellAll(directory);
+        }
+        if (now >= nextMove && balance(!separate.isEmpty(), working)) {
+            nextMove = now + MOVE_NANOS;
+        }
+        return nextCheck;
+    }
+
+    /** Returns whether it moved anyone. */
+    private boolean balance(boolean separate, boolean working) {
+        Map<Link, Integer> counts = new LinkedHashMap<>();
+        List<Link> misplaced = new ArrayList<>();
+        hubs.forEach((link, report) -> {
+            if (report.hub().separate() == separate) {
+                counts.put(link, report.hub().workers());
+            } else {
+                misplaced.addAll(Collections.nCopies(report.hub().workers(), link));
+            }
+        });
+        if (counts.isEmpty()) {
+            return false;
+        }
+        misplaced.forEach(from -> moveToEmptiest(from, counts));
+        int mean = counts.values().stream().mapToInt(Integer::intValue).sum() / counts.size();
+        int tolerance = working ? 2 + mean / 8 : 1 + mean / 32;
+        boolean moved = !misplaced.isEmpty();
+        while (Collections.max(counts.values()) - Collections.min(counts.values()) > tolerance) {
+            Link fullest = Collections.max(counts.entrySet(), Map.Entry.comparingByValue())
+                    .getKey();
+            counts.merge(fullest, -1, Integer::sum);
+            moveToEmptiest(fullest, counts);
+            moved = true;
+        }
+        return moved;
+    }
+
+    private void moveToEmptiest(Link from, Map<Link, Integer> counts) {
+        Link to =
+                Collections.min(counts.entrySet(), Map.Entry.comparingByValue()).getKey();
+        counts.merge(to, 1, Integer::sum);
+        from.send(
+                new Move(
+                        Address.parse(Objects.requireNonNull(hubs.get(to)).hub().address())),
+                0);
+    }
+
+    private static Status.Worker status(Report report, String hub, double load) {
+        return new Status.Worker(
+                report.worker(),
+                hub,
+                report.slots(),
+                load,
+                report.busyNanos(),
+                report.executions(),
+                report.liveCalls(),
+                report.heapBytes());
+    }
+}

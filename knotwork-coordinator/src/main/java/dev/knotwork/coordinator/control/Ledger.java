@@ -1,0 +1,70 @@
+package dev.knotwork.coordinator.control;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.stream.Stream;
+
+/** What the control group replicates: the unfinished jobs, and the latest runs. Any thread may call it. */
+public final class Ledger {
+    /** How many runs without jobs are remembered. */
+    static final int HISTORY = 300;
+
+    /** Least recently changed first. */
+    private final SequencedMap<Long, Change.Header> headers = new LinkedHashMap<>();
+
+    private final Map<Long, Map<Long, Change.Added>> jobs = new HashMap<>();
+
+    /** Applies a committed entry, or one of a {@link #snapshot}. */
+    public synchronized void apply(ByteBuffer entry) throws IOException {
+        for (Change change : Change.fromEntry(entry)) {
+            switch (change) {
+                case Change.Header header -> {
+                    headers.putLast(header.run(), header);
+                    if (header.cancelled()) {
+                        jobs.remove(header.run());
+                    }
+                    forgetOldest();
+                }
+                case Change.Added added ->
+                    jobs.computeIfAbsent(added.run(), unused -> new LinkedHashMap<>())
+                            .put(added.job(), added);
+                case Change.Finished finished ->
+                    jobs.computeIfPresent(finished.run(), (unused, unfinished) -> {
+                        unfinished.remove(finished.job());
+                        return unfinished.isEmpty() ? null : unfinished;
+                    });
+            }
+        }
+    }
+
+    /** Entries that bring an empty ledger to this state. */
+    public Stream<byte[]> snapshot() {
+        return contents().stream().map(change -> Change.toEntry(List.of(change)));
+    }
+
+    /** Each run's header, followed by its unfinished jobs in the order of their acceptance. */
+    synchronized List<Change> contents() {
+        List<Change> contents = new ArrayList<>();
+        headers.forEach((run, header) -> {
+            contents.add(header);
+            contents.addAll(jobs.getOrDefault(run, Map.of()).values());
+        });
+        return contents;
+    }
+
+    private void forgetOldest() {
+        Iterator<Long> oldest = headers.keySet().iterator();
+        while (headers.size() - jobs.size() > HISTORY) {
+            if (!jobs.containsKey(oldest.next())) {
+                oldest.remove();
+            }
+        }
+    }
+}

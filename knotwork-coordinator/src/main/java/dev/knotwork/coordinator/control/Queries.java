@@ -1,0 +1,140 @@
+package dev.knotwork.coordinator.control;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.knotwork.KnotworkException;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Loop;
+import dev.knotwork.protocol.NodeMessage.Heat;
+import dev.knotwork.protocol.NodeMessage.HubReport;
+import dev.knotwork.protocol.NodeMessage.Query;
+import dev.knotwork.protocol.NodeMessage.Reply;
+import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.relay.Polls;
+import dev.knotwork.values.Key;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Answers clients' queries, in JSON. */
+final class Queries {
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final int HOT_KEYS = 20;
+    private static final int MAX_WAITING = 1024;
+
+    private final String name;
+    private final RunBook runs;
+    private final Fleet fleet;
+    private final Coordinators coordinators;
+    private final Stalls stalls;
+    private final Polls polls;
+    private final Loop loop;
+
+    Queries(String name, RunBook runs, Fleet fleet, Coordinators coordinators, Stalls stalls, Polls polls, Loop loop) {
+        this.name = name;
+        this.runs = runs;
+        this.fleet = fleet;
+        this.coordinators = coordinators;
+        this.stalls = stalls;
+        this.polls = polls;
+        this.loop = loop;
+    }
+
+    void answer(Link hub, Query query) {
+        Consumer<Object> reply = answer -> hub.send(new Reply(query.id(), true, json(answer)), 0);
+        try {
+            if (polls.waiting() >= MAX_WAITING) {
+                throw new KnotworkException("Too many queries are waiting. Try again in a moment.");
+            }
+            switch (query.verb()) {
+                case "status" -> polls.then(() -> reply.accept(status()));
+                case "runs" -> reply.accept(runs.all().map(this::status).toList());
+                case "run" -> {
+                    Run run = run(query);
+                    polls.then(() -> reply.accept(run.tally.summary(status(run))));
+                }
+                case "logs" -> {
+                    Run run = run(query);
+                    polls.then(() -> reply.accept(run.tally.log()));
+                }
+                case "cancel" -> cancel(run(query), reply);
+                default ->
+                    throw new KnotworkException(
+                            "There is no such query. Ask for status, runs, run ID, logs ID or cancel ID.");
+            }
+        } catch (KnotworkException e) {
+            hub.send(new Reply(query.id(), false, String.valueOf(e.getMessage())), 0);
+        }
+    }
+
+    private void cancel(Run run, Consumer<Object> reply) {
+        if (run.isActive() || run.isCancelled()) {
+            runs.cancel(run, () -> reply.accept(status(run)));
+        } else {
+            reply.accept(status(run));
+        }
+    }
+
+    private Run run(Query query) {
+        if (query.arguments().size() != 1 || !query.arguments().getFirst().matches("\\p{XDigit}{1,16}")) {
+            throw new KnotworkException("Give one run's id: up to 16 hex digits, as `knotwork runs` lists it.");
+        }
+        String id = query.arguments().getFirst();
+        Run run = runs.find(HexFormat.fromHexDigitsToLong(id));
+        if (run == null) {
+            throw new KnotworkException("The cluster knows no run " + id + ". `knotwork runs` lists those it knows.");
+        }
+        return run;
+    }
+
+    private Status.Run status(Run run) {
+        return run.status(loop.now());
+    }
+
+    private Status status() {
+        List<Run> active = runs.all().filter(Run::isActive).toList();
+        Set<Long> ids = active.stream().map(run -> run.id).collect(Collectors.toSet());
+        return new Status(
+                name,
+                coordinators.coordinators(),
+                coordinators.shards(),
+                fleet.hubs().stream()
+                        .map(HubReport::hub)
+                        .sorted(Comparator.comparing(Status.Hub::name))
+                        .toList(),
+                fleet.workers(),
+                active.stream().map(this::status).toList(),
+                hotKeys(),
+                stalls.longest(ids::contains));
+    }
+
+    private List<Status.HotKey> hotKeys() {
+        Map<Key, Long> atShards = sum(coordinators.hotKeys());
+        Map<Key, Long> atHubs = sum(fleet.hubs().stream().flatMap(hub -> hub.hot().stream()));
+        atShards.forEach((key, requests) -> atHubs.merge(key, requests, Math::max));
+        return atHubs.entrySet().stream()
+                .sorted(Map.Entry.<Key, Long>comparingByValue().reversed())
+                .limit(HOT_KEYS)
+                .map(hot -> new Status.HotKey(
+                        hot.getKey().toString(), hot.getValue(), atShards.getOrDefault(hot.getKey(), 0L)))
+                .toList();
+    }
+
+    private static Map<Key, Long> sum(Stream<Heat> heats) {
+        return heats.collect(Collectors.toMap(Heat::key, Heat::requests, Long::sum, HashMap::new));
+    }
+
+    private static String json(Object answer) {
+        try {
+            return JSON.writeValueAsString(answer);
+        } catch (JsonProcessingException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

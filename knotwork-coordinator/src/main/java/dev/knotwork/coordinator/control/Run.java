@@ -1,0 +1,159 @@
+package dev.knotwork.coordinator.control;
+
+import static dev.knotwork.protocol.relay.Patience.sendDown;
+
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.Ticket;
+import dev.knotwork.protocol.WorkMessage.Answer;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One run, as the control leader knows it. */
+final class Run {
+    final long id;
+    final Backlog backlog = new Backlog();
+    final Tally tally = new Tally();
+    final Map<Long, Job> jobs = new HashMap<>();
+
+    /** The hub through which its client is connected. */
+    @Nullable
+    Link client;
+
+    /** Present while the run is open. */
+    @Nullable
+    Dealer dealer;
+
+    long expected;
+
+    /** When it last had a client or an unfinished job. */
+    long lastActive;
+
+    private final Backlog cluster;
+    private final long started;
+    private Change.Header header;
+    private long dropped;
+
+    Run(Change.Header header, Backlog cluster, long now) {
+        this.id = header.run();
+        this.header = header;
+        this.cluster = cluster;
+        this.started = now;
+        this.lastActive = now;
+    }
+
+    Change.Header header() {
+        return header;
+    }
+
+    boolean isCancelled() {
+        return header.cancelled();
+    }
+
+    boolean isActive() {
+        return !isCancelled() && (client != null || !jobs.isEmpty());
+    }
+
+    void tell(Message message) {
+        if (client != null) {
+            sendDown(client, message);
+        }
+    }
+
+    /** Adds a job's calls to the total, unless it repeats one that was counted. */
+    void count(Job job, boolean repeat) {
+        if (!repeat || job.id > header.lastJob()) {
+            long lastJob = Math.max(header.lastJob(), job.id);
+            header =
+                    new Change.Header(id, header.name(), header.user(), header.accepted() + job.size(), lastJob, false);
+        }
+    }
+
+    void add(Job job) {
+        jobs.put(job.id, job);
+        grow(job.size(), job.bytes());
+    }
+
+    /** Starts to deal a job that has become durable. */
+    void start(Job job) {
+        job.durable = true;
+        if (dealer != null) {
+            dealer.add(job.tasks);
+        }
+    }
+
+    /** Deals a job's answered calls again. Outcomes are not kept here, but what they rest on is saved. */
+    void repeat(Job job) {
+        List<Task> again = job.reopen();
+        grow(again.size(), 0);
+        if (dealer != null) {
+            dealer.putBack(again);
+        }
+    }
+
+    boolean awaits(Task task) {
+        Ticket ticket = Objects.requireNonNull(task.ticket());
+        Job job = jobs.get(ticket.job());
+        return job != null && job.awaits(ticket.index());
+    }
+
+    /** Passes on a call's first answer. Returns whether that finished its job. */
+    boolean answer(Answer answer, long now) {
+        Ticket ticket = answer.ticket();
+        Job job = jobs.get(ticket.job());
+        if (dealer != null) {
+            dealer.answered(ticket);
+        }
+        if (job == null || !job.awaits(ticket.index())) {
+            return false;
+        }
+        tell(answer);
+        job.answer(ticket.index());
+        backlog.finishOne(now);
+        cluster.finishOne(now);
+        if (job.unanswered() > 0) {
+            return false;
+        }
+        jobs.remove(job.id);
+        grow(0, -job.bytes());
+        return true;
+    }
+
+    void cancel() {
+        header = new Change.Header(id, header.name(), header.user(), header.accepted(), header.lastJob(), true);
+        dropped += backlog.calls();
+        grow(-backlog.calls(), -backlog.bytes());
+        jobs.clear();
+    }
+
+    Status.Run status(long now) {
+        return new Status.Run(
+                HexFormat.of().toHexDigits(id),
+                header.name(),
+                header.user(),
+                state(),
+                header.accepted(),
+                Math.max(0, header.accepted() - backlog.calls() - dropped),
+                expected,
+                ((isActive() ? now : lastActive) - started) / 1e9,
+                isActive() ? backlog.callsPerSecond(now) : 0);
+    }
+
+    private Status.State state() {
+        if (!isActive()) {
+            return isCancelled() ? Status.State.CANCELLED : Status.State.FINISHED;
+        }
+        return client != null ? Status.State.RUNNING : Status.State.DETACHED;
+    }
+
+    private void grow(long calls, long bytes) {
+        backlog.add(calls, bytes);
+        cluster.add(calls, bytes);
+    }
+}

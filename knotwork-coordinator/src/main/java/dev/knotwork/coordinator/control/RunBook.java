@@ -1,0 +1,268 @@
+package dev.knotwork.coordinator.control;
+
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.NodeMessage.Report;
+import dev.knotwork.protocol.NodeMessage.Usage;
+import dev.knotwork.protocol.RunMessage;
+import dev.knotwork.protocol.RunMessage.Accepted;
+import dev.knotwork.protocol.RunMessage.Cancel;
+import dev.knotwork.protocol.RunMessage.Close;
+import dev.knotwork.protocol.RunMessage.Expect;
+import dev.knotwork.protocol.RunMessage.Open;
+import dev.knotwork.protocol.RunMessage.Printed;
+import dev.knotwork.protocol.RunMessage.Refused;
+import dev.knotwork.protocol.RunMessage.Submit;
+import dev.knotwork.protocol.WorkMessage.Answer;
+import dev.knotwork.protocol.WorkMessage.OpenRun;
+import dev.knotwork.protocol.WorkMessage.Runs;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The control leader's runs, open and ended. It takes their jobs from acceptance to the last answer. */
+final class RunBook {
+    /** How long a run stays open without a client or a job, for its client to come back and last reports to come in. */
+    private static final long LINGER_NANOS = 5_000_000_000L;
+
+    private static final int MAX_OPEN = 2048;
+    private static final int MAX_NAME_CHARS = 200;
+
+    private final LedgerWriter writer;
+    private final Fleet fleet;
+    private final Coordinators coordinators;
+    private final long memoryBytes;
+    private final Backlog backlog = new Backlog();
+    private final Admission admission;
+    private final Map<Long, Run> open = new LinkedHashMap<>();
+    private final SequencedMap<Long, Run> ended = new LinkedHashMap<>();
+
+    /** What the hubs were last told, or null if they must be told again. */
+    private @Nullable Runs announced;
+
+    RunBook(Ledger ledger, LedgerWriter writer, Fleet fleet, Coordinators coordinators, long memoryBytes, long now) {
+        this.writer = writer;
+        this.fleet = fleet;
+        this.coordinators = coordinators;
+        this.memoryBytes = memoryBytes;
+        this.admission = new Admission(backlog, memoryBytes);
+        for (Change change : ledger.contents()) {
+            if (change instanceof Change.Header header) {
+                ended.put(header.run(), new Run(header, backlog, now));
+            } else if (change instanceof Change.Added added) {
+                Run run = Objects.requireNonNull(find(added.run()));
+                Job job = new Job(added);
+                reopen(run);
+                run.add(job);
+                run.start(job);
+            }
+        }
+    }
+
+    @Nullable
+    Run find(long id) {
+        Run run = open.get(id);
+        return run != null ? run : ended.get(id);
+    }
+
+    /** Every run that is remembered, ended ones first. */
+    Stream<Run> all() {
+        return Stream.concat(ended.values().stream(), open.values().stream());
+    }
+
+    /** Whether any call is unfinished. */
+    boolean isWorking() {
+        return backlog.calls() > 0;
+    }
+
+    void opened(Link hub) {
+        if (announced != null) {
+            hub.send(announced, 0);
+        }
+    }
+
+    void closed(Link hub) {
+        all().forEach(run -> {
+            run.client = run.client == hub ? null : run.client;
+            if (run.dealer != null) {
+                run.dealer.closed(hub);
+            }
+        });
+    }
+
+    void received(Link hub, RunMessage message, long now) {
+        Run run = find(message.run());
+        switch (message) {
+            case Open request -> open(hub, request, run, now);
+            case Submit submit -> submit(hub, submit, run, now);
+            case Expect expect when run != null -> run.expected = expect.calls();
+            case Close unused when run != null && run.client == hub -> run.client = null;
+            case Cancel unused when run != null -> cancel(run, () -> {});
+            case Printed printed when run != null -> run.tally.print(printed.text());
+            default -> {}
+        }
+    }
+
+    void answer(Answer answer, long now) {
+        Run run = open.get(answer.run());
+        if (run != null && run.answer(answer, now)) {
+            writer.writeLazily(new Change.Finished(run.id, answer.ticket().job()), now);
+        }
+    }
+
+    /** Acts on a run's dealer, if the run is open. */
+    void withDealer(long id, Consumer<Dealer> action) {
+        Run run = open.get(id);
+        if (run != null && run.dealer != null) {
+            action.accept(run.dealer);
+        }
+    }
+
+    void tally(Report report) {
+        for (Usage usage : report.usage()) {
+            Run run = find(usage.run());
+            if (run != null) {
+                run.tally.add(report, usage);
+            }
+        }
+    }
+
+    /** Drops a run's jobs, and runs an action once that is durable. */
+    void cancel(Run run, Runnable then) {
+        run.cancel();
+        end(run);
+        writer.write(List.of(run.header()), () -> {
+            run.tell(new Cancel(run.id));
+            then.run();
+        });
+    }
+
+    /** Deals, ends the runs that are over, and tells the hubs which are open. Returns when to call it again. */
+    long tick(long now) {
+        if (announced == null) {
+            announce(now);
+        }
+        long next = Long.MAX_VALUE;
+        for (Run run : List.copyOf(open.values())) {
+            if (run.isActive()) {
+                run.lastActive = now;
+            } else if (now - run.lastActive >= LINGER_NANOS) {
+                end(run);
+            }
+            if (run.dealer != null) {
+                next = Math.min(next, run.dealer.tick(now));
+            }
+        }
+        announce(now);
+        return next;
+    }
+
+    private void announce(long now) {
+        List<OpenRun> runs = new ArrayList<>(open.size());
+        open.forEach((id, run) -> runs.add(new OpenRun(id, run.dealer != null && run.dealer.hasBacklog(now))));
+        if (announced == null || !announced.runs().equals(runs)) {
+            announced = new Runs(runs);
+            fleet.tellAll(announced);
+        }
+    }
+
+    private void open(Link hub, Open request, @Nullable Run known, long now) {
+        Change.Header header =
+                new Change.Header(request.run(), shorten(request.name()), shorten(request.user()), 0, -1, false);
+        Run run = known != null ? known : new Run(header, backlog, now);
+        run.client = hub;
+        if (run.isCancelled()) {
+            run.tell(new Cancel(run.id));
+        } else if (run.dealer == null && !admit(run)) {
+            end(run);
+        }
+    }
+
+    private void submit(Link hub, Submit submit, @Nullable Run run, long now) {
+        if (run != null && run.isCancelled()) {
+            hub.send(new Cancel(run.id), 0);
+            return;
+        }
+        if (run == null || (run.dealer == null && !admit(run))) {
+            hub.send(new Refused(submit.run(), submit.job(), "the cluster has " + open.size() + " open runs"), 0);
+            return;
+        }
+        run.client = hub;
+        Job known = run.jobs.get(submit.job());
+        if (known == null && !submit.tasks().isEmpty()) {
+            accept(run, submit, now).ifPresent(reason -> run.tell(new Refused(run.id, submit.job(), reason)));
+        } else if (known == null || known.durable) {
+            run.tell(new Accepted(run.id, submit.job()));
+            if (known != null) {
+                run.repeat(known);
+            }
+        }
+    }
+
+    /** Takes in a job that is not under way, or returns why not. */
+    private Optional<String> accept(Run run, Submit submit, long now) {
+        Change.Added added = new Change.Added(run.id, submit.job(), Calls.encode(submit.tasks()));
+        if (submit.tasks().size() > Submit.MAX_TASKS
+                || added.size() + run.header().size() > Change.MAX_BYTES) {
+            return Optional.of(
+                    "a job may have at most " + Submit.MAX_TASKS + " calls and " + Submit.MAX_BYTES + " bytes");
+        }
+        Job job = new Job(added);
+        if (!submit.accepted() || !admission.hasRoom()) {
+            int busy = (int) open.values().stream()
+                    .filter(other -> !other.jobs.isEmpty())
+                    .count();
+            Admission.Load load = new Admission.Load(fleet.slots(), busy, coordinators.lowDisk());
+            Optional<String> refusal = admission.refusal(run.backlog, job, load, now);
+            if (refusal.isPresent()) {
+                return refusal;
+            }
+        }
+        run.count(job, submit.accepted());
+        run.add(job);
+        writer.write(List.of(run.header(), added), () -> {
+            if (!run.isCancelled()) {
+                run.tell(new Accepted(run.id, job.id));
+                run.start(job);
+            }
+        });
+        return Optional.empty();
+    }
+
+    /** Opens a run if there is room for one more. */
+    private boolean admit(Run run) {
+        if (open.size() < MAX_OPEN) {
+            reopen(run);
+        }
+        return run.dealer != null;
+    }
+
+    private void reopen(Run run) {
+        if (run.dealer == null) {
+            run.dealer = new Dealer(run.id, run::awaits);
+            ended.remove(run.id);
+            open.put(run.id, run);
+            announced = null;
+        }
+    }
+
+    private void end(Run run) {
+        run.dealer = null;
+        open.remove(run.id);
+        ended.putLast(run.id, run);
+        long bytes = ended.values().stream().mapToLong(old -> old.tally.bytes()).sum();
+        while (ended.size() > Ledger.HISTORY || (bytes > memoryBytes / 4 && ended.size() > 1)) {
+            bytes -= ended.pollFirstEntry().getValue().tally.bytes();
+        }
+    }
+
+    private static String shorten(String name) {
+        return name.substring(0, Math.min(name.length(), MAX_NAME_CHARS));
+    }
+}

@@ -1,0 +1,73 @@
+package dev.knotwork.coordinator.member;
+
+import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.Following;
+import dev.knotwork.protocol.NodeMessage.Leading;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One coordinator's member of a group, as hubs see it. All that it knows as leader is in one object that lasts a
+ * term, so to stop leading is to forget.
+ */
+public abstract class Member<L extends Endpoint> implements Endpoint {
+    private final Set<Link> hubs = new LinkedHashSet<>();
+    private @Nullable L leader;
+    private long term;
+
+    /** Stops leading. Call it on the loop's thread. */
+    public void follow() {
+        if (leader != null) {
+            leader = null;
+            hubs.forEach(hub -> hub.send(new Following(), 0));
+        }
+    }
+
+    @Override
+    public void opened(Link link) {
+        if (link.hello().role() == Hello.Role.HUB) {
+            hubs.add(link);
+            greet(link);
+        }
+    }
+
+    @Override
+    public void received(Link link, Message message) {
+        if (leader != null && link.hello().role() == Hello.Role.HUB) {
+            leader.received(link, message);
+        }
+    }
+
+    @Override
+    public void closed(Link link, String reason) {
+        if (hubs.remove(link) && leader != null) {
+            leader.closed(link, reason);
+        }
+    }
+
+    @Override
+    public long tick(long now) {
+        return leader == null ? Long.MAX_VALUE : leader.tick(now);
+    }
+
+    protected final void begin(long term, L leader) {
+        this.term = term;
+        this.leader = leader;
+        hubs.forEach(this::greet);
+    }
+
+    protected final @Nullable L leader() {
+        return leader;
+    }
+
+    private void greet(Link hub) {
+        if (leader != null) {
+            hub.send(new Leading(term), 0);
+            leader.opened(hub);
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package dev.knotwork.coordinator.shard;
+
+import dev.knotwork.coordinator.member.Appends;
+import dev.knotwork.protocol.KeyMessage.Commit;
+import dev.knotwork.replication.Group;
+import dev.knotwork.store.Batch;
+import dev.knotwork.values.Key;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Groups commits into Raft entries. An entry costs the group a millisecond or two of CPU however small it is, so a
+ * small one leaves only when none is under way and its patience has run out. A large one leaves at once.
+ */
+final class Committer {
+    private static final int LARGE_BYTES = 128 * 1024;
+    private static final int MAX_UNDER_WAY = 4;
+
+    /** An entry is closed at this size, which leaves room for the value that crosses it. */
+    private static final int FULL_BYTES = Group.MAX_ENTRY_BYTES / 2;
+
+    private static final long MAX_LINGER_NANOS = 20_000_000;
+
+    /** What a result adds to an entry beside its value, at most. */
+    private static final int HEAD_BYTES = 25;
+
+    private final Appends appends;
+    private final InstantSource calendar;
+    private final Consumer<Key> applied;
+    private final ArrayDeque<Commit> queue = new ArrayDeque<>();
+    private final Batch batch = new Batch();
+    private long queuedBytes;
+    private long sentBytes;
+
+    /** The least patience heard in this turn of the loop. */
+    private long patience = MAX_LINGER_NANOS;
+
+    private long due = Long.MAX_VALUE;
+
+    Committer(Appends appends, InstantSource calendar, Consumer<Key> applied) {
+        this.appends = appends;
+        this.calendar = calendar;
+        this.applied = applied;
+    }
+
+    void add(Commit commit, long patience) {
+        queue.add(commit);
+        queuedBytes += size(commit);
+        hurry(patience);
+    }
+
+    /** Someone with this much patience waits for a value that may be queued. */
+    void hurry(long patience) {
+        this.patience = Math.min(this.patience, patience);
+    }
+
+    /** The size of all that is not yet applied. */
+    long bytes() {
+        return queuedBytes + sentBytes;
+    }
+
+    /** Returns when to call it again. */
+    long tick(long now) {
+        long next = appends.tick(now);
+        due = Math.min(due, now + patience);
+        patience = MAX_LINGER_NANOS;
+        while (!queue.isEmpty() && isReady(now)) {
+            send();
+        }
+        if (queue.isEmpty()) {
+            due = Long.MAX_VALUE;
+        }
+        return appends.underWay() == 0 ? Math.min(next, due) : next;
+    }
+
+    private boolean isReady(long now) {
+        return queuedBytes >= LARGE_BYTES ? appends.underWay() < MAX_UNDER_WAY : appends.underWay() == 0 && now >= due;
+    }
+
+    private void send() {
+        List<Key> keys = new ArrayList<>(Math.min(queue.size(), FULL_BYTES / HEAD_BYTES));
+        long before = queuedBytes;
+        while (!queue.isEmpty() && before - queuedBytes < FULL_BYTES) {
+            Commit commit = queue.removeFirst();
+            batch.add(commit.key(), commit.value());
+            keys.add(commit.key());
+            queuedBytes -= size(commit);
+        }
+        long bytes = before - queuedBytes;
+        sentBytes += bytes;
+        appends.append(batch.finish(calendar.millis()), () -> {
+            sentBytes -= bytes;
+            keys.forEach(applied);
+        });
+    }
+
+    private static int size(Commit commit) {
+        return HEAD_BYTES + commit.value().length;
+    }
+}

@@ -1,0 +1,168 @@
+package dev.knotwork.coordinator.shard;
+
+import static dev.knotwork.protocol.relay.Patience.sendDown;
+
+import dev.knotwork.coordinator.member.Appends;
+import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.KeyMessage.Commit;
+import dev.knotwork.protocol.KeyMessage.Release;
+import dev.knotwork.protocol.KeyMessage.Saved;
+import dev.knotwork.protocol.KeyMessage.Wait;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Loop;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.relay.Claims;
+import dev.knotwork.protocol.relay.Pending;
+import dev.knotwork.replication.Group;
+import dev.knotwork.values.Key;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.InstantSource;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A shard for one term of leading. */
+final class ShardLeader extends Claims<Pending> implements Endpoint {
+    /** With this much waiting for the disk, no more is granted, which slows the workers to the disk's speed. */
+    private static final long SLOW_BYTES = 16 << 20;
+
+    /** With this much, a hub that sends more is cut off. It keeps its values, and repeats them on its next link. */
+    private static final long FULL_BYTES = 96 << 20;
+
+    private static final long SUSPECT_NANOS = 300_000_000_000L;
+    private static final int MAX_SUSPECTS = 200_000;
+
+    private final Loop loop;
+    private final Results results;
+    private final Committer committer;
+    private final long hearingEnd;
+
+    /** Keys that have claimants, and wait for the hearing to end or for the disk to catch up. */
+    private final Set<Pending> ungranted = new LinkedHashSet<>();
+
+    /** When the mark on each key runs out, soonest first. */
+    private final SequencedMap<Key, Long> suspects = new LinkedHashMap<>();
+
+    private boolean hearing = true;
+
+    ShardLeader(Loop loop, Group group, Results results, InstantSource calendar) {
+        this.loop = loop;
+        this.results = results;
+        this.committer = new Committer(new Appends(loop, group), calendar, this::applied);
+        this.hearingEnd = loop.now() + HEARING_NANOS;
+    }
+
+    long results() {
+        return results.count();
+    }
+
+    @Override
+    public void opened(Link link) {}
+
+    @Override
+    public void received(Link link, Message message) {
+        switch (message) {
+            case Commit unused when committer.bytes() > FULL_BYTES -> link.close();
+            case Release release
+            when release.suspect() -> {
+                markSuspect(release.key());
+                received(link, release);
+            }
+            case KeyMessage key -> received(link, key);
+            default -> {}
+        }
+    }
+
+    /** A hub's workers outlive it, and will repeat what they hold through another. */
+    @Override
+    public void closed(Link link, String reason) {
+        closed(link, false, loop.now());
+    }
+
+    @Override
+    public long tick(long now) {
+        long next = Math.min(super.tick(now), committer.tick(now));
+        hearing = now < hearingEnd;
+        if (mayGrant() && !ungranted.isEmpty()) {
+            List<Pending> waiting = List.copyOf(ungranted);
+            ungranted.clear();
+            waiting.forEach(pending -> settle(pending, 0));
+        }
+        while (!suspects.isEmpty() && suspects.firstEntry().getValue() <= now) {
+            suspects.pollFirstEntry();
+        }
+        return hearing ? Math.min(next, hearingEnd) : next;
+    }
+
+    @Override
+    protected Pending create(Key key) {
+        Pending pending = new Pending(key);
+        pending.suspect = suspects.containsKey(key);
+        return pending;
+    }
+
+    @Override
+    protected byte @Nullable [] lookUp(Key key) {
+        return results.get(key);
+    }
+
+    @Override
+    protected void asked(Pending pending, Link from) {
+        if (pending.commit != null) {
+            committer.hurry(from.patience());
+        }
+        settle(pending, 0);
+        if (pending.holder != from) {
+            sendDown(from, new Wait(pending.key));
+        }
+    }
+
+    @Override
+    protected void save(Pending pending, Commit commit, Link from) {
+        committer.add(commit, from.patience());
+    }
+
+    @Override
+    protected void settle(Pending pending, long patience) {
+        if (!pending.isVacant() || get(pending.key) != pending) {
+            return;
+        }
+        if (pending.waiters() == 0) {
+            drop(pending);
+            ungranted.remove(pending);
+        } else if (mayGrant()) {
+            grant(pending);
+        } else {
+            ungranted.add(pending);
+        }
+    }
+
+    /** Answers with what the store holds, which is an earlier value if this one came second. */
+    private void applied(Key key) {
+        byte[] value = results.get(key);
+        if (value == null) {
+            throw new UncheckedIOException(new IOException("the result " + key + " was applied, but is not there"));
+        }
+        deliver(new Saved(key, value));
+    }
+
+    private boolean mayGrant() {
+        return !hearing && committer.bytes() < SLOW_BYTES;
+    }
+
+    private void markSuspect(Key key) {
+        suspects.putLast(key, loop.now() + SUSPECT_NANOS);
+        if (suspects.size() > MAX_SUSPECTS) {
+            suspects.pollFirstEntry();
+        }
+        Pending pending = get(key);
+        if (pending != null) {
+            pending.suspect = true;
+        }
+    }
+}
