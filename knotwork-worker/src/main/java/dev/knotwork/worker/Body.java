@@ -1,0 +1,84 @@
+package dev.knotwork.worker;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.values.Outcomes;
+import dev.knotwork.values.Signature;
+import dev.knotwork.worker.core.Frame;
+import dev.knotwork.worker.core.Outcome;
+
+/** The strand of a granted call: runs the function's own code, and hands in the outcome without waiting for it. */
+final class Body extends Strand {
+    /** How often a body is run before it is blamed for a call that came from some other thread. */
+    private static final int ATTEMPTS = 3;
+
+    private static final byte[] EXHAUSTED =
+            Outcomes.failure("A call ran out of memory or stack, with none left to describe it.");
+
+    Body(RunLane lane, Frame frame) {
+        super(lane, frame);
+    }
+
+    @Override
+    void work() {
+        execute(this, frame);
+    }
+
+    /** Runs a granted call on a strand, which is a lock holder's if it is not the call's own. */
+    static void execute(Strand strand, Frame frame) {
+        byte[] outcome = Outcome.ABANDONED.bytes;
+        try {
+            if (!frame.isClosed()) {
+                Function function = (Function) frame.callee();
+                Tally tally = function.tally(strand.lane.record);
+                tally.executions.increment();
+                tally.run.workerExecutions.increment();
+                strand.tally = tally;
+                outcome = evaluate(strand, function, frame.arguments());
+                tally.resultBytes.add(outcome.length);
+            }
+        } catch (Error exhausted) {
+            outcome = EXHAUSTED;
+        } finally {
+            byte[] result = outcome;
+            strand.lane.post(scheduler -> scheduler.finish(frame, result));
+        }
+    }
+
+    /**
+     * Runs a routine's code and encodes how it ended.
+     *
+     * <p>A call from a thread that is no strand is refused, but nothing says which body started that thread, and the
+     * body might swallow the refusal. So a body is run again if its program had such a call meanwhile.
+     */
+    static byte[] evaluate(Strand strand, Function function, byte[] arguments) {
+        Signature signature = function.routine.signature();
+        Thread.currentThread().setContextClassLoader(function.dispatcher.loader);
+        try {
+            for (int attempt = 1; ; attempt++) {
+                KnotworkException before = function.dispatcher.lastStray;
+                Object result = null;
+                Throwable thrown = null;
+                try {
+                    result = function.routine.runBody(signature.decodeArguments(arguments));
+                } catch (KnotworkException | Error failure) {
+                    throw failure;
+                } catch (Throwable own) {
+                    thrown = own;
+                }
+                KnotworkException stray = function.dispatcher.lastStray;
+                if (stray != before && stray != null && strand.taint == null) {
+                    if (attempt < ATTEMPTS) {
+                        continue;
+                    }
+                    throw stray;
+                }
+                if (thrown != null || strand.taint != null) {
+                    throw thrown != null ? thrown : strand.taint;
+                }
+                return signature.encodeResult(result);
+            }
+        } catch (Throwable thrown) {
+            return function.encodeThrown(thrown, strand.taint, arguments);
+        }
+    }
+}

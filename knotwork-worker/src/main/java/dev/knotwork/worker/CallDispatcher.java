@@ -1,0 +1,153 @@
+package dev.knotwork.worker;
+
+import dev.knotwork.Fork;
+import dev.knotwork.Knotwork;
+import dev.knotwork.KnotworkException;
+import dev.knotwork.code.Dispatcher;
+import dev.knotwork.code.Routine;
+import dev.knotwork.code.TailCall;
+import dev.knotwork.values.Key;
+import dev.knotwork.worker.core.Outcome;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Where one program's calls arrive on a worker. */
+final class CallDispatcher implements Dispatcher {
+    static final int MAX_DEPTH = 50_000;
+
+    /** The latest refusal of a call from a thread that is no strand. */
+    volatile @Nullable KnotworkException lastStray;
+
+    /** The program's, which its code sees as the context class loader. */
+    volatile @Nullable ClassLoader loader;
+
+    private final ResultCache cache;
+
+    CallDispatcher(ResultCache cache) {
+        this.cache = cache;
+    }
+
+    @Override
+    public Object attach(Routine routine) {
+        return new Function(routine, this, cache);
+    }
+
+    @Override
+    public @Nullable Object call(Routine routine, @Nullable Object[] arguments) throws Throwable {
+        Strand strand = Strand.current();
+        if (strand == null) {
+            throw stray(routine.label() + " was called from a parallel stream or another thread inside a @Knot"
+                    + " function. Write Knotwork.map or Knotwork.fork in its place.");
+        }
+        Function function = Function.of(routine);
+        Outcome outcome;
+        try {
+            byte[] encoded = request(strand, function, arguments);
+            Key key = function.keyOf(encoded);
+            outcome = function.recall(key);
+            if (outcome == null) {
+                outcome = Wait.forCall(strand, function, key, encoded);
+            }
+        } catch (RuntimeException | Error failure) {
+            throw strand.tainted(failure);
+        }
+        return function.deliver(outcome, strand);
+    }
+
+    /** Checks and counts a strand's request, and returns its arguments encoded. */
+    static byte[] request(Strand strand, Function function, @Nullable Object[] arguments) {
+        if (strand.initializers > 0) {
+            throw new KnotworkException(function.label() + " was called from a class initializer. In place of the"
+                    + " static field, call the function where its value is needed: it runs only once.");
+        }
+        if (strand.frame.depth() >= MAX_DEPTH) {
+            throw new KnotworkException("Calls are nested too deep at " + function.label() + ": the depth limit is "
+                    + MAX_DEPTH + ". Does the recursion ever end?");
+        }
+        function.tally(strand.lane.record).requests.increment();
+        return function.routine.signature().encodeArguments(arguments);
+    }
+
+    private KnotworkException stray(String message) {
+        KnotworkException refusal = new KnotworkException(message);
+        lastStray = refusal;
+        return refusal;
+    }
+
+    @Override
+    public List<@Nullable Object> map(
+            Collection<?> items, java.util.function.Function<@Nullable Object, ?> function, boolean deferring) {
+        Strand strand = Strand.current();
+        if (strand == null || !mayBranch(strand) || items.size() < 2) {
+            return Knotwork.<@Nullable Object, @Nullable Object>map(items, item -> complete(function.apply(item)));
+        }
+        return new Branches(strand, items.toArray(), function, deferring).run(strand);
+    }
+
+    @Override
+    public Fork<?> fork(Supplier<?> branch, boolean deferring) {
+        Strand strand = Strand.current();
+        if (strand == null || !mayBranch(strand)) {
+            return Knotwork.<@Nullable Object>fork(() -> complete(branch.get()));
+        }
+        Branches branches = new Branches(strand, new Object[1], _ -> branch.get(), deferring);
+        branches.announce();
+        return new Fork<@Nullable Object>() {
+            private volatile @Nullable List<@Nullable Object> result;
+
+            @Override
+            public @Nullable Object join() {
+                List<@Nullable Object> known = result;
+                if (known == null) {
+                    Strand joiner = Strand.current();
+                    if (joiner == null) {
+                        throw stray("A Fork was joined from a parallel stream or another thread. Join it outside.");
+                    }
+                    known = branches.run(joiner);
+                    result = known;
+                }
+                return known.getFirst();
+            }
+        };
+    }
+
+    /** Branches on other threads could need the lock or the class that this one holds. */
+    private static boolean mayBranch(Strand strand) {
+        return strand.locks == 0 && strand.initializers == 0;
+    }
+
+    /** Makes the call that a lambda left to be made, if it did. */
+    private @Nullable Object complete(@Nullable Object result) {
+        try {
+            return result instanceof TailCall call ? call(call.function(), call.arguments()) : result;
+        } catch (Throwable thrown) {
+            throw Branches.<RuntimeException>unchanged(thrown);
+        }
+    }
+
+    @Override
+    public void initializing(int change) {
+        Strand strand = Strand.current();
+        if (strand != null) {
+            strand.initializers += change;
+        }
+    }
+
+    @Override
+    public void locking(int change) {
+        Strand strand = Strand.current();
+        if (strand != null) {
+            strand.locks = Math.max(0, strand.locks + change);
+        }
+    }
+
+    @Override
+    public void exit(int status, boolean halt) {
+        String message = "A @Knot function tried to " + (halt ? "halt" : "exit") + " its JVM, with status " + status
+                + ". Throw an exception instead.";
+        Strand strand = Strand.current();
+        throw strand == null ? stray(message) : strand.tainted(new KnotworkException(message));
+    }
+}

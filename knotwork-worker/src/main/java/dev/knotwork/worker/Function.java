@@ -1,0 +1,126 @@
+package dev.knotwork.worker;
+
+import dev.knotwork.code.Routine;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.Outcomes;
+import dev.knotwork.worker.core.Callee;
+import dev.knotwork.worker.core.Outcome;
+import java.lang.ref.Reference;
+import java.lang.ref.SoftReference;
+import org.jspecify.annotations.Nullable;
+
+/** A routine of a loaded program, with what this worker has learnt about it. */
+final class Function implements Callee {
+    /**
+     * A result that callers share. Another program can have the same key, but has classes of its own.
+     *
+     * @param result softly held if it is large, since the cache has weighed only its name
+     */
+    private record Shared(Function owner, Object result) {}
+
+    final Routine routine;
+    final CallDispatcher dispatcher;
+    private final ResultCache cache;
+
+    /** Most functions are never called twice with the same arguments, and would only churn the cache. */
+    private volatile boolean worthCaching;
+
+    private volatile @Nullable Tally lastTally;
+
+    Function(Routine routine, CallDispatcher dispatcher, ResultCache cache) {
+        this.routine = routine;
+        this.dispatcher = dispatcher;
+        this.cache = cache;
+    }
+
+    static Function of(Routine routine) {
+        return (Function) routine.attachment();
+    }
+
+    @Override
+    public Key bundle() {
+        return routine.bundle();
+    }
+
+    @Override
+    public String name() {
+        return routine.name();
+    }
+
+    @Override
+    public String label() {
+        return routine.label();
+    }
+
+    @Override
+    public void sawDuplicate() {
+        if (!worthCaching) {
+            worthCaching = true;
+        }
+    }
+
+    @Override
+    public void remember(Key key, Outcome outcome) {
+        if (worthCaching) {
+            cache.put(key, outcome);
+        }
+    }
+
+    @Override
+    public @Nullable Outcome recall(Key key) {
+        return worthCaching ? cache.get(key) : null;
+    }
+
+    Key keyOf(byte[] arguments) {
+        return Key.ofCall(routine.identity(), arguments);
+    }
+
+    Tally tally(RunRecord run) {
+        Tally tally = lastTally;
+        if (tally == null || tally.run != run) {
+            tally = run.tally(label());
+            lastTally = tally;
+        }
+        return tally;
+    }
+
+    /** Gives a caller its result, or throws it its exception. */
+    @Nullable
+    Object deliver(Outcome outcome, Strand caller) throws Throwable {
+        try {
+            if (!Outcomes.isSpilled(outcome.bytes)) {
+                return decode(outcome);
+            }
+            // One caller downloads a large result while the others wait, holding nothing.
+            synchronized (outcome) {
+                return decode(outcome);
+            }
+        } catch (Throwable thrown) {
+            boolean ownException = Outcomes.isThrown(outcome.bytes) && !Outcomes.isFailure(outcome.bytes);
+            throw ownException && !Outcomes.isCircumstance(thrown) ? thrown : caller.tainted(thrown);
+        }
+    }
+
+    private @Nullable Object decode(Outcome outcome) throws Throwable {
+        if (outcome.decoded instanceof Shared shared && shared.owner() == this) {
+            Object result = shared.result() instanceof Reference<?> soft ? soft.get() : shared.result();
+            if (result != null) {
+                return result;
+            }
+        }
+        Object result = routine.signature().decodeOutcome(outcome.bytes);
+        if (worthCaching && result != null && routine.signature().isShareable(result)) {
+            outcome.decoded =
+                    new Shared(this, Outcomes.isSpilled(outcome.bytes) ? new SoftReference<>(result) : result);
+        }
+        return result;
+    }
+
+    /** The outcome of a call that threw. After a failure of circumstance it is a failure, whatever was thrown. */
+    byte[] encodeThrown(Throwable thrown, @Nullable Throwable taint, byte[] arguments) {
+        Throwable reported = taint == null || Outcomes.isCircumstance(thrown) ? thrown : taint;
+        String call = label() + " with " + routine.signature().describeArguments(arguments);
+        byte[] outcome = routine.signature().encodeThrown(reported, call);
+        return taint == null || Outcomes.isFailure(outcome) ? outcome : Outcomes.failure(taint.toString());
+    }
+}

@@ -1,0 +1,59 @@
+package dev.knotwork.worker;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.knotwork.code.Program;
+import dev.knotwork.protocol.Task;
+import dev.knotwork.values.ChunkStore;
+import dev.knotwork.values.Key;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** The programs that this worker has loaded. One that is dropped lives on while any of its calls does. */
+final class Programs {
+    private static final int MOST_PROGRAMS = 128;
+
+    /** Lets many strands wait for one download without holding a lock of the cache. */
+    private final class Loading {
+        private @Nullable Program program;
+
+        synchronized Program load(Key bundle) {
+            if (program == null) {
+                CallDispatcher dispatcher = new CallDispatcher(results);
+                program = Program.load(bundle, chunks, dispatcher);
+                dispatcher.loader = program.loader();
+            }
+            return program;
+        }
+    }
+
+    private final ChunkStore chunks;
+    private final ResultCache results;
+    private final Cache<Key, Loading> loaded = Caffeine.newBuilder()
+            .maximumSize(MOST_PROGRAMS)
+            .expireAfterAccess(Duration.ofMinutes(30))
+            .softValues()
+            .executor(Runnable::run)
+            .build();
+
+    /** Tasks come in long rows with the same function. */
+    private volatile @Nullable Function last;
+
+    Programs(ChunkStore chunks, ResultCache results) {
+        this.chunks = chunks;
+        this.results = results;
+    }
+
+    /** Finds a task's function, and downloads its program first if need be. */
+    Function functionOf(Task task) {
+        Function function = last;
+        if (function == null
+                || !function.bundle().equals(task.bundle())
+                || !function.name().equals(task.routine())) {
+            Program program = loaded.get(task.bundle(), _ -> new Loading()).load(task.bundle());
+            function = Function.of(program.routine(task.routine()));
+            last = function;
+        }
+        return function;
+    }
+}

@@ -1,0 +1,135 @@
+package dev.knotwork.worker;
+
+import dev.knotwork.protocol.Chunks;
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.Loop;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage;
+import dev.knotwork.protocol.Uplink;
+import dev.knotwork.worker.core.Engine;
+import dev.knotwork.worker.core.Lane;
+import dev.knotwork.worker.core.Scheduler;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/** Runs frames as user code on slots, and carries their news back to the scheduler's thread. */
+final class SlotEngine implements Engine {
+    /** Something that a strand has to tell the scheduler. */
+    interface News {
+        void tell(Scheduler scheduler);
+    }
+
+    private static final long CHORES_NANOS = 100_000_000;
+
+    final Programs programs;
+
+    private final Loop loop;
+    private final Scheduler scheduler;
+    private final String name;
+    private final Chunks chunks;
+    private final Heap heap = new Heap();
+    private final Slots slots;
+    private final Set<RunLane> lanes = new LinkedHashSet<>();
+    private final Queue<News> inbox = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean woken = new AtomicBoolean();
+    private final long incarnation = ThreadLocalRandom.current().nextLong();
+    private final LongAdder executions = new LongAdder();
+    private long choresAt;
+
+    SlotEngine(Loop loop, Uplink uplink, Scheduler scheduler, WorkerConfig config) {
+        this.loop = loop;
+        this.scheduler = scheduler;
+        name = config.name();
+        chunks = new Chunks(loop, uplink);
+        programs = new Programs(new CachedChunks(chunks), new ResultCache());
+        slots = new Slots(config.slots(), this::wakeScheduler);
+    }
+
+    /** Waking the scheduler costs more than a short call, so news waits for its next turn while slots have work. */
+    void post(News news, boolean urgent) {
+        inbox.add(news);
+        if (urgent || slots.idle() > 0) {
+            wakeScheduler();
+        }
+    }
+
+    private void wakeScheduler() {
+        if (!woken.get() && woken.compareAndSet(false, true)) {
+            loop.execute(() -> {});
+        }
+    }
+
+    @Override
+    public void catchUp(long now) {
+        woken.set(false);
+        for (News news; (news = inbox.poll()) != null; ) {
+            news.tell(scheduler);
+        }
+        slots.watch();
+        if (now >= choresAt) {
+            choresAt = now + CHORES_NANOS;
+            slots.unlistQuiet();
+            chunks.expire(now);
+            heap.look();
+        }
+    }
+
+    @Override
+    public int slots() {
+        return slots.count();
+    }
+
+    @Override
+    public Lane lane(long run) {
+        RunLane lane = new RunLane(this, slots, new RunRecord(run, executions));
+        lanes.add(lane);
+        return lane;
+    }
+
+    void closed(RunLane lane) {
+        lanes.remove(lane);
+    }
+
+    @Override
+    public int idleSlots() {
+        return slots.idle();
+    }
+
+    @Override
+    public boolean isStuck() {
+        return slots.isStuck();
+    }
+
+    @Override
+    public long budget(long usedBytes) {
+        return heap.budget(usedBytes);
+    }
+
+    @Override
+    public void report(boolean everything, int liveCalls, Consumer<Message> hub) {
+        List<NodeMessage.Usage> usage = new ArrayList<>();
+        for (RunLane lane : lanes) {
+            lane.record.report(everything, usage, hub);
+        }
+        hub.accept(new NodeMessage.Report(
+                name, incarnation, slots.count(), slots.busyNanos(), executions.sum(), liveCalls, Heap.used(), usage));
+    }
+
+    @Override
+    public boolean received(KeyMessage message) {
+        return chunks.received(message);
+    }
+
+    @Override
+    public void repeat() {
+        chunks.repeat();
+    }
+}

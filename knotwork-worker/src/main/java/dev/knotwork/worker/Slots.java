@@ -1,0 +1,242 @@
+package dev.knotwork.worker;
+
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The platform threads that carry strands, and share their time equally between lanes.
+ *
+ * <p>While every slot is stuck in something long, a reserve slot keeps the rest moving: parents whose children are
+ * done, lambdas that a thief is waiting for, and runs that have no slot at all.
+ */
+final class Slots {
+    static final int RESERVES = 2;
+
+    private static final long STUCK_NANOS = 30_000_000;
+
+    /** A virtual thread's stack can grow as large as its carrier's. Only what is used takes memory. */
+    private static final long STACK_BYTES = 64L << 20;
+
+    /** How far ahead of the others a lane may get by having been quiet. */
+    private static final long CREDIT_NANOS = 50_000_000;
+
+    private final Slot[] slots;
+    private final int regular;
+    private final Runnable onIdle;
+    private final AtomicInteger idle = new AtomicInteger();
+
+    /** The lanes that have had work of late. */
+    private volatile RunLane[] lanes = {};
+
+    /** How many slots, counting from the first, are all stuck. */
+    private volatile int stuck;
+
+    Slots(int count, Runnable onIdle) {
+        this.onIdle = onIdle;
+        regular = count;
+        slots = new Slot[count + RESERVES];
+        Arrays.setAll(slots, Slot::new);
+        Stream.of(slots).forEach(slot -> slot.thread.start());
+    }
+
+    int count() {
+        return regular;
+    }
+
+    int idle() {
+        return idle.get();
+    }
+
+    boolean isStuck() {
+        return stuck >= regular;
+    }
+
+    /** The time that the regular slots have spent carrying strands. */
+    long busyNanos() {
+        long now = System.nanoTime();
+        return Stream.of(slots)
+                .limit(regular)
+                .mapToLong(slot -> slot.busyNanos(now))
+                .sum();
+    }
+
+    /** The watchdog: notes whether the slots are stuck, and calls on a reserve if so. */
+    void watch() {
+        long now = System.nanoTime();
+        int count = 0;
+        while (count < slots.length && slots[count].isStuck(now)) {
+            count++;
+        }
+        if (count != stuck) {
+            stuck = count;
+            wakeOne();
+        }
+    }
+
+    synchronized void list(RunLane lane) {
+        if (!lane.listed) {
+            lanes = Stream.concat(Stream.of(lanes), Stream.of(lane)).toArray(RunLane[]::new);
+            lane.listed = true;
+        }
+    }
+
+    /** Stops looking at the lanes that have done nothing since the last call. */
+    synchronized void unlistQuiet() {
+        for (RunLane lane : lanes) {
+            if (lane.wasQuiet()) {
+                lane.listed = false;
+                lane.listed = lane.hasWork();
+            }
+        }
+        lanes = Stream.of(lanes).filter(lane -> lane.listed).toArray(RunLane[]::new);
+    }
+
+    /** Called after queueing a strand. */
+    void wakeOne() {
+        if (idle.get() > 0) {
+            for (int i = 0; i < regular; i++) {
+                if (slots[i].wake()) {
+                    return;
+                }
+            }
+        }
+        int reserve = stuck;
+        if (reserve >= regular && reserve < slots.length) {
+            slots[reserve].wake();
+        }
+    }
+
+    private final class Slot {
+        final int index;
+        final Thread thread;
+        final AtomicBoolean asleep = new AtomicBoolean();
+
+        /** When its present step began, or 0 between steps. */
+        volatile long since;
+
+        private volatile long busyNanos;
+
+        /** The share of the lane that it chose last, which no other may be far below. */
+        private long floor;
+
+        Slot(int index) {
+            this.index = index;
+            thread = Thread.ofPlatform()
+                    .name("slot-" + index)
+                    .daemon()
+                    .stackSize(STACK_BYTES)
+                    .unstarted(this::run);
+        }
+
+        boolean isStuck(long now) {
+            long began = since;
+            return began != 0 && now - began > STUCK_NANOS;
+        }
+
+        long busyNanos(long now) {
+            long done = busyNanos;
+            long began = since;
+            return began == 0 ? done : done + now - began;
+        }
+
+        boolean wake() {
+            boolean woken = rouse();
+            if (woken) {
+                LockSupport.unpark(thread);
+            }
+            return woken;
+        }
+
+        private boolean rouse() {
+            boolean roused = asleep.get() && asleep.compareAndSet(true, false);
+            if (roused && index < regular) {
+                idle.decrementAndGet();
+            }
+            return roused;
+        }
+
+        private void run() {
+            long now = System.nanoTime();
+            while (true) {
+                Strand strand = next();
+                if (strand == null) {
+                    strand = sleep();
+                    now = System.nanoTime();
+                }
+                now = carry(strand, now);
+            }
+        }
+
+        private long carry(Strand strand, long began) {
+            since = began;
+            strand.lane.stepBegan(index);
+            strand.step();
+            long ended = System.nanoTime();
+            strand.lane.stepEnded(index, ended - began);
+            Tally tally = strand.tally;
+            if (tally != null) {
+                tally.nanos.add(ended - began);
+            }
+            busyNanos = busyNanos + (ended - began);
+            return ended;
+        }
+
+        private Strand sleep() {
+            since = 0;
+            while (true) {
+                if (index < regular) {
+                    idle.incrementAndGet();
+                }
+                asleep.set(true);
+                Strand strand = next();
+                if (strand != null) {
+                    if (!rouse()) {
+                        // It was woken for another strand, which still needs a slot.
+                        wakeOne();
+                    }
+                    return strand;
+                }
+                onIdle.run();
+                while (asleep.get()) {
+                    LockSupport.park();
+                }
+                strand = next();
+                if (strand != null) {
+                    return strand;
+                }
+            }
+        }
+
+        private @Nullable Strand next() {
+            boolean reserve = index >= regular;
+            if (reserve && stuck < index) {
+                return null;
+            }
+            while (true) {
+                RunLane chosen = null;
+                long least = Long.MAX_VALUE;
+                for (RunLane lane : lanes) {
+                    if (reserve ? lane.needsReserve() : lane.hasWork()) {
+                        long share = lane.share(index, floor - CREDIT_NANOS);
+                        if (share < least) {
+                            least = share;
+                            chosen = lane;
+                        }
+                    }
+                }
+                if (chosen == null) {
+                    return null;
+                }
+                floor = Math.max(floor, least);
+                Strand strand = chosen.take();
+                if (strand != null) {
+                    return strand;
+                }
+            }
+        }
+    }
+}

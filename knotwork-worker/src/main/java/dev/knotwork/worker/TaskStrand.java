@@ -1,0 +1,60 @@
+package dev.knotwork.worker;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.protocol.Task;
+import dev.knotwork.values.Outcomes;
+import dev.knotwork.worker.core.Frame;
+import dev.knotwork.worker.core.Outcome;
+import dev.knotwork.worker.core.Request;
+
+/** Starts a task from the hub: loads its program, and then makes its call or runs its client's lambda. */
+final class TaskStrand extends Strand {
+    private final Task task;
+    private final Programs programs;
+
+    TaskStrand(RunLane lane, Frame frame, Task task, Programs programs) {
+        super(lane, frame);
+        this.task = task;
+        this.programs = programs;
+    }
+
+    @Override
+    void work() {
+        try {
+            Function function = programs.functionOf(task);
+            if (!function.routine.isKnot()) {
+                finish(lane, frame, Body.evaluate(this, function, task.arguments()));
+                return;
+            }
+            if (task.ticket() != null) {
+                function.tally(lane.record).requests.increment();
+            }
+            Request request = new Forwarded(frame, function, task.arguments());
+            lane.post(scheduler -> scheduler.ask(request));
+        } catch (RuntimeException | Error failure) {
+            String reason = failure instanceof KnotworkException ? failure.getMessage() : null;
+            finish(lane, frame, Outcomes.failure(reason != null ? reason : task.routine() + " cannot run: " + failure));
+        }
+    }
+
+    private static void finish(RunLane lane, Frame frame, byte[] outcome) {
+        lane.post(scheduler -> scheduler.finish(frame, outcome));
+    }
+
+    /** A call whose outcome is the task's, as it stands, so no thread waits to decode it. */
+    private static final class Forwarded extends Request {
+        Forwarded(Frame frame, Function function, byte[] arguments) {
+            super(frame, function, function.keyOf(arguments), arguments);
+        }
+
+        @Override
+        protected Waiter waiter() {
+            return Waiter.NOBODY;
+        }
+
+        @Override
+        protected void answer(Outcome outcome) {
+            finish((RunLane) frame.lane(), frame, outcome.bytes);
+        }
+    }
+}

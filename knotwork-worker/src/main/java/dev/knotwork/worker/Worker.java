@@ -1,0 +1,43 @@
+package dev.knotwork.worker;
+
+import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Loop;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.Uplink;
+import dev.knotwork.worker.core.Scheduler;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** A worker: the {@link Scheduler}'s decisions, carried out on real threads by a {@link SlotEngine}. */
+public final class Worker implements Endpoint {
+    private final Scheduler scheduler;
+
+    public Worker(Loop loop, WorkerConfig config) {
+        Hello hello = new Hello(Hello.Role.WORKER, config.name(), Hello.HUB);
+        Uplink uplink = new Uplink(
+                loop, hello, config.cluster(), ThreadLocalRandom.current().nextLong());
+        scheduler = new Scheduler(loop, uplink, made -> new SlotEngine(loop, uplink, made, config));
+        Printing.capture();
+    }
+
+    @Override
+    public void opened(Link link) {
+        scheduler.opened(link);
+    }
+
+    @Override
+    public void received(Link link, Message message) {
+        scheduler.received(link, message);
+    }
+
+    @Override
+    public void closed(Link link, String reason) {
+        scheduler.closed(link, reason);
+    }
+
+    @Override
+    public long tick(long now) {
+        return scheduler.tick(now);
+    }
+}

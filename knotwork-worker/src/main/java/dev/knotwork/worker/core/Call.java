@@ -1,0 +1,93 @@
+package dev.knotwork.worker.core;
+
+import dev.knotwork.values.Key;
+import org.jspecify.annotations.Nullable;
+
+/** A key in flight on this worker, with the requests that wait for it. */
+final class Call {
+    enum State {
+        /** Claimed. The hub acts next, with Saved, Granted or Wait. */
+        ASKED,
+        /** Held elsewhere. Its holder acts next, or the hub if that holder is lost. */
+        WAITING,
+        /** Given away and watched. A thief acts next, or this worker claims it back in time. */
+        LENT,
+        /** Ours. Its frame acts next. */
+        HELD,
+        /** Computed and sent. The shard acts next, with Saved. */
+        COMMITTING,
+        /** No longer in the table. */
+        GONE
+    }
+
+    final Key key;
+    final Callee callee;
+    final byte[] arguments;
+
+    /** The run that it is counted against. */
+    Run run;
+
+    State state = State.GONE;
+    boolean suspect;
+
+    /** When a lent call is claimed back. */
+    long reclaimAt;
+
+    @Nullable
+    Frame frame;
+
+    byte @Nullable [] result;
+
+    /** The first of the requests that wait for it. */
+    @Nullable
+    Request waiters;
+
+    Call(Request first) {
+        key = first.key;
+        callee = first.callee;
+        arguments = first.arguments;
+        run = first.frame.run;
+    }
+
+    /** Changes state, and keeps its run's counts true. */
+    void become(State next, Run owner) {
+        count(-1);
+        state = next;
+        run = owner;
+        count(1);
+    }
+
+    private void count(int change) {
+        if (state == State.ASKED) {
+            run.asking += change;
+        } else if (state == State.COMMITTING && result != null) {
+            run.committing += change;
+            run.use((long) change * result.length);
+        }
+    }
+
+    void add(Request request) {
+        request.call = this;
+        request.nextOfCall = waiters;
+        if (waiters != null) {
+            waiters.previousOfCall = request;
+        }
+        waiters = request;
+    }
+
+    void remove(Request request) {
+        Request previous = request.previousOfCall;
+        Request next = request.nextOfCall;
+        if (previous == null) {
+            waiters = next;
+        } else {
+            previous.nextOfCall = next;
+        }
+        if (next != null) {
+            next.previousOfCall = previous;
+        }
+        request.call = null;
+        request.previousOfCall = null;
+        request.nextOfCall = null;
+    }
+}

@@ -1,0 +1,24 @@
+package dev.knotwork.worker.core;
+
+import dev.knotwork.values.Key;
+import org.jspecify.annotations.Nullable;
+
+/** What the scheduler needs to know of a function. */
+public interface Callee {
+    Key bundle();
+
+    /** Finds it again in its bundle. */
+    String name();
+
+    /** Its name for people. */
+    String label();
+
+    /** Notes that some call of it was asked for twice, so that its results are worth caching. */
+    void sawDuplicate();
+
+    /** Offers a saved outcome to the worker's cache. */
+    void remember(Key key, Outcome outcome);
+
+    @Nullable
+    Outcome recall(Key key);
+}

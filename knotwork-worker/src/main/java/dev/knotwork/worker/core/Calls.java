@@ -1,0 +1,290 @@
+package dev.knotwork.worker.core;
+
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.Task;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.Outcomes;
+import dev.knotwork.worker.core.Call.State;
+import dev.knotwork.worker.core.Request.Waiter;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The calls in flight on a worker: merges requests for one key, and takes each key from its claim to its value. */
+final class Calls {
+    /** Long enough for a thief to have claimed a lent call. Claiming it too is harmless, only wasteful. */
+    private static final long LOAN_NANOS = 1_500_000_000;
+
+    private final Map<Key, Call> table = new HashMap<>();
+    private final ArrayDeque<Call> loans = new ArrayDeque<>();
+    private final ArrayDeque<Frame> closing = new ArrayDeque<>();
+    private final Outbox outbox;
+
+    Calls(Outbox outbox) {
+        this.outbox = outbox;
+    }
+
+    Collection<Call> all() {
+        return table.values();
+    }
+
+    @Nullable
+    Call find(Key key) {
+        return table.get(key);
+    }
+
+    /** Attaches a request to its call, and claims the call if it is new. */
+    void open(Request request) {
+        Call call = attach(request);
+        if (call != null) {
+            call.become(State.ASKED, call.run);
+            outbox.claim(call);
+        }
+    }
+
+    /** Attaches a request to its call, and returns the call as a task for another worker if it is new. */
+    @Nullable
+    Task lend(Request request) {
+        Call call = attach(request);
+        return call == null ? null : lend(call, request.frame.depth);
+    }
+
+    /** Gives up the claim of a frame that has not begun, and returns its call as a task if it is still wanted. */
+    @Nullable
+    Task lend(Frame frame) {
+        if (frame.closed) {
+            finish(frame, Outcome.ABANDONED.bytes);
+            return null;
+        }
+        Call call = Objects.requireNonNull(frame.call);
+        frame.run.use(-Frame.BYTES);
+        call.frame = null;
+        outbox.send(new KeyMessage.Release(call.key, call.suspect), call.run);
+        return lend(call, frame.depth - 1);
+    }
+
+    private Task lend(Call call, int depth) {
+        call.become(State.LENT, call.run);
+        call.reclaimAt = outbox.now + LOAN_NANOS;
+        loans.add(call);
+        outbox.send(new KeyMessage.Watch(call.key), call.run);
+        return new Task(call.callee.bundle(), call.callee.name(), call.arguments, depth, null);
+    }
+
+    /** Claims the lent calls that are overdue. If a thief holds one, this worker just becomes its stand-in. */
+    void reclaim() {
+        for (Call call; (call = loans.peek()) != null; loans.remove()) {
+            if (call.state == State.LENT) {
+                if (call.reclaimAt > outbox.now) {
+                    return;
+                }
+                call.become(State.WAITING, call.run);
+                outbox.send(new KeyMessage.Claim(call.key), call.run);
+            }
+        }
+    }
+
+    /** Returns the request's call if this made it, and null if there is nothing more to do. */
+    private @Nullable Call attach(Request request) {
+        Frame frame = request.frame;
+        Outcome known = frame.closed || !request.isNeeded() ? Outcome.ABANDONED : request.callee.recall(request.key);
+        if (known != null) {
+            answer(request, known);
+            return null;
+        }
+        Call made = new Call(request);
+        Call existing = table.putIfAbsent(request.key, made);
+        frame.add(request);
+        frame.activeAt = outbox.now;
+        if (existing != null) {
+            existing.callee.sawDuplicate();
+            existing.add(request);
+            return null;
+        }
+        made.add(request);
+        return made;
+    }
+
+    /** Returns whether the message was about a call in flight. */
+    boolean received(KeyMessage message) {
+        Call call = table.get(message.key());
+        if (call == null) {
+            return false;
+        }
+        boolean asked = call.state == State.ASKED;
+        boolean ours = call.state == State.HELD || call.state == State.COMMITTING;
+        if (asked) {
+            outbox.answered(call);
+            if (!(message instanceof KeyMessage.Granted)) {
+                call.callee.sawDuplicate();
+                call.run.window.askedInVain();
+            }
+        }
+        switch (message) {
+            case KeyMessage.Saved saved -> {
+                Outcome outcome = new Outcome(saved.value());
+                call.callee.remember(call.key, outcome);
+                end(call, outcome);
+            }
+            case KeyMessage.Granted granted
+            when !ours -> {
+                call.suspect = granted.suspect();
+                start(call);
+            }
+            case KeyMessage.Wait _ when asked -> call.become(State.WAITING, call.run);
+            case KeyMessage.Failed failed when !ours -> end(call, new Outcome(failed.failure()));
+            default -> {}
+        }
+        return true;
+    }
+
+    private void start(Call call) {
+        Request chosen = Objects.requireNonNull(call.waiters);
+        for (Request other = chosen.nextOfCall; other != null; other = other.nextOfCall) {
+            if (other.waiter() == Waiter.LOCK_HOLDER) {
+                chosen = other;
+            }
+        }
+        start(call, chosen);
+    }
+
+    private void start(Call call, Request request) {
+        Frame frame = new Frame(request.frame.run, request.frame.depth + 1, call, null);
+        frame.run.use(Frame.BYTES);
+        call.frame = frame;
+        call.become(State.HELD, frame.run);
+        if (request.waiter() == Waiter.LOCK_HOLDER) {
+            request.runsItself = true;
+            request.runHere(frame);
+        } else {
+            frame.run.lane.start(frame, request.waiter() == Waiter.BODY || call.waiters != request);
+        }
+    }
+
+    /** Has a lock holder run the call that it waits for, whoever else is running it. The first commit wins. */
+    void takeOver(Call call, Request request) {
+        Frame rival = call.frame;
+        outbox.send(new KeyMessage.Hold(call.key), call.run);
+        start(call, request);
+        if (rival != null) {
+            close(rival);
+        }
+    }
+
+    /** A call's body has ended. */
+    void finish(Frame frame, byte[] outcome) {
+        Call call = Objects.requireNonNull(frame.call);
+        boolean abandoned = frame.closed;
+        frame.run.use(-Frame.BYTES);
+        boolean current = call.frame == frame;
+        if (current) {
+            call.frame = null;
+            if (!Outcomes.isFailure(outcome)) {
+                call.result = outcome;
+                call.become(State.COMMITTING, call.run);
+                outbox.send(new KeyMessage.Commit(call.key, outcome), call.run);
+            } else if (!abandoned) {
+                outbox.send(new KeyMessage.Fail(call.key, outcome), call.run);
+                end(call, new Outcome(outcome));
+            } else if (call.waiters != null) {
+                start(call);
+            } else {
+                release(call);
+            }
+        }
+        close(frame);
+    }
+
+    /** Stops a frame, and with it every call that nothing else on this worker waits for. */
+    void close(Frame frame) {
+        frame.closed = true;
+        for (Frame next = frame; next != null; next = closing.poll()) {
+            for (Request request; (request = next.requests) != null; ) {
+                withdraw(request, Outcome.ABANDONED);
+            }
+            if (!next.groups.isEmpty()) {
+                next.groups.forEach(next.run::abandon);
+            }
+        }
+    }
+
+    /** Answers one request early, and leaves its call to the others. */
+    void refuse(Request request, Outcome outcome) {
+        withdraw(request, outcome);
+        Frame orphan = closing.poll();
+        if (orphan != null) {
+            close(orphan);
+        }
+    }
+
+    private void withdraw(Request request, Outcome outcome) {
+        Call call = Objects.requireNonNull(request.call);
+        detach(call, request, outcome);
+        if (call.waiters != null || call.state == State.COMMITTING) {
+            return;
+        }
+        if (call.frame == null) {
+            release(call);
+        } else {
+            call.frame.closed = true;
+            closing.add(call.frame);
+        }
+    }
+
+    private void release(Call call) {
+        outbox.send(new KeyMessage.Release(call.key, false), call.run);
+        end(call, Outcome.ABANDONED);
+    }
+
+    private void end(Call call, Outcome outcome) {
+        table.remove(call.key);
+        call.become(State.GONE, call.run);
+        for (Request request; (request = call.waiters) != null; ) {
+            detach(call, request, outcome);
+        }
+        Frame overtaken = call.frame;
+        if (overtaken != null) {
+            call.frame = null;
+            close(overtaken);
+        }
+    }
+
+    private void detach(Call call, Request request, Outcome outcome) {
+        call.remove(request);
+        request.frame.remove(request);
+        request.frame.activeAt = outbox.now;
+        answer(request, outcome);
+    }
+
+    private static void answer(Request request, Outcome outcome) {
+        request.frame.run.use(-request.bytes());
+        request.answer(outcome);
+    }
+
+    /** Stops all the frames of a run. A call that another run waits for starts again under that run. */
+    void closeAll(Run run) {
+        for (Call call : List.copyOf(table.values())) {
+            if (call.frame != null && call.frame.run == run) {
+                close(call.frame);
+            }
+        }
+    }
+
+    /** Tells a new hub all that this worker holds and wants. */
+    void repeat() {
+        for (Call call : table.values()) {
+            outbox.send(
+                    switch (call.state) {
+                        case HELD -> new KeyMessage.Hold(call.key);
+                        case COMMITTING -> new KeyMessage.Commit(call.key, Objects.requireNonNull(call.result));
+                        case LENT -> new KeyMessage.Watch(call.key);
+                        case ASKED, WAITING, GONE -> new KeyMessage.Claim(call.key);
+                    },
+                    call.run);
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package dev.knotwork.worker.core;
+
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.Message;
+import java.util.function.Consumer;
+
+/** Whatever runs frames for a {@link Scheduler}: slots and user code in a worker, a script in the simulator. */
+public interface Engine {
+    int slots();
+
+    /** Makes the queue for a new run's work. */
+    Lane lane(long run);
+
+    /** Passes on to the scheduler all that frames have done since the last time. Begins each of its turns. */
+    void catchUp(long now);
+
+    int idleSlots();
+
+    /** Whether every slot is in the middle of something long. */
+    boolean isStuck();
+
+    /** How much memory calls in flight may use, given how much they are thought to use now. */
+    long budget(long usedBytes);
+
+    /** Says how this worker is doing, with a Report and anything else that it has to tell. */
+    void report(boolean everything, int liveCalls, Consumer<Message> hub);
+
+    /** Takes a message about a key that is no call's. Returns whether it knew the key. */
+    boolean received(KeyMessage message);
+
+    /** Repeats what it is waiting for, on a new link. */
+    void repeat();
+}

@@ -1,0 +1,104 @@
+package dev.knotwork.worker.core;
+
+import dev.knotwork.protocol.Task;
+import dev.knotwork.values.Key;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt at a granted call's body, or at a task from the hub. The engine ends it with {@link Scheduler#finish}. */
+public final class Frame {
+    /** A guess at the memory of a frame with its parked thread. */
+    static final int BYTES = 2500;
+
+    final Run run;
+    final int depth;
+    final @Nullable Call call;
+    private final @Nullable Task task;
+
+    /** The first of its open requests. */
+    @Nullable
+    Request requests;
+
+    /** Its groups that are in the backlog. */
+    Set<Group> groups = Set.of();
+
+    /** When it last opened a request or had one answered. */
+    long activeAt;
+
+    /** It has ended, or nobody wants it any more, so it is to make no more requests. */
+    volatile boolean closed;
+
+    Frame(Run run, int depth, @Nullable Call call, @Nullable Task task) {
+        this.run = run;
+        this.depth = depth;
+        this.call = call;
+        this.task = task;
+    }
+
+    public Lane lane() {
+        return run.lane;
+    }
+
+    /** How many calls are on the chain that led here, this one included. */
+    public int depth() {
+        return depth;
+    }
+
+    public boolean isClosed() {
+        return closed;
+    }
+
+    /** The task, or null if this is a call's body, which the methods below describe. */
+    public @Nullable Task task() {
+        return task;
+    }
+
+    public Callee callee() {
+        return Objects.requireNonNull(call).callee;
+    }
+
+    public Key key() {
+        return Objects.requireNonNull(call).key;
+    }
+
+    public byte[] arguments() {
+        return Objects.requireNonNull(call).arguments;
+    }
+
+    /** Whether a worker died while it held this call. */
+    public boolean isSuspect() {
+        return call != null && call.suspect;
+    }
+
+    void add(Group group) {
+        if (groups.isEmpty()) {
+            groups = new LinkedHashSet<>(2);
+        }
+        groups.add(group);
+    }
+
+    void add(Request request) {
+        request.nextOfFrame = requests;
+        if (requests != null) {
+            requests.previousOfFrame = request;
+        }
+        requests = request;
+    }
+
+    void remove(Request request) {
+        Request previous = request.previousOfFrame;
+        Request next = request.nextOfFrame;
+        if (previous == null) {
+            requests = next;
+        } else {
+            previous.nextOfFrame = next;
+        }
+        if (next != null) {
+            next.previousOfFrame = previous;
+        }
+        request.previousOfFrame = null;
+        request.nextOfFrame = null;
+    }
+}

@@ -1,0 +1,58 @@
+package dev.knotwork.worker.core;
+
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.Uplink;
+import org.jspecify.annotations.Nullable;
+
+/** Sends to the hub with each run's patience, and times how long claims take to be answered. */
+final class Outbox {
+    /** A longer wait is an outage, and says nothing of the next round trip. */
+    private static final long LONGEST_SAMPLE_NANOS = 200_000_000;
+
+    private final Uplink uplink;
+    private @Nullable Call timed;
+    private long timedAt;
+
+    /** The time of the scheduler's present turn. */
+    long now;
+
+    /** A claim's usual round trip, with all the lingering on its way. */
+    long roundTrip = 1_000_000;
+
+    /** About the best round trip of late: what one takes when everybody hurries. */
+    long bestRoundTrip = 1_000_000;
+
+    /** The patience of the last message, which is what the hub believes this worker can afford. */
+    long lastPatience;
+
+    Outbox(Uplink uplink) {
+        this.uplink = uplink;
+    }
+
+    void send(Message message, Run run) {
+        send(message, run.window.patience);
+    }
+
+    void send(Message message, long patience) {
+        lastPatience = patience;
+        uplink.send(message, patience);
+    }
+
+    void claim(Call call) {
+        if (timed == null || timed.state != Call.State.ASKED) {
+            timed = call;
+            timedAt = now;
+        }
+        send(new KeyMessage.Claim(call.key), call.run);
+    }
+
+    void answered(Call call) {
+        if (call == timed) {
+            timed = null;
+            long sample = Math.min(now - timedAt, LONGEST_SAMPLE_NANOS);
+            roundTrip += (sample - roundTrip) / 8;
+            bestRoundTrip = Math.min(Math.max(sample, 100_000), bestRoundTrip + bestRoundTrip / 256);
+        }
+    }
+}

@@ -1,0 +1,19 @@
+package dev.knotwork.worker.core;
+
+import dev.knotwork.values.Outcomes;
+import org.jspecify.annotations.Nullable;
+
+/** How a call ended, encoded. All the callers on a worker get the same object. */
+public final class Outcome {
+    /** Unwinds a thread whose result nobody wants any more. It never leaves the worker. */
+    public static final Outcome ABANDONED = new Outcome(Outcomes.failure("The call was abandoned."));
+
+    public final byte[] bytes;
+
+    /** Where the engine keeps a decoded result that callers may share. */
+    public volatile @Nullable Object decoded;
+
+    public Outcome(byte[] bytes) {
+        this.bytes = bytes;
+    }
+}

@@ -1,0 +1,219 @@
+package dev.knotwork.worker.core;
+
+import dev.knotwork.protocol.Task;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's share of one run: decides what to start next, depth first and within the budget, and what to lend. */
+final class Run {
+    private static final int MOST_BYTES_GIVEN = 512 * 1024;
+
+    final long id;
+    final Lane lane;
+    final Window window;
+    final Backlog backlog = new Backlog();
+    final ArrayDeque<Task> tasks = new ArrayDeque<>();
+    final Set<Frame> taskFrames = new LinkedHashSet<>();
+    private final Engine engine;
+    private final Calls calls;
+    private final Outbox outbox;
+    private final Budget budget;
+
+    /** How many of its calls are in these two states. */
+    int asking;
+
+    int committing;
+
+    /** The lane's load at the start of this turn. */
+    Lane.Load load;
+
+    /** Steps that are ready, or expected from what this turn has queued. */
+    private int expected;
+
+    private long usedBytes;
+
+    /** A task takes some round trips to turn into work, so only so many may start in one. */
+    private int recentTasks;
+
+    private long recentUntil;
+
+    Run(long id, Engine engine, Calls calls, Outbox outbox, Budget budget) {
+        this.id = id;
+        this.engine = engine;
+        this.calls = calls;
+        this.outbox = outbox;
+        this.budget = budget;
+        lane = engine.lane(id);
+        load = lane.load();
+        window = new Window(engine.slots());
+        window.update(load, outbox, true);
+    }
+
+    void use(long bytes) {
+        usedBytes += bytes;
+        budget.used += bytes;
+    }
+
+    /** Whether it has nothing at all to do here. */
+    boolean isEmpty() {
+        return usedBytes == 0 && tasks.isEmpty() && backlog.isEmpty() && load.ready() + load.running() == 0;
+    }
+
+    boolean hasMemory() {
+        return budget.free(usedBytes) > 0;
+    }
+
+    void measure() {
+        load = lane.load();
+        window.update(load, outbox, load.ready() < engine.idleSlots());
+        lane.setUrgent(window.patience == 0);
+    }
+
+    /** Opens requests, and then tasks, until the window is full. */
+    void fill() {
+        expected = load.ready() + load.blocked();
+        if (!backlog.isEmpty()) {
+            backlog.deepestFirst(this::fillFrom);
+        }
+        if (outbox.now >= recentUntil) {
+            recentUntil = outbox.now + 2 * outbox.roundTrip;
+            recentTasks = 0;
+        }
+        while (!tasks.isEmpty() && room(1) > 0 && recentTasks < window.sizeInTasks()) {
+            start(tasks.remove());
+        }
+        if (load.ready() + load.running() + asking + committing == 0 && expected == load.blocked()) {
+            backlog.deepestFirst(this::unblock);
+        }
+    }
+
+    /**
+     * How many more steps may be opened at a depth. A request may be the top of a chain as long again, so the room
+     * narrows as memory runs out, and what is left goes to the deepest.
+     */
+    private int room(int depth) {
+        long free = budget.free(usedBytes);
+        long width = free <= 0 ? 0 : 1 + free / (2L * Frame.BYTES * Math.max(1, depth));
+        return (int) Math.min(window.size, width) - asking - expected;
+    }
+
+    private boolean fillFrom(Group group) {
+        int depth = group.frame.depth;
+        while (!group.queued.isEmpty() && room(depth) > 0) {
+            calls.open(backlog.takeFirst(group));
+        }
+        int room = room(depth);
+        if (room > 0) {
+            queueTurns(group, room);
+        }
+        return room(depth) > 0;
+    }
+
+    /** Queues enough turns of a group's lambda to make about this many requests, or to use the idle slots. */
+    private void queueTurns(Group group, int requests) {
+        int each = group.requestsPerTurn();
+        int untouched = group.untouched();
+        int turns = Math.min(untouched, Math.max(Math.ceilDiv(requests, each), engine.idleSlots()));
+        for (int queued = group.queuedTurns(); queued < turns; queued++) {
+            group.queueTurn();
+        }
+        expected += Math.min(untouched, turns * each);
+    }
+
+    /**
+     * Keeps a full window or budget from stopping the run for good: when nothing here is moving, the deepest frame
+     * with no open request may open one. Every frame then waits for some call, so all end unless there is a cycle.
+     */
+    private boolean unblock(Group group) {
+        while (group.frame.requests == null && !group.queued.isEmpty()) {
+            calls.open(backlog.takeFirst(group));
+        }
+        if (group.frame.requests == null && group.untouched() > 0) {
+            group.queueTurn();
+            return false;
+        }
+        return asking == 0;
+    }
+
+    private void start(Task task) {
+        Frame frame = new Frame(this, task.depth(), null, task);
+        use(Frame.BYTES);
+        taskFrames.add(frame);
+        lane.start(frame, false);
+        window.taskStarted();
+        recentTasks++;
+        expected++;
+    }
+
+    /** Answers all that a closed frame has not opened yet, so that its threads unwind. */
+    void abandon(Group group) {
+        group.abandon();
+        while (!group.queued.isEmpty()) {
+            calls.open(backlog.takeFirst(group));
+        }
+        backlog.recount(group);
+    }
+
+    /** How many unstarted calls it could give away, counting those that lambdas have yet to make or not. */
+    long unstarted(boolean withUntouched) {
+        return tasks.size() + backlog.queued + (withUntouched ? backlog.untouched : 0) + load.unstarted();
+    }
+
+    /** Gives away up to so many calls: first those with the most work beneath them, and last those it has claimed. */
+    List<Task> give(int count) {
+        Gift gift = new Gift(count);
+        while (gift.hasRoom() && !tasks.isEmpty()) {
+            gift.add(tasks.removeLast());
+        }
+        backlog.shallowestFirst(group -> {
+            while (gift.hasRoom() && !group.queued.isEmpty()) {
+                gift.add(calls.lend(backlog.takeLast(group)));
+            }
+            if (hasMemory() && group.queued.size() < count && gift.promised < count) {
+                gift.promised += group.untouched();
+                queueTurns(group, count);
+            }
+            return gift.hasRoom();
+        });
+        for (Frame frame; gift.hasRoom() && (frame = lane.takeBack()) != null; ) {
+            gift.add(calls.lend(frame));
+        }
+        return gift.tasks;
+    }
+
+    private static final class Gift {
+        final List<Task> tasks = new ArrayList<>();
+        final int most;
+        long bytes;
+
+        /** Items that are being turned into requests for the next thief. */
+        long promised;
+
+        Gift(int most) {
+            this.most = most;
+        }
+
+        boolean hasRoom() {
+            return tasks.size() < most && bytes < MOST_BYTES_GIVEN;
+        }
+
+        void add(@Nullable Task task) {
+            if (task != null) {
+                tasks.add(task);
+                bytes += task.arguments().length + 32;
+            }
+        }
+    }
+
+    /** Drops everything. Threads that are under way unwind by themselves. */
+    void close() {
+        tasks.clear();
+        List.copyOf(taskFrames).forEach(calls::close);
+        calls.closeAll(this);
+        lane.close();
+    }
+}

@@ -1,0 +1,198 @@
+package dev.knotwork.worker.core;
+
+import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Loop;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage;
+import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.Uplink;
+import dev.knotwork.protocol.WorkMessage;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** A worker's logic. The hub speaks to it as an {@link Endpoint}, and frames through the first three methods. */
+public final class Scheduler implements Endpoint {
+    /** The patience of what nobody is waiting for, and the longest pause between turns while there is work. */
+    static final long LEISURE_NANOS = 20_000_000;
+
+    private static final long REPORT_NANOS = 500_000_000;
+
+    private final Loop loop;
+    private final Uplink uplink;
+    private final Engine engine;
+    private final Outbox outbox;
+    private final Calls calls;
+    private final Stalls stalls;
+    private final Budget budget = new Budget();
+    private Map<Long, Trader> runs = new LinkedHashMap<>();
+    private long reportAt;
+
+    /** Whether {@link Outbox#now} has been read in this turn. */
+    private boolean inTurn;
+
+    public Scheduler(Loop loop, Uplink uplink, Function<Scheduler, Engine> engine) {
+        this.loop = loop;
+        this.uplink = uplink;
+        outbox = new Outbox(uplink);
+        calls = new Calls(outbox);
+        stalls = new Stalls(calls, outbox);
+        this.engine = engine.apply(this);
+    }
+
+    /** A frame needs this call now. */
+    public void ask(Request request) {
+        request.frame.run.use(request.bytes());
+        calls.open(request);
+        if (request.waiter() == Request.Waiter.LOCK_HOLDER) {
+            stalls.watchLockHolder(request);
+        }
+    }
+
+    /** A group exists, and its latest turn made these requests, to be opened when there is room or else lent. */
+    public void offer(Group group, List<? extends Request> requests) {
+        if (group.frame.closed) {
+            group.abandon();
+            requests.forEach(this::ask);
+            return;
+        }
+        Run run = group.frame.run;
+        for (Request request : requests) {
+            run.use(request.bytes());
+        }
+        run.backlog.add(group, requests);
+    }
+
+    /** A frame has ended. */
+    public void finish(Frame frame, byte[] outcome) {
+        Task task = frame.task();
+        if (task == null) {
+            calls.finish(frame, outcome);
+            return;
+        }
+        if (task.ticket() != null && !frame.closed) {
+            outbox.send(new WorkMessage.Answer(frame.run.id, task.ticket(), outcome), frame.run);
+        }
+        frame.run.taskFrames.remove(frame);
+        frame.run.use(-Frame.BYTES);
+        calls.close(frame);
+    }
+
+    @Override
+    public void opened(Link link) {
+        uplink.opened();
+        calls.repeat();
+        engine.repeat();
+        report(true, 0);
+    }
+
+    @Override
+    public void closed(Link link, String reason) {
+        uplink.closed();
+        runs.values().forEach(Trader::linkClosed);
+    }
+
+    @Override
+    public void received(Link link, Message message) {
+        if (!inTurn) {
+            inTurn = true;
+            outbox.now = loop.now();
+        }
+        switch (message) {
+            case KeyMessage about -> {
+                if (!calls.received(about) && !engine.received(about) && about instanceof KeyMessage.Granted granted) {
+                    outbox.send(new KeyMessage.Release(granted.key(), granted.suspect()), 0);
+                }
+            }
+            case WorkMessage.Tasks tasks -> {
+                Trader trader = runs.get(tasks.run());
+                if (trader != null) {
+                    trader.take(tasks.tasks());
+                }
+            }
+            case WorkMessage.Give give -> {
+                Trader trader = runs.get(give.run());
+                if (trader != null) {
+                    trader.give(give.count());
+                }
+            }
+            case WorkMessage.Runs open -> changeRuns(open.runs());
+            case WorkMessage.Break order -> stalls.breakCycle(order);
+            case NodeMessage.Poll poll -> {
+                report(true, 0);
+                outbox.send(new NodeMessage.Polled(poll.id()), 0);
+            }
+            case NodeMessage other -> uplink.received(link, other);
+            default -> throw new IllegalArgumentException("A worker has no use for " + message.getClass());
+        }
+    }
+
+    private void changeRuns(List<WorkMessage.OpenRun> open) {
+        Map<Long, Trader> ended = runs;
+        runs = new LinkedHashMap<>();
+        for (WorkMessage.OpenRun each : open) {
+            Trader trader = ended.remove(each.run());
+            if (trader == null) {
+                trader = new Trader(new Run(each.run(), engine, calls, outbox, budget), engine, outbox);
+            }
+            trader.dealing = each.backlog();
+            runs.put(each.run(), trader);
+        }
+        ended.values().forEach(trader -> trader.run.close());
+    }
+
+    @Override
+    public long tick(long now) {
+        outbox.now = now;
+        inTurn = false;
+        for (Trader trader : runs.values()) {
+            if (!trader.run.isEmpty()) {
+                trader.run.measure();
+            }
+        }
+        engine.catchUp(now);
+        budget.limit = engine.budget(budget.used);
+        calls.reclaim();
+        if (now >= reportAt) {
+            reportAt = now + REPORT_NANOS;
+            stalls.report();
+            report(false, LEISURE_NANOS);
+        }
+        long pause = reportAt - now;
+        boolean anyBlocked = false;
+        for (Trader trader : runs.values()) {
+            pause = Math.min(pause, advance(trader));
+            anyBlocked |= trader.run.load.blocked() > 0;
+        }
+        stalls.rescueLockHolders(anyBlocked);
+        return Math.min(now + pause, uplink.tick(now));
+    }
+
+    /** Gives one run its turn. Returns how long it can do without another. */
+    private long advance(Trader trader) {
+        Run run = trader.run;
+        boolean empty = run.isEmpty();
+        if (!empty) {
+            run.measure();
+            run.fill();
+        }
+        boolean newsHeldBack = uplink.isOpen() && trader.update();
+        if (!empty && run.window.patience == 0 && outbox.lastPatience > 0 && engine.idleSlots() > 0) {
+            // The hub still thinks that this worker has time, and may be sitting on its answers.
+            trader.tell(0);
+        }
+        if (newsHeldBack) {
+            return Trader.IDLE_NEWS_NANOS;
+        }
+        return empty ? Long.MAX_VALUE : run.window.patience > 0 ? run.window.patience : LEISURE_NANOS;
+    }
+
+    private void report(boolean everything, long patience) {
+        if (uplink.isOpen()) {
+            engine.report(everything, calls.all().size(), message -> uplink.send(message, patience));
+        }
+    }
+}

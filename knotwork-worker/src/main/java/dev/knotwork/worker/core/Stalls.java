@@ -1,0 +1,89 @@
+package dev.knotwork.worker.core;
+
+import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.values.Outcomes;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Finds the waits that may never end by themselves: those in a cycle, and those of a thread that holds a lock. */
+final class Stalls {
+    private static final long STALLED_NANOS = 1_000_000_000;
+    private static final long REPEAT_NANOS = 4_000_000_000L;
+    private static final int EDGES_IN_A_MESSAGE = 1000;
+
+    /** How long a lock holder waits for a call on this worker that waits for no other, and so may need the lock. */
+    private static final long LOCK_NANOS = 50_000_000;
+
+    /** How long it waits for any other call, which is long enough for a cycle to be found first. */
+    private static final long LONG_LOCK_NANOS = 5_000_000_000L;
+
+    private record LockHolder(Request request, long since) {}
+
+    private final Calls calls;
+    private final Outbox outbox;
+    private final ArrayDeque<LockHolder> lockHolders = new ArrayDeque<>();
+
+    Stalls(Calls calls, Outbox outbox) {
+        this.calls = calls;
+        this.outbox = outbox;
+    }
+
+    /** Tells the control leader of waits that have stalled, since only it can see a cycle that spans workers. */
+    void report() {
+        List<WorkMessage.Edge> edges = new ArrayList<>();
+        for (Call child : calls.all()) {
+            for (Request request = child.waiters; request != null; request = request.nextOfCall) {
+                Frame frame = request.frame;
+                Call parent = frame.call;
+                if (parent == null || outbox.now < frame.activeAt + STALLED_NANOS || outbox.now < request.reportAt) {
+                    continue;
+                }
+                request.reportAt = outbox.now + REPEAT_NANOS;
+                edges.add(new WorkMessage.Edge(
+                        frame.run.id, parent.key, parent.callee.label(), child.key, child.callee.label()));
+            }
+        }
+        for (int from = 0; from < edges.size(); from += EDGES_IN_A_MESSAGE) {
+            int to = Math.min(edges.size(), from + EDGES_IN_A_MESSAGE);
+            outbox.send(new WorkMessage.Stalled(edges.subList(from, to)), Scheduler.LEISURE_NANOS);
+        }
+    }
+
+    void breakCycle(WorkMessage.Break order) {
+        Call parent = calls.find(order.parent());
+        if (parent == null || parent.frame == null) {
+            return;
+        }
+        List<Request> closing = new ArrayList<>();
+        for (Request request = parent.frame.requests; request != null; request = request.nextOfFrame) {
+            if (request.key.equals(order.child())) {
+                closing.add(request);
+            }
+        }
+        Outcome cycle = new Outcome(Outcomes.failure(order.message()));
+        closing.stream().filter(request -> request.call != null).forEach(request -> calls.refuse(request, cycle));
+    }
+
+    void watchLockHolder(Request request) {
+        lockHolders.add(new LockHolder(request, outbox.now));
+    }
+
+    /** While threads here are blocked, a lock holder that has waited too long runs its callee itself. */
+    void rescueLockHolders(boolean anyBlocked) {
+        for (int i = lockHolders.size(); i > 0; i--) {
+            LockHolder holder = lockHolders.remove();
+            Request request = holder.request();
+            Call call = request.call;
+            if (call == null || call.state == Call.State.COMMITTING || request.runsItself) {
+                continue;
+            }
+            boolean nearby = call.frame != null && call.frame.requests == null;
+            if (anyBlocked && outbox.now >= holder.since() + (nearby ? LOCK_NANOS : LONG_LOCK_NANOS)) {
+                calls.takeOver(call, request);
+            } else {
+                lockHolders.add(holder);
+            }
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package dev.knotwork.worker.core;
+
+import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.WorkMessage;
+import java.util.List;
+
+/** A worker's place in one run's market: how much it asks for, how much it offers, and when to say so. */
+final class Trader {
+    /** Slots go idle and busy all the time, so a change in that alone is told no more often than this. */
+    static final long IDLE_NEWS_NANOS = 10_000_000;
+
+    private static final int MOST_WANTED = 4096;
+
+    final Run run;
+    private final Engine engine;
+    private final Outbox outbox;
+
+    /** The control leader has top-level calls to deal, so asking for more takes nothing from another worker. */
+    boolean dealing;
+
+    private long receivedOnLink;
+    private long receivedEver;
+
+    /** What the hub believes. */
+    private int toldWant;
+
+    private int toldSpare;
+    private boolean toldIdle;
+    private long toldAt;
+
+    /** The last thief got nothing, so lambdas that have not been run may make no calls at all. */
+    private boolean barren;
+
+    Trader(Run run, Engine engine, Outbox outbox) {
+        this.run = run;
+        this.engine = engine;
+        this.outbox = outbox;
+    }
+
+    /** The hub is new. Whoever dealt the unstarted tasks deals them again. */
+    void linkClosed() {
+        run.tasks.clear();
+        receivedOnLink = 0;
+        toldWant = 0;
+        toldSpare = 0;
+    }
+
+    void take(List<Task> tasks) {
+        run.tasks.addAll(tasks);
+        receivedOnLink += tasks.size();
+        receivedEver += tasks.size();
+        toldWant = Math.max(0, toldWant - tasks.size());
+    }
+
+    void give(int count) {
+        run.measure();
+        int spare = spare(true);
+        List<Task> tasks = run.give(Math.min(count, engine.isStuck() ? spare : Math.ceilDiv(spare, 2)));
+        barren = tasks.isEmpty();
+        outbox.send(new WorkMessage.Tasks(run.id, tasks), 0);
+        run.measure();
+        tell(0);
+    }
+
+    /** Tells the hub of any change that matters. Returns whether one is being held back. */
+    boolean update() {
+        barren &= run.backlog.queued == 0;
+        int want = want();
+        boolean idleChanged = want > 0 && isIdle() != toldIdle;
+        if (want > 2 * toldWant
+                || (want == 0 && toldWant > 0)
+                || (!dealing && magnitude(spare(!barren)) != magnitude(toldSpare))
+                || (idleChanged && outbox.now >= toldAt + IDLE_NEWS_NANOS)) {
+            tell(run.window.patience);
+            return false;
+        }
+        return idleChanged;
+    }
+
+    void tell(long patience) {
+        toldWant = want();
+        toldSpare = spare(!barren);
+        toldIdle = isIdle();
+        toldAt = outbox.now;
+        outbox.send(new WorkMessage.Demand(run.id, toldWant, toldSpare, toldIdle, receivedOnLink), patience);
+    }
+
+    private boolean isIdle() {
+        return inHand() < engine.idleSlots();
+    }
+
+    private long inHand() {
+        Lane.Load load = run.load;
+        return run.asking + load.ready() - load.unstarted() + load.blocked() + run.unstarted(true);
+    }
+
+    private int want() {
+        boolean stuckHere = engine.isStuck() && run.load.running() > 0;
+        boolean isShort = dealing
+                ? run.backlog.queued + run.backlog.untouched < run.window.size
+                : inHand() <= run.window.keep / 2 && (run.window.keep > 1 || run.load.running() == 0);
+        if (!run.hasMemory() || stuckHere || !(isShort || isIdle())) {
+            return 0;
+        }
+        // Start small and double, so that the first worker to ask does not take a whole small run.
+        long most = Math.min(MOST_WANTED, engine.slots() + receivedEver);
+        return (int) Math.max(0, Math.min(most, run.window.sizeInTasks()) - run.tasks.size());
+    }
+
+    private int spare(boolean withUntouched) {
+        long keep = engine.isStuck() ? 0 : run.window.keep + engine.idleSlots();
+        return Math.clamp(run.unstarted(withUntouched) - keep, 0, Integer.MAX_VALUE / 4096);
+    }
+
+    private static int magnitude(int count) {
+        return Integer.numberOfLeadingZeros(count);
+    }
+}

@@ -1,0 +1,74 @@
+package dev.knotwork.worker.core;
+
+/**
+ * How much of one run's work to have claimed and ready: enough to hide the round trips and fill the frames to the hub,
+ * and no more, since a claim that sits in a queue stalls its waiters everywhere. All sizes are counts of steps.
+ */
+final class Window {
+    /** With this much work in hand, the cost of a frame to the hub is lost in it. */
+    private static final long AMPLE_NANOS = 80_000_000;
+
+    /** So it is with this many steps for each slot, however short they are. */
+    private static final int AMPLE_STEPS = 512;
+
+    private static final int MOST_STEPS = 4 * AMPLE_STEPS;
+
+    /** A shorter wait costs more in timers than it saves. */
+    private static final long LEAST_PATIENCE_NANOS = 200_000;
+
+    /** The averages forget half of their past after this much work on each slot. */
+    private static final long MEMORY_NANOS = 500_000_000;
+
+    private final int slots;
+    private double nanos = 1_000_000;
+    private double steps = 1;
+    private double tasks = 1;
+    private long seenNanos;
+    private long seenSteps;
+
+    /** How many steps to have ready or asked for. */
+    int size;
+
+    /** How many steps are run sooner here than by a thief. */
+    int keep;
+
+    /** How long this run's messages may wait for company. */
+    long patience;
+
+    Window(int slots) {
+        this.slots = slots;
+    }
+
+    /** A claim was answered without bringing work, which makes it a step that costs nothing. */
+    void askedInVain() {
+        steps++;
+    }
+
+    void taskStarted() {
+        tasks++;
+    }
+
+    /** How many tasks it takes to fill the window. */
+    int sizeInTasks() {
+        return (int) Math.max(Math.min(size, 2L * slots), size * Math.min(1, tasks / steps));
+    }
+
+    void update(Lane.Load load, Outbox outbox, boolean idle) {
+        nanos += (double) (load.nanos() - seenNanos);
+        steps += (double) (load.steps() - seenSteps);
+        seenNanos = load.nanos();
+        seenSteps = load.steps();
+        if (nanos > 2.0 * MEMORY_NANOS * slots || steps > 64.0 * MOST_STEPS * slots) {
+            nanos /= 2;
+            steps /= 2;
+            tasks /= 2;
+        }
+        double step = Math.max(100, nanos / steps);
+        double ample = Math.min(AMPLE_NANOS / step, (double) AMPLE_STEPS * slots);
+        double hidden = 1.5 * slots * outbox.roundTrip / step;
+        size = slots + (int) Math.min(Math.max(ample, hidden), (double) MOST_STEPS * slots);
+        keep = (int) Math.min(4.0 * slots * outbox.bestRoundTrip / step, size);
+        long affordable = idle ? 0 : (long) (Math.min(ample, load.ready()) * step / slots / 4);
+        patience = affordable < LEAST_PATIENCE_NANOS ? 0 : affordable;
+    }
+}
