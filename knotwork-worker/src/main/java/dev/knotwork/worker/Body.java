@@ -37,6 +37,7 @@ final class Body extends Strand {
                 tally.resultBytes.add(outcome.length);
             }
         } catch (Error exhausted) {
+            strand.tainted(exhausted);
             outcome = EXHAUSTED;
         } finally {
             byte[] result = outcome;
@@ -78,6 +79,9 @@ final class Body extends Strand {
                 return signature.encodeResult(result);
             }
         } catch (Throwable thrown) {
+            if (thrown instanceof OutOfMemoryError && strand.taint == null) {
+                strand.tainted(thrown);
+            }
             return function.encodeThrown(thrown, strand.taint, arguments);
         }
     }

@@ -110,7 +110,7 @@ final class Branches extends Group {
         }
         if (ending instanceof Threw threw) {
             if (threw.taint() != null) {
-                parent.tainted(threw.taint());
+                parent.inherited(threw.taint());
             }
             throw threw.thrown();
         }

@@ -31,7 +31,7 @@ final class CachedChunks implements ChunkStore {
             if (failure == null) {
                 durable.put(key, read);
             } else if (reader != null) {
-                reader.tainted(failure.getCause() == null ? failure : failure.getCause());
+                reader.inherited(failure.getCause() == null ? failure : failure.getCause());
             }
         });
     }

@@ -96,8 +96,12 @@ final class Function implements Callee {
                 return decode(outcome);
             }
         } catch (Throwable thrown) {
-            boolean ownException = Outcomes.isThrown(outcome.bytes) && !Outcomes.isFailure(outcome.bytes);
-            throw ownException && !Outcomes.isCircumstance(thrown) ? thrown : caller.tainted(thrown);
+            if (Outcomes.isFailure(outcome.bytes)) {
+                throw caller.inherited(thrown);
+            }
+            throw Outcomes.isThrown(outcome.bytes) && !Outcomes.isCircumstance(thrown)
+                    ? thrown
+                    : caller.tainted(thrown);
         }
     }
 

@@ -20,11 +20,11 @@ final class RunLane implements Lane {
     private static final int NANOS = 2;
     private static final int SHARE = 3;
 
+    final SlotEngine engine;
     final RunRecord record;
     final AtomicInteger blocked = new AtomicInteger();
     volatile boolean listed;
 
-    private final SlotEngine engine;
     private final Slots slots;
     private final Queue<Strand> started = new ConcurrentLinkedQueue<>();
     private final Queue<Strand> awaited = new ConcurrentLinkedQueue<>();
@@ -39,7 +39,7 @@ final class RunLane implements Lane {
         this.engine = engine;
         this.slots = slots;
         this.record = record;
-        counters = new AtomicLongArray((slots.count() + Slots.RESERVES) * STRIDE);
+        counters = new AtomicLongArray(slots.countWithReserves() * STRIDE);
     }
 
     @Override

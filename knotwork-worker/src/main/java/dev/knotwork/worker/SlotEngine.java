@@ -8,6 +8,7 @@ import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.Uplink;
 import dev.knotwork.worker.core.Engine;
 import dev.knotwork.worker.core.Lane;
+import dev.knotwork.worker.core.Quarantine;
 import dev.knotwork.worker.core.Scheduler;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -19,6 +20,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs frames as user code on slots, and carries their news back to the scheduler's thread. */
 final class SlotEngine implements Engine {
@@ -30,6 +32,10 @@ final class SlotEngine implements Engine {
     private static final long CHORES_NANOS = 100_000_000;
 
     final Programs programs;
+    final @Nullable Dock dock = Dock.ofThisProcess();
+
+    /** This process runs one call at a time, so whatever goes wrong is that call's doing. */
+    final boolean alone;
 
     private final Loop loop;
     private final Scheduler scheduler;
@@ -37,12 +43,14 @@ final class SlotEngine implements Engine {
     private final Chunks chunks;
     private final Heap heap = new Heap();
     private final Slots slots;
+    private final Quarantine quarantine;
     private final Set<RunLane> lanes = new LinkedHashSet<>();
     private final Queue<News> inbox = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean woken = new AtomicBoolean();
     private final long incarnation = ThreadLocalRandom.current().nextLong();
     private final LongAdder executions = new LongAdder();
     private long choresAt;
+    private boolean listening;
 
     SlotEngine(Loop loop, Uplink uplink, Scheduler scheduler, WorkerConfig config) {
         this.loop = loop;
@@ -50,7 +58,9 @@ final class SlotEngine implements Engine {
         name = config.name();
         chunks = new Chunks(loop, uplink);
         programs = new Programs(new CachedChunks(chunks), new ResultCache());
-        slots = new Slots(config.slots(), this::wakeScheduler);
+        quarantine = dock != null ? dock : new Trials(config.ownCommand());
+        alone = dock != null && dock.oneAtATime;
+        slots = alone ? new Slots(1, 0, this::wakeScheduler) : new Slots(config.slots(), 2, this::wakeScheduler);
     }
 
     /** Waking the scheduler costs more than a short call, so news waits for its next turn while slots have work. */
@@ -88,7 +98,17 @@ final class SlotEngine implements Engine {
     }
 
     @Override
+    public Quarantine quarantine() {
+        return quarantine;
+    }
+
+    @Override
     public Lane lane(long run) {
+        if (dock != null && !listening) {
+            // Tasks that came before the hub had named the open runs would be dropped.
+            listening = true;
+            dock.listen(tasks -> post(ready -> ready.adopt(tasks), true));
+        }
         RunLane lane = new RunLane(this, slots, new RunRecord(run, executions));
         lanes.add(lane);
         return lane;
@@ -119,8 +139,12 @@ final class SlotEngine implements Engine {
         for (RunLane lane : lanes) {
             lane.record.report(everything, usage, hub);
         }
+        if (dock != null) {
+            dock.retireIfIdle(liveCalls);
+        }
+        int offered = dock == null ? slots.count() : 0;
         hub.accept(new NodeMessage.Report(
-                name, incarnation, slots.count(), slots.busyNanos(), executions.sum(), liveCalls, Heap.used(), usage));
+                name, incarnation, offered, slots.busyNanos(), executions.sum(), liveCalls, Heap.used(), usage));
     }
 
     @Override

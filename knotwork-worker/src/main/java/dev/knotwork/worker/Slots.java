@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * done, lambdas that a thief is waiting for, and runs that have no slot at all.
  */
 final class Slots {
-    static final int RESERVES = 2;
-
     private static final long STUCK_NANOS = 30_000_000;
 
     /** A virtual thread's stack can grow as large as its carrier's. Only what is used takes memory. */
@@ -35,16 +33,20 @@ final class Slots {
     /** How many slots, counting from the first, are all stuck. */
     private volatile int stuck;
 
-    Slots(int count, Runnable onIdle) {
+    Slots(int count, int reserves, Runnable onIdle) {
         this.onIdle = onIdle;
         regular = count;
-        slots = new Slot[count + RESERVES];
+        slots = new Slot[count + reserves];
         Arrays.setAll(slots, Slot::new);
         Stream.of(slots).forEach(slot -> slot.thread.start());
     }
 
     int count() {
         return regular;
+    }
+
+    int countWithReserves() {
+        return slots.length;
     }
 
     int idle() {

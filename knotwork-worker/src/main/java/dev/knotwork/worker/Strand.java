@@ -82,6 +82,9 @@ abstract class Strand implements Executor, Runnable {
     /** Runs it on the calling slot until it waits or ends. */
     final void step() {
         slot = Thread.currentThread();
+        if (lane.engine.dock != null) {
+            lane.engine.dock.note(frame);
+        }
         if (thread == null) {
             thread = VirtualThreads.create(this, this);
             thread.start();
@@ -151,8 +154,16 @@ abstract class Strand implements Executor, Runnable {
         }
     }
 
-    /** Notes a failure of circumstance, and returns it to be thrown. */
+    /** Notes a failure of circumstance that arose here, and returns it to be thrown. */
     final <T extends Throwable> T tainted(T failure) {
+        if (failure instanceof OutOfMemoryError && !lane.engine.alone) {
+            frame.ranOutOfMemory();
+        }
+        return inherited(failure);
+    }
+
+    /** Notes a failure of circumstance that a callee or a branch ended in, and returns it to be thrown. */
+    final <T extends Throwable> T inherited(T failure) {
         if (taint == null) {
             taint = failure;
         }

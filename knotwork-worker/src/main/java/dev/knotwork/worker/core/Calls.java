@@ -23,9 +23,11 @@ final class Calls {
     private final ArrayDeque<Call> loans = new ArrayDeque<>();
     private final ArrayDeque<Frame> closing = new ArrayDeque<>();
     private final Outbox outbox;
+    private final Quarantine quarantine;
 
-    Calls(Outbox outbox) {
+    Calls(Outbox outbox, Quarantine quarantine) {
         this.outbox = outbox;
+        this.quarantine = quarantine;
     }
 
     Collection<Call> all() {
@@ -63,8 +65,12 @@ final class Calls {
         Call call = Objects.requireNonNull(frame.call);
         frame.run.use(-Frame.BYTES);
         call.frame = null;
+        return lendHeld(call, frame.depth - 1);
+    }
+
+    private Task lendHeld(Call call, int depth) {
         outbox.send(new KeyMessage.Release(call.key, call.suspect), call.run);
-        return lend(call, frame.depth - 1);
+        return lend(call, depth);
     }
 
     private Task lend(Call call, int depth) {
@@ -149,7 +155,19 @@ final class Calls {
                 chosen = other;
             }
         }
-        start(call, chosen);
+        byte[] verdict = call.suspect || quarantine.isHere() ? quarantine.verdict(call.key) : null;
+        if (verdict != null) {
+            fail(call, verdict);
+        } else if (call.suspect && !quarantine.isHere()) {
+            quarantine.send(chosen.frame.run.id, lendHeld(call, chosen.frame.depth));
+        } else {
+            start(call, chosen);
+        }
+    }
+
+    private void fail(Call call, byte[] failure) {
+        outbox.send(new KeyMessage.Fail(call.key, failure), call.run);
+        end(call, new Outcome(failure));
     }
 
     private void start(Call call, Request request) {
@@ -187,9 +205,11 @@ final class Calls {
                 call.result = outcome;
                 call.become(State.COMMITTING, call.run);
                 outbox.send(new KeyMessage.Commit(call.key, outcome), call.run);
+            } else if (!abandoned && frame.outOfMemory) {
+                call.suspect = true;
+                quarantine.send(frame.run.id, lendHeld(call, frame.depth - 1));
             } else if (!abandoned) {
-                outbox.send(new KeyMessage.Fail(call.key, outcome), call.run);
-                end(call, new Outcome(outcome));
+                fail(call, outcome);
             } else if (call.waiters != null) {
                 start(call);
             } else {

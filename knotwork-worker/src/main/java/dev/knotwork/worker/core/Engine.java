@@ -8,6 +8,8 @@ import java.util.function.Consumer;
 public interface Engine {
     int slots();
 
+    Quarantine quarantine();
+
     /** Makes the queue for a new run's work. */
     Lane lane(long run);
 

@@ -30,6 +30,8 @@ public final class Frame {
     /** It has ended, or nobody wants it any more, so it is to make no more requests. */
     volatile boolean closed;
 
+    volatile boolean outOfMemory;
+
     Frame(Run run, int depth, @Nullable Call call, @Nullable Task task) {
         this.run = run;
         this.depth = depth;
@@ -67,9 +69,9 @@ public final class Frame {
         return Objects.requireNonNull(call).arguments;
     }
 
-    /** Whether a worker died while it held this call. */
-    public boolean isSuspect() {
-        return call != null && call.suspect;
+    /** Notes that it ran out of memory beside other calls. If it fails, it is tried again in {@link Quarantine}. */
+    public void ranOutOfMemory() {
+        outOfMemory = true;
     }
 
     void add(Group group) {

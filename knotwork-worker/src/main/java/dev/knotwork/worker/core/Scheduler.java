@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
-/** A worker's logic. The hub speaks to it as an {@link Endpoint}, and frames through the first three methods. */
+/** A worker's logic. The hub speaks to it as an {@link Endpoint}, and frames through the first four methods. */
 public final class Scheduler implements Endpoint {
     /** The patience of what nobody is waiting for, and the longest pause between turns while there is work. */
     static final long LEISURE_NANOS = 20_000_000;
@@ -38,9 +38,9 @@ public final class Scheduler implements Endpoint {
         this.loop = loop;
         this.uplink = uplink;
         outbox = new Outbox(uplink);
-        calls = new Calls(outbox);
-        stalls = new Stalls(calls, outbox);
         this.engine = engine.apply(this);
+        calls = new Calls(outbox, this.engine.quarantine());
+        stalls = new Stalls(calls, outbox);
     }
 
     /** A frame needs this call now. */
@@ -79,6 +79,14 @@ public final class Scheduler implements Endpoint {
         frame.run.taskFrames.remove(frame);
         frame.run.use(-Frame.BYTES);
         calls.close(frame);
+    }
+
+    /** Takes tasks that did not come from the hub. */
+    public void adopt(WorkMessage.Tasks tasks) {
+        Trader trader = runs.get(tasks.run());
+        if (trader != null) {
+            trader.run.tasks.addAll(tasks.tasks());
+        }
     }
 
     @Override

@@ -99,7 +99,7 @@ final class Trader {
         boolean isShort = dealing
                 ? run.backlog.queued + run.backlog.untouched < run.window.size
                 : inHand() <= run.window.keep / 2 && (run.window.keep > 1 || run.load.running() == 0);
-        if (!run.hasMemory() || stuckHere || !(isShort || isIdle())) {
+        if (engine.quarantine().isHere() || !run.hasMemory() || stuckHere || !(isShort || isIdle())) {
             return 0;
         }
         // Start small and double, so that the first worker to ask does not take a whole small run.
