@@ -52,7 +52,7 @@ public final class LocalCluster implements AutoCloseable {
             cluster.up(shape);
             return cluster;
         } catch (IOException | RuntimeException e) {
-            cluster.close();
+            janitor.getOutputStream().close();
             throw e;
         }
     }
@@ -81,7 +81,15 @@ public final class LocalCluster implements AutoCloseable {
             if (old != null) {
                 launcher.stop(old.nodes().stream().filter(file::lacks).toList());
             }
-            start(file, down);
+            try {
+                start(file, down);
+            } catch (IOException | RuntimeException e) {
+                // Half of a new cluster is of no use, whereas an old one may be serving without the node that failed.
+                if (old == null) {
+                    close();
+                }
+                throw e;
+            }
         }
     }
 
@@ -133,23 +141,18 @@ public final class LocalCluster implements AutoCloseable {
         return file().slots();
     }
 
-    /** A failure stops again what was started, so that no half of a cluster is left behind. */
+    /** Each node is written down as it starts, so that {@code down} finds it even if this process is killed. */
     private void start(ClusterFile planned, List<LocalNode> down) throws IOException {
         ClusterFile file = planned;
         file.write(dir);
         makePrivate(Files.createDirectories(dir.resolve("logs")));
-        try {
-            for (LocalNode node : down) {
-                makePrivate(Files.createDirectories(Path.of(node.dir())));
-                file = file.with(launcher.start(node, file));
-                file.write(dir);
-            }
-            new Readiness(file, launcher).await();
-        } catch (IOException | RuntimeException e) {
-            launcher.stop(file.nodes().stream()
-                    .filter(node -> down.stream().anyMatch(node::isSameNode))
-                    .toList());
-            throw e;
+        for (LocalNode node : down) {
+            makePrivate(Files.createDirectories(Path.of(node.dir())));
+            file = file.with(launcher.start(node, file));
+            file.write(dir);
+        }
+        try (Readiness readiness = new Readiness(file, launcher)) {
+            readiness.await();
         }
     }
 

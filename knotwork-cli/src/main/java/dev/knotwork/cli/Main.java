@@ -35,7 +35,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
             CancelCommand.class,
             UpCommand.class,
             DownCommand.class,
+            StatusCommand.class,
             HubCommand.class,
+            WorkerCommand.class,
             CredentialsCommand.class,
             HelpCommand.class,
         })

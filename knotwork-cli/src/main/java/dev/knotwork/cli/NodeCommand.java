@@ -57,8 +57,8 @@ abstract class NodeCommand implements Callable<Integer> {
     }
 
     final String nameOr(String usual) {
-        if (name != null && !name.matches("[\\w.:@-]{1,64}")) {
-            throw new KnotworkException("--name takes up to 64 letters, digits and any of . : @ _ -");
+        if (name != null && !name.matches("[\\w.:@-]{1,100}")) {
+            throw new KnotworkException("--name takes up to 100 letters, digits and any of . : @ _ -");
         }
         return name == null ? usual : name;
     }

@@ -47,7 +47,7 @@ final class Ports {
         }
     }
 
-    static IntStream of(LocalNode node) {
+    private static IntStream of(LocalNode node) {
         if (node.address() == null) {
             return IntStream.empty();
         }
@@ -55,7 +55,7 @@ final class Ports {
         return node.role() == Role.COORDINATOR ? IntStream.of(port, port + 1) : IntStream.of(port);
     }
 
-    static boolean isFree(int port) {
+    private static boolean isFree(int port) {
         try (ServerSocket probe = new ServerSocket()) {
             probe.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), port));
             return true;

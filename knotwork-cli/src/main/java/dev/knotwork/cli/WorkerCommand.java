@@ -1,0 +1,49 @@
+package dev.knotwork.cli;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.knotwork.net.Credentials;
+import dev.knotwork.net.SocketLoop;
+import dev.knotwork.protocol.Address;
+import dev.knotwork.worker.Worker;
+import dev.knotwork.worker.WorkerConfig;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "worker",
+        header = "Runs one worker in the foreground.",
+        description = "A worker runs calls. It keeps no files and listens on no port, and waits for the cluster if"
+                + " that is down. Its name is the machine's and its process id, unless given.")
+final class WorkerCommand extends NodeCommand {
+    @Option(names = "--slots", paramLabel = "K", description = "Calls to run at once. Default: the machine's cores.")
+    int slots = Runtime.getRuntime().availableProcessors();
+
+    @Override
+    void start(Credentials credentials) throws IOException {
+        ClusterShape.requireRange("--slots", slots, 1, ClusterShape.MAX_SLOTS);
+        List<Address> addresses = cluster.required();
+        String host = Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
+        String name = nameOr(host + "-" + ProcessHandle.current().pid());
+        WorkerConfig config = new WorkerConfig(name, addresses, slots, ownCommand(name, addresses));
+        keep(SocketLoop.start("worker", credentials, loop -> new Worker(loop, config)));
+        LOG.info("{} has {} slots, and works for {}", name, slots, addresses);
+    }
+
+    /** Starts another worker like this one. Beyond the usual flags, {@code up} sets only the heap and the cores. */
+    private List<String> ownCommand(String name, List<Address> addresses) {
+        List<String> sizes = ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+                .filter(flag -> flag.startsWith("-Xmx") || flag.startsWith("-XX:ActiveProcessorCount"))
+                .toList();
+        List<String> command = new ArrayList<>(Jvm.command(Role.WORKER, sizes));
+        String list = addresses.stream().map(Address::toString).collect(joining(","));
+        command.addAll(List.of("worker", "--name=" + name, "--cluster=" + list, "--slots=" + slots));
+        return command;
+    }
+}
