@@ -8,4 +8,15 @@
   </parent>
   <artifactId>knotwork-api</artifactId>
   <description>The annotation and helpers that programs are written against.</description>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-source-plugin</artifactId>
+      </plugin>
+      <plugin>
+        <artifactId>maven-javadoc-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -80,4 +80,40 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- The source of what this jar offers is in knotwork-session. -->
+    <profile>
+      <id>dist</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-jar-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>sources</id>
+                <goals>
+                  <goal>jar</goal>
+                </goals>
+                <configuration>
+                  <classesDirectory>${project.basedir}/../knotwork-session/src/main/java</classesDirectory>
+                  <classifier>sources</classifier>
+                  <outputDirectory>${project.build.directory}/dist</outputDirectory>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-javadoc-plugin</artifactId>
+            <configuration>
+              <sourcepath>${project.basedir}/../knotwork-session/src/main/java</sourcepath>
+              <sourceFileIncludes>
+                <sourceFileInclude>dev/knotwork/*.java</sourceFileInclude>
+              </sourceFileIncludes>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

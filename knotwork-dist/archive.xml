@@ -1,0 +1,83 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
+  <id>archive</id>
+  <formats>
+    <format>tar.gz</format>
+  </formats>
+
+  <dependencySets>
+    <dependencySet>
+      <outputDirectory>lib</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+    </dependencySet>
+  </dependencySets>
+
+  <fileSets>
+    <fileSet>
+      <directory>../knotwork-cli/src/main/resources/jvm</directory>
+      <outputDirectory>lib</outputDirectory>
+    </fileSet>
+    <fileSet>
+      <directory>systemd</directory>
+    </fileSet>
+    <fileSet>
+      <directory>..</directory>
+      <outputDirectory>.</outputDirectory>
+      <includes>
+        <include>README.md</include>
+        <include>bin/jdk.sh</include>
+        <include>docs/**</include>
+        <include>examples/*/pom.xml</include>
+        <include>examples/*/src/**</include>
+        <include>examples/*/*.*</include>
+      </includes>
+    </fileSet>
+
+    <!-- What users compile against, laid out as a Maven repository. -->
+    <fileSet>
+      <directory>../knotwork-api/target/dist</directory>
+      <outputDirectory>maven/dev/knotwork/knotwork-api/${project.version}</outputDirectory>
+      <includes>
+        <include>*.jar</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>../knotwork-client/target/dist</directory>
+      <outputDirectory>maven/dev/knotwork/knotwork-client/${project.version}</outputDirectory>
+      <includes>
+        <include>*.jar</include>
+      </includes>
+    </fileSet>
+  </fileSets>
+
+  <files>
+    <file>
+      <source>../bin/knotwork</source>
+      <outputDirectory>bin</outputDirectory>
+      <fileMode>0755</fileMode>
+    </file>
+    <file>
+      <source>../pom.xml</source>
+      <outputDirectory>maven/dev/knotwork/knotwork/${project.version}</outputDirectory>
+      <destName>knotwork-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../knotwork-api/pom.xml</source>
+      <outputDirectory>maven/dev/knotwork/knotwork-api/${project.version}</outputDirectory>
+      <destName>knotwork-api-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../knotwork-api/target/knotwork-api-${project.version}.jar</source>
+      <outputDirectory>maven/dev/knotwork/knotwork-api/${project.version}</outputDirectory>
+    </file>
+    <file>
+      <source>../knotwork-client/target/reduced-pom.xml</source>
+      <outputDirectory>maven/dev/knotwork/knotwork-client/${project.version}</outputDirectory>
+      <destName>knotwork-client-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../knotwork-client/target/knotwork-client-${project.version}.jar</source>
+      <outputDirectory>maven/dev/knotwork/knotwork-client/${project.version}</outputDirectory>
+    </file>
+  </files>
+</assembly>
