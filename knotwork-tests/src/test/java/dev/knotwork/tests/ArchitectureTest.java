@@ -1,0 +1,75 @@
+package dev.knotwork.tests;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The rules that keep the modules as the architecture page draws them. */
+class ArchitectureTest {
+    private static final List<String> ROLES = List.of(
+            "dev.knotwork.worker..", "dev.knotwork.hub..", "dev.knotwork.coordinator..", "dev.knotwork.client..");
+
+    private static final JavaClasses PRODUCT = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .importPackages("dev.knotwork");
+
+    @Test
+    void rolesKnowEachOtherOnlyThroughTheProtocol() {
+        for (String role : ROLES) {
+            String[] others =
+                    ROLES.stream().filter(other -> !other.equals(role)).toArray(String[]::new);
+            noClasses()
+                    .that()
+                    .resideInAPackage(role)
+                    .should()
+                    .dependOnClassesThat()
+                    .resideInAnyPackage(others)
+                    .check(PRODUCT);
+        }
+    }
+
+    /** That is what lets a simulator stand in for the network. */
+    @Test
+    void workersAndHubsTouchNoSockets() {
+        noClasses()
+                .that()
+                .resideInAnyPackage("dev.knotwork.worker..", "dev.knotwork.hub..", "dev.knotwork.protocol..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("dev.knotwork.net..", "io.netty..", "org.apache.ratis..")
+                .check(PRODUCT);
+    }
+
+    @Test
+    void theModelUsesTheApiAlone() {
+        classes()
+                .that()
+                .resideInAPackage("dev.knotwork.stress..")
+                .should()
+                .onlyDependOnClassesThat()
+                .resideInAnyPackage("dev.knotwork", "dev.knotwork.stress..", "java..", "org.jspecify..")
+                .check(PRODUCT);
+    }
+
+    @Test
+    void onlyTheCommandLineKnowsTheModel() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("dev.knotwork.stress..", "dev.knotwork.cli..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("dev.knotwork.stress..")
+                .check(PRODUCT);
+    }
+
+    @Test
+    void dependenciesRunOneWay() {
+        slices().matching("dev.knotwork.(*)..").should().beFreeOfCycles().check(PRODUCT);
+    }
+}

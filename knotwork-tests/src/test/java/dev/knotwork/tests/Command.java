@@ -1,0 +1,105 @@
+package dev.knotwork.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.knotwork.cli.Jvm;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** A running process, as a user would start it from a shell. Closing it kills it. */
+public final class Command implements AutoCloseable {
+    /** Turns a hang into a failure. It is far above what any command here needs. */
+    public static final Duration LIMIT = Duration.ofMinutes(Boolean.getBoolean("knotwork.full") ? 15 : 5);
+
+    static final ObjectMapper JSON = new ObjectMapper();
+
+    private final Process process;
+    private final CompletableFuture<String> out;
+    private final CompletableFuture<String> err;
+
+    /** How a command ended. */
+    public record Result(int status, String out, String err) {
+        /** The output of a command that must have succeeded. */
+        public String output() {
+            assertThat(status).as("exit status, after printing%n%s%s", out, err).isZero();
+            return out;
+        }
+
+        /** The last line of {@link #output}, as JSON. */
+        public JsonNode json() throws IOException {
+            return JSON.readTree(output().lines().toList().getLast());
+        }
+    }
+
+    private Command(Process process) {
+        this.process = process;
+        out = readAll(process.getInputStream());
+        err = readAll(process.getErrorStream());
+    }
+
+    /** Starts any program. It does not inherit the cluster that the tester's own shell may name. */
+    public static Command start(Map<String, String> environment, Object... words) throws IOException {
+        ProcessBuilder builder = new ProcessBuilder(flatten(words).toList());
+        builder.environment().keySet().removeAll(List.of("KNOTWORK_CLUSTER", "KNOTWORK_CREDENTIALS"));
+        builder.environment().putAll(environment);
+        return new Command(builder.start());
+    }
+
+    /** Starts {@code knotwork}, from the classes under test. */
+    public static Command knotwork(Map<String, String> environment, Object... arguments) throws IOException {
+        return start(environment, Jvm.command(), arguments);
+    }
+
+    /** Starts plain {@code java}, with no flags but those given. */
+    public static Command java(Map<String, String> environment, Object... arguments) throws IOException {
+        return start(environment, Path.of(System.getProperty("java.home"), "bin", "java"), arguments);
+    }
+
+    public Process process() {
+        return process;
+    }
+
+    public Result await() throws InterruptedException {
+        boolean ended = process.waitFor(LIMIT);
+        close();
+        Result result = new Result(process.waitFor(), out.join(), err.join());
+        return ended ? result : fail("Still running after %s, having printed%n%s%s", LIMIT, result.out, result.err);
+    }
+
+    @Override
+    public void close() {
+        // Process.destroyForcibly would also close the streams that are still being read.
+        process.toHandle().destroyForcibly();
+    }
+
+    private static Stream<String> flatten(Object word) {
+        return switch (word) {
+            case Object[] words -> Stream.of(words).flatMap(Command::flatten);
+            case List<?> words -> words.stream().flatMap(Command::flatten);
+            default -> Stream.of(word.toString());
+        };
+    }
+
+    private static CompletableFuture<String> readAll(InputStream stream) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try (stream) {
+                        return new String(stream.readAllBytes(), StandardCharsets.UTF_8);
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                },
+                Thread.ofPlatform().daemon()::start);
+    }
+}

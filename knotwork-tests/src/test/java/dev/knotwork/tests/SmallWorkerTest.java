@@ -1,0 +1,48 @@
+package dev.knotwork.tests;
+
+import static dev.knotwork.tests.StressCase.ONE_SCENARIO;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** One worker with one slot and a 256 MB heap gets through work of any depth and width. */
+class SmallWorkerTest {
+    private static TestCluster cluster;
+    private static UserProgram shapes;
+
+    @BeforeAll
+    static void start() throws IOException {
+        shapes = UserProgram.named("Shapes");
+        cluster = TestCluster.start("--workers", "1", "--slots", "1", "--worker-heap", "256m");
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void theModelTwelveDeep() throws Exception {
+        assertThat(ONE_SCENARIO.executionsOf(cluster.knotwork(ONE_SCENARIO.arguments())))
+                .isEqualTo(ONE_SCENARIO.distinctCalls());
+    }
+
+    @Test
+    void aChainTenThousandDeep() throws Exception {
+        assertThat(cluster.run(shapes, "chain", 10_000)).isEqualTo(shapes.plainOutput("chain", 10_000));
+    }
+
+    @Test
+    void aMapOverAMillionCalls() throws Exception {
+        assertThat(cluster.run(shapes, "wide", 1_000_000)).isEqualTo(shapes.plainOutput("wide", 1_000_000));
+    }
+
+    /** Plain java shares no calls, and would never finish the recursion, so a loop over a table gives the answer. */
+    @Test
+    void aSharedGridOfAMillionCells() throws Exception {
+        assertThat(cluster.run(shapes, "grid", 1000)).isEqualTo(shapes.plainOutput("table", 1000));
+    }
+}

@@ -1,0 +1,142 @@
+package dev.knotwork.tests;
+
+import static org.awaitility.Awaitility.await;
+
+import dev.knotwork.cli.ClusterShape;
+import dev.knotwork.cli.LocalCluster;
+import dev.knotwork.cli.LocalNode;
+import dev.knotwork.client.Session;
+import dev.knotwork.net.Credentials;
+import dev.knotwork.protocol.Status;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * A cluster of real processes, and the faults that a test can give it. Nodes are named as {@code up} names them:
+ * coordinator-1, hub-1, worker-1 and so on. Their logs are kept in {@code target/cluster-logs}.
+ */
+public final class TestCluster implements AutoCloseable {
+    private final LocalCluster cluster;
+    private final List<Command> commands = new ArrayList<>();
+
+    private TestCluster(LocalCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** Takes the options of {@code up}, but for {@code --dir}. */
+    public static TestCluster start(String... options) throws IOException {
+        return new TestCluster(LocalCluster.temporary(ClusterShape.of(options)));
+    }
+
+    /** Its addresses, credentials, nodes and folder. */
+    public LocalCluster local() {
+        return cluster;
+    }
+
+    /** The variables that point a process at this cluster. */
+    public Map<String, String> environment() {
+        return Map.of(
+                "KNOTWORK_CLUSTER",
+                cluster.address(),
+                Credentials.VARIABLE,
+                cluster.credentials().path().toString());
+    }
+
+    /** Starts a {@code knotwork} command against this cluster. It is killed, at the latest, with the cluster. */
+    public Command knotwork(Object... arguments) throws IOException {
+        commands.add(Command.knotwork(environment(), arguments));
+        return commands.getLast();
+    }
+
+    /** What the program prints under {@code knotwork run}, where it must succeed. */
+    public String run(UserProgram program, Object... arguments) throws IOException, InterruptedException {
+        return knotwork("run", program.jar(), arguments).await().output();
+    }
+
+    /** Asks the control leader, for instance {@code query(RunSummary.class, "run", id)}. */
+    public <T> T query(Class<T> type, String verb, String... arguments) throws IOException {
+        try (Session session = Session.connect(cluster.addresses(), cluster.credentials())) {
+            return Command.JSON.readValue(session.query(verb, arguments), type);
+        }
+    }
+
+    public Status status() throws IOException {
+        return query(Status.class, "status");
+    }
+
+    /** The first status that meets the condition. */
+    public Status awaitStatus(Predicate<Status> condition) {
+        return await().atMost(Command.LIMIT)
+                .pollInterval(Duration.ofMillis(100))
+                .until(this::status, condition);
+    }
+
+    public LocalNode node(String name) {
+        return cluster.nodes().stream()
+                .filter(node -> node.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Kills the nodes together and without warning, and returns when they have gone. */
+    public void kill(String... names) {
+        List<ProcessHandle> processes = Stream.of(names).map(this::process).toList();
+        processes.forEach(ProcessHandle::destroyForcibly);
+        processes.forEach(process -> process.onExit().join());
+    }
+
+    public void killAll() throws IOException {
+        cluster.down();
+    }
+
+    /** Freezes a node, with its connections left open. */
+    public void pause(String name) throws IOException, InterruptedException {
+        signal("STOP", name);
+    }
+
+    public void resume(String name) throws IOException, InterruptedException {
+        signal("CONT", name);
+    }
+
+    /** Kills a node and removes its disk. */
+    public void wipe(String name) throws IOException, InterruptedException {
+        if (node(name).process().isPresent()) {
+            kill(name);
+        }
+        Command.start(Map.of(), "rm", "-r", node(name).dir()).await().output();
+    }
+
+    /** Starts every node that is down, and returns when all have joined. Takes the options of {@code up}. */
+    public void restart(String... options) throws IOException {
+        cluster.up(ClusterShape.of(options));
+    }
+
+    @Override
+    public void close() throws IOException {
+        commands.forEach(Command::close);
+        try (cluster) {
+            Path kept = Files.createDirectories(
+                    Path.of("target/cluster-logs").resolve(cluster.dir().getFileName()));
+            for (LocalNode node : cluster.nodes()) {
+                Files.copy(Path.of(node.log()), kept.resolve(node.name() + ".log"));
+            }
+        }
+    }
+
+    private ProcessHandle process(String name) {
+        return node(name).process().orElseThrow(() -> new AssertionError(name + " is not running"));
+    }
+
+    private void signal(String signal, String name) throws IOException, InterruptedException {
+        Command.start(Map.of(), "kill", "-" + signal, process(name).pid())
+                .await()
+                .output();
+    }
+}

@@ -1,0 +1,52 @@
+package dev.knotwork.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.knotwork.Knot;
+import java.io.File;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.spi.ToolProvider;
+
+/** A user's jar, compiled against the API alone. Its classes are on no node's class path. */
+public record UserProgram(Path jar, String mainClass) {
+    private static final Path API = Path.of(URI.create(
+            Knot.class.getProtectionDomain().getCodeSource().getLocation().toString()));
+
+    /** Compiles {@code src/test/resources/programs/NAME.java}. */
+    public static UserProgram named(String name) throws IOException {
+        return ofSource(name, Files.readString(Path.of("src/test/resources/programs", name + ".java")));
+    }
+
+    /** Compiles the text of one source file. */
+    public static UserProgram ofSource(String mainClass, String source) throws IOException {
+        Path dir = Files.createTempDirectory(Files.createDirectories(Path.of("target/programs")), mainClass)
+                .toAbsolutePath();
+        Path file = dir.resolve(mainClass.substring(mainClass.lastIndexOf('.') + 1) + ".java");
+        String classes = dir.resolve("classes").toString();
+        Path jar = dir.resolve("app.jar");
+        Files.writeString(file, source);
+        run("javac", "-proc:none", "-cp", API.toString(), "-d", classes, file.toString());
+        run("jar", "--create", "--file", jar.toString(), "--main-class", mainClass, "-C", classes, ".");
+        return new UserProgram(jar, mainClass);
+    }
+
+    /** What it prints with plain java, which is the definition of the right answer. */
+    public String plainOutput(Object... arguments) throws IOException, InterruptedException {
+        return Command.java(Map.of(), "-Xss256m", "-cp", API + File.pathSeparator + jar, mainClass, arguments)
+                .await()
+                .output();
+    }
+
+    private static void run(String tool, String... arguments) {
+        StringWriter messages = new StringWriter();
+        PrintWriter writer = new PrintWriter(messages);
+        int status = ToolProvider.findFirst(tool).orElseThrow().run(writer, writer, arguments);
+        assertThat(status).as("%s said: %s", tool, messages).isZero();
+    }
+}

@@ -1,0 +1,52 @@
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
+import dev.knotwork.Knot;
+import dev.knotwork.Knotwork;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+
+/**
+ * Many callers of one call, which does not return until the file "open" exists. The functions are impure on purpose:
+ * each leaves a byte in a file, so that a test counts them without trusting the cluster's own figures.
+ */
+public class HotKey {
+    public static void main(String[] arguments) {
+        List<Double> values = callers(arguments[0], Integer.parseInt(arguments[1]));
+        System.out.println(values.size() + " callers got " + Set.copyOf(values).size() + " value");
+    }
+
+    @Knot
+    static List<Double> callers(String dir, int count) {
+        return Knotwork.map(IntStream.range(0, count).boxed().toList(), number -> caller(dir, number));
+    }
+
+    @Knot
+    static double caller(String dir, int number) {
+        mark(Path.of(dir, "arrivals", "" + ProcessHandle.current().pid()));
+        return hot(dir);
+    }
+
+    @Knot
+    static double hot(String dir) {
+        mark(Path.of(dir, "executions"));
+        while (!Files.exists(Path.of(dir, "open"))) {
+            LockSupport.parkNanos(10_000_000);
+        }
+        return Math.random();
+    }
+
+    static void mark(Path file) {
+        try {
+            Files.write(file, new byte[1], CREATE, APPEND);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
