@@ -2,15 +2,22 @@ package dev.knotwork.replication;
 
 import java.util.concurrent.CompletableFuture;
 
-/** This coordinator's member of one Raft group. Any thread may call it. */
+/** This coordinator's member of one Raft group. Any thread may call it, and no call waits for a disk or a peer. */
 public interface Group {
     int MAX_ENTRY_BYTES = 2 * 1024 * 1024;
 
     /**
-     * Appends an entry if this member leads. Several may be under way at once.
+     * Appends an entry if this member leads. Several may be under way at once, up to 4,096 entries or 64 MB, and they
+     * apply in the order of the calls. The array must not change afterwards.
      *
-     * @return completes once the entry is on a majority's disks and applied here. After a failure it may or may not
-     *     be applied later.
+     * @return completes once the entry is on a majority's disks and applied here. After a failure it may or may not be
+     *     applied later, and this member gives up the lead if it still has it.
+     * @throws IllegalArgumentException if the entry is over {@link #MAX_ENTRY_BYTES}
      */
     CompletableFuture<?> append(byte[] entry);
+
+    /** Reports that the replica's files are corrupt. It will be closed, and opened again on a copy from a peer. */
+    void rebuild(String why);
+
+    GroupStatus status();
 }

@@ -7,6 +7,16 @@ import java.util.List;
 
 /** The state that one group replicates, kept in a folder of its own. It is opened on that folder by a factory. */
 public interface Replica extends AutoCloseable {
+    /**
+     * Opens the state. This happens again, after the last replica was closed, whenever the folder is replaced by a
+     * peer's. An IOException from here or from the replica has the folder replaced, unless the disk is full. Any other
+     * exception halts the process.
+     */
+    @FunctionalInterface
+    interface Factory {
+        Replica open(Path dir, Group group) throws IOException;
+    }
+
     /** The index of the last entry that the state held when it was opened, or -1. Later entries are applied again. */
     long openedAt();
 
@@ -14,7 +24,8 @@ public interface Replica extends AutoCloseable {
     void apply(long index, ByteBuffer entry) throws IOException;
 
     /**
-     * Makes all that is applied durable, as of this index, so that the log up to it can go. Called on the apply thread.
+     * Makes all that is applied durable, as of this index, so that the log up to it can go. It never overlaps
+     * {@link #apply}, and may repeat the last index.
      *
      * @return what another member must copy into an empty folder to open the same state
      */
@@ -23,10 +34,10 @@ public interface Replica extends AutoCloseable {
     /** The first bytes of a file in the folder. They do not change while the file exists. */
     record Part(Path file, long length) {}
 
-    /** This member leads, and has applied all that earlier leaders committed. Called on any thread. */
+    /** This member leads, and has applied all that earlier leaders committed. Called on any thread, and must not block. */
     void leading(long term);
 
-    /** This member no longer leads. Called on any thread. */
+    /** This member no longer leads. Called on any thread, and must not block. */
     void following();
 
     @Override

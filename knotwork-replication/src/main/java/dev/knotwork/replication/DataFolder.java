@@ -1,0 +1,75 @@
+package dev.knotwork.replication;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.knotwork.KnotworkException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Properties;
+
+/** A coordinator's folder, locked, and checked to be its own and of this format. */
+final class DataFolder implements Closeable {
+    private static final String FORMAT = "1";
+
+    private final FileChannel lock;
+
+    DataFolder(Path dir, Seats seats, Collection<String> groups) throws IOException {
+        Files.createDirectories(dir);
+        Disk.sync(dir.resolve(".."));
+        lock = FileChannel.open(dir.resolve("lock"), CREATE, WRITE);
+        try {
+            if (!tryLock()) {
+                throw new KnotworkException(
+                        "Another coordinator is using " + dir + ". Stop it, or choose another folder.");
+            }
+            check(dir, "coordinator " + (seats.own() + 1) + " of " + seats.count() + " with groups " + groups);
+        } catch (IOException | RuntimeException e) {
+            lock.close();
+            throw e;
+        }
+    }
+
+    private boolean tryLock() throws IOException {
+        try {
+            return lock.tryLock() != null;
+        } catch (OverlappingFileLockException e) {
+            return false;
+        }
+    }
+
+    private static void check(Path dir, String owner) throws IOException {
+        Path file = dir.resolve("coordinator");
+        if (!Files.exists(file)) {
+            Disk.writeFields(file, Map.of("format", FORMAT, "owner", owner));
+        }
+        Properties fields;
+        try {
+            fields = Disk.readFields(file);
+        } catch (IOException e) {
+            throw new KnotworkException(
+                    "Cannot read " + file + " (" + e
+                            + "). If this is the right folder, remove that file and start again.",
+                    e);
+        }
+        if (!FORMAT.equals(fields.getProperty("format"))) {
+            throw new KnotworkException(dir + " is in format " + fields.getProperty("format")
+                    + ", and this version reads only format " + FORMAT + ". Run the version that wrote it.");
+        }
+        if (!owner.equals(fields.getProperty("owner"))) {
+            throw new KnotworkException(dir + " belongs to " + fields.getProperty("owner") + ", but this is " + owner
+                    + ". List the coordinators in the same order as before, or choose an empty folder.");
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
+    }
+}

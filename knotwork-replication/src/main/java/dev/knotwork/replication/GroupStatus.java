@@ -1,0 +1,14 @@
+package dev.knotwork.replication;
+
+import dev.knotwork.protocol.Address;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group as this coordinator sees it.
+ *
+ * @param applied the index of the last entry applied here
+ * @param catchingUp whether this member is stopped, or may still lack entries that it once acknowledged
+ */
+public record GroupStatus(
+        String name, @Nullable Address leader, long term, long applied, List<Address> members, boolean catchingUp) {}

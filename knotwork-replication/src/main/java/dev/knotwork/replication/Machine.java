@@ -1,0 +1,209 @@
+package dev.knotwork.replication;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.function.CheckedRunnable;
+
+/** Drives a {@link Replica} from Ratis's log, takes its checkpoints, and trims the log behind them. */
+final class Machine extends BaseStateMachine {
+    private static final CompletableFuture<Message> APPLIED = CompletableFuture.completedFuture(Message.EMPTY);
+    private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
+
+    private final MemberContext context;
+    private final MemberFolder folder;
+    private final LogFiles logFiles;
+    private final Replica replica;
+    private final long openedAt;
+    private final CompletableFuture<RaftServer.Division> division = new CompletableFuture<>();
+
+    /** Held around each apply and checkpoint. */
+    private final Object applying = new Object();
+
+    private long bytesSinceCheckpoint;
+    private volatile boolean stopped;
+
+    /** Guarded by the division's monitor, under which Ratis changes roles. */
+    private boolean leading;
+
+    Machine(MemberContext context, Replica replica) throws IOException {
+        this.context = context;
+        this.replica = replica;
+        folder = context.folder();
+        logFiles = folder.log();
+        openedAt = Math.max(replica.openedAt(), MemberFolder.FOUNDING.getIndex());
+        if (openedAt < folder.checkpoint().getIndex()) {
+            throw new IOException(folder.state() + " ends at " + openedAt + ", before its last checkpoint");
+        }
+        setLastAppliedTermIndex(folder.checkpoint());
+    }
+
+    @Override
+    public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage) throws IOException {
+        super.initialize(server, group, storage);
+        division.complete(server.getDivision(group));
+    }
+
+    @Override
+    public SnapshotInfo getLatestSnapshot() {
+        return new FileListSnapshotInfo(List.<FileInfo>of(), folder.checkpoint());
+    }
+
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        ByteString data = entry.getStateMachineLogEntry().getLogData();
+        boolean applied = guard(() -> {
+            if (entry.getIndex() > openedAt) {
+                replica.apply(entry.getIndex(), data.asReadOnlyByteBuffer().slice());
+            }
+            updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+            bytesSinceCheckpoint += data.size();
+            if (entry.getIndex() >= openedAt && isCheckpointDue(entry.getIndex())) {
+                checkpoint();
+                trim();
+            }
+        });
+        return applied ? APPLIED : CompletableFuture.failedFuture(new IOException("The replica has stopped"));
+    }
+
+    @Override
+    public void notifyTermIndexUpdated(long term, long index) {
+        guard(() -> updateLastAppliedTermIndex(term, index));
+    }
+
+    /** Takes a checkpoint for a peer, and opens its files before a later one can remove them. */
+    CheckpointCopy.Offer offerCheckpoint() throws IOException {
+        synchronized (applying) {
+            if (stopped || getLastAppliedTermIndex().getIndex() < openedAt) {
+                throw new Connection.RefusedException("The replica is not ready");
+            }
+            List<Replica.Part> parts = new ArrayList<>();
+            if (!guard(() -> parts.addAll(checkpoint()))) {
+                throw new Connection.RefusedException("The checkpoint failed");
+            }
+            return new CheckpointCopy.Offer(folder.checkpoint(), folder.state(), parts);
+        }
+    }
+
+    /** Applies nothing more. A last checkpoint spares the next start from applying the log again. */
+    void stop(boolean checkpoint) {
+        synchronized (applying) {
+            if (checkpoint
+                    && bytesSinceCheckpoint > 0
+                    && getLastAppliedTermIndex().getIndex() >= openedAt) {
+                guard(this::checkpoint);
+            }
+            stopped = true;
+        }
+    }
+
+    private boolean isCheckpointDue(long index) {
+        return bytesSinceCheckpoint >= context.settings().checkpointBytes()
+                || index - folder.checkpoint().getIndex() >= Settings.KEPT_ENTRIES / 4;
+    }
+
+    private List<Replica.Part> checkpoint() throws IOException {
+        TermIndex at = getLastAppliedTermIndex();
+        List<Replica.Part> parts = replica.checkpoint(at.getIndex());
+        folder.checkpointed(at);
+        bytesSinceCheckpoint = 0;
+        return parts;
+    }
+
+    /** Drops what every member has, and for a member that lags keeps only so much. */
+    private void trim() throws IOException {
+        Collection<CommitInfoProto> members = division.join().getCommitInfos();
+        long everyoneHas = members.size() < context.seats().count()
+                ? 0
+                : members.stream()
+                        .mapToLong(CommitInfoProto::getCommitIndex)
+                        .min()
+                        .orElse(0);
+        long checkpoint = folder.checkpoint().getIndex();
+        long budget =
+                Math.max(logFiles.startOfLast(context.settings().keptBytes()), checkpoint - Settings.KEPT_ENTRIES);
+        // The entry at the bound stays: its term is needed to send the one after it.
+        var unused = division.join().getRaftLog().purge(Math.min(checkpoint, Math.max(everyoneHas, budget)) - 1);
+    }
+
+    /** Runs a step on the replica, unless an earlier one failed. Ratis would skip a failed entry and go on. */
+    private boolean guard(CheckedRunnable<IOException> step) {
+        synchronized (applying) {
+            if (stopped) {
+                return false;
+            }
+            try {
+                step.run();
+                return true;
+            } catch (IOException | UncheckedIOException e) {
+                context.onFailure().accept(e);
+            } catch (RuntimeException | Error e) {
+                context.threads().uncaughtException(Thread.currentThread(), e);
+            }
+            stopped = true;
+            return false;
+        }
+    }
+
+    /** Ratis's log thread calls this just before each sync. */
+    @Override
+    public CompletableFuture<Void> flush(long index) {
+        try {
+            logFiles.syncOpenSegmentName();
+            return DONE;
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+        context.onFailure().accept(cause);
+    }
+
+    @Override
+    public void notifyLeaderReady() {
+        RaftServer.Division raft = division.join();
+        synchronized (raft) {
+            if (!stopped && raft.getInfo().isLeader() && raft.getInfo().isLeaderReady()) {
+                leading = true;
+                announce(() -> replica.leading(raft.getInfo().getCurrentTerm()));
+            }
+        }
+    }
+
+    @Override
+    public void notifyNotLeader(Collection<TransactionContext> pending) {
+        synchronized (division.join()) {
+            if (leading) {
+                leading = false;
+                announce(replica::following);
+            }
+        }
+    }
+
+    private void announce(Runnable change) {
+        try {
+            change.run();
+        } catch (RuntimeException | Error e) {
+            context.threads().uncaughtException(Thread.currentThread(), e);
+        }
+    }
+}

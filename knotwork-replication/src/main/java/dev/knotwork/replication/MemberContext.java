@@ -1,0 +1,27 @@
+package dev.knotwork.replication;
+
+import dev.knotwork.replication.Connection.Op;
+import java.io.IOException;
+import java.util.function.Consumer;
+
+/**
+ * What the parts of one member share.
+ *
+ * @param preferred the seat that should lead this group when it can
+ * @param onFailure takes a failure of the member's own files, from any thread
+ */
+record MemberContext(
+        String name,
+        Seats seats,
+        int preferred,
+        Settings settings,
+        Transport transport,
+        ThreadGroup threads,
+        MemberFolder folder,
+        Consumer<Throwable> onFailure) {
+
+    /** Begins a request to a peer's member of this group. */
+    void request(Connection link, Op op) throws IOException {
+        link.request(op, name, folder.cluster());
+    }
+}

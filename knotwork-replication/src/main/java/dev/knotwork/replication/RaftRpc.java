@@ -1,0 +1,130 @@
+package dev.knotwork.replication;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.function.Consumer;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
+
+/** Plugs {@link Transport} and {@link Appender} into one Ratis server. */
+final class RaftRpc implements ServerFactory, RaftServerRpc {
+    /** Ratis makes one of these from its class name. */
+    static final class Type implements RpcType {
+        @Override
+        public String name() {
+            return Type.class.getName();
+        }
+
+        @Override
+        public RpcFactory newFactory(Parameters parameters) {
+            return parameters.getNonNull(name(), RaftRpc.class);
+        }
+    }
+
+    private final MemberContext context;
+    private final Admission admission;
+    private final Consumer<Appender> onAppender;
+
+    RaftRpc(MemberContext context, Admission admission, Consumer<Appender> onAppender) {
+        this.context = context;
+        this.admission = admission;
+        this.onAppender = onAppender;
+    }
+
+    Parameters asParameters() {
+        Parameters parameters = new Parameters();
+        parameters.put(getRpcType().name(), this, RaftRpc.class);
+        return parameters;
+    }
+
+    @Override
+    public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        admission.checkCandidate(TermIndex.valueOf(request.getCandidateLastEntry()));
+        if (!request.getPreVote()) {
+            context.folder().log().syncNames();
+        }
+        return call(request.getServerRequest(), Connection.Op.VOTE, request, RequestVoteReplyProto.parser());
+    }
+
+    @Override
+    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+            throws IOException {
+        return call(request.getServerRequest(), Connection.Op.STAND, request, StartLeaderElectionReplyProto.parser());
+    }
+
+    private <T> T call(RaftRpcRequestProto route, Connection.Op op, MessageLite request, Parser<T> reply)
+            throws IOException {
+        return context.transport().call(Seats.seat(RaftPeerId.valueOf(route.getReplyId())), link -> {
+            context.request(link, op);
+            link.write(request);
+            link.awaitReply();
+            return link.read(reply);
+        });
+    }
+
+    @Override
+    public LogAppender newLogAppender(RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+        Appender appender = new Appender(division, leader, follower, context);
+        onAppender.accept(appender);
+        return appender;
+    }
+
+    @Override
+    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) {
+        throw new UnsupportedOperationException("Appender has its own link");
+    }
+
+    @Override
+    public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) {
+        throw new UnsupportedOperationException("Followers fetch checkpoints");
+    }
+
+    @Override
+    public RaftServerRpc newRaftServerRpc(RaftServer server) {
+        return this;
+    }
+
+    @Override
+    public RpcType getRpcType() {
+        return new Type();
+    }
+
+    @Override
+    public InetSocketAddress getInetSocketAddress() {
+        return InetSocketAddress.createUnresolved("unused", 0);
+    }
+
+    @Override
+    public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+    @Override
+    public void handleException(RaftPeerId peer, Exception e, boolean reconnect) {}
+
+    @Override
+    public void start() {}
+
+    @Override
+    public void close() {}
+}

@@ -1,0 +1,144 @@
+package dev.knotwork.replication;
+
+import dev.knotwork.replication.Connection.RefusedException;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.function.CheckedSupplier;
+
+/** Passes peers' requests to Ratis, and holds back each answer until what it promises is on the disk. */
+final class Responder {
+    private static final long FLUSH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    private final MemberContext context;
+    private final Admission admission;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final Machine machine;
+
+    /**
+     * One request at a time. Ratis checks an append under its own lock but writes it outside, and a vote in between
+     * would be given on a log that lacks entries which are then acknowledged.
+     */
+    private final ReentrantLock turn = new ReentrantLock();
+
+    private volatile boolean closed;
+    private long syncedTerm;
+
+    Responder(
+            MemberContext context,
+            Admission admission,
+            RaftServer server,
+            RaftServer.Division division,
+            Machine machine) {
+        this.context = context;
+        this.admission = admission;
+        this.server = server;
+        this.division = division;
+        this.machine = machine;
+    }
+
+    RequestVoteReplyProto answerVote(RequestVoteRequestProto request) throws IOException {
+        admission.checkCandidate(TermIndex.valueOf(request.getCandidateLastEntry()));
+        return vote(request);
+    }
+
+    RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+        return inTurn(() -> {
+            RequestVoteReplyProto reply = server.requestVote(request);
+            if (!request.getPreVote()) {
+                context.folder().log().syncNames();
+            }
+            return reply;
+        });
+    }
+
+    StartLeaderElectionReplyProto stand(StartLeaderElectionRequestProto request) throws IOException {
+        admission.checkCandidate(TermIndex.valueOf(request.getLeaderLastEntry()));
+        return inTurn(() -> server.startLeaderElection(request));
+    }
+
+    AppendEntriesReplyProto append(AppendEntriesRequestProto request, Connection link) throws IOException {
+        admission.checkAdmitted();
+        return inTurn(() -> {
+            AppendEntriesReplyProto reply = await(server.appendEntriesAsync(request), link);
+            if (reply.getResult() == AppendResult.SUCCESS) {
+                // Ratis answers at once for entries that it already has, though they may still be on their way to disk.
+                long last = request.getPreviousLog().getIndex() + request.getEntriesCount();
+                while (division.getRaftLog().getFlushIndex() < last) {
+                    checkOpen();
+                    LockSupport.parkNanos(FLUSH_POLL_NANOS);
+                }
+                if (syncedTerm != request.getLeaderTerm()) {
+                    context.folder().log().syncNames();
+                    syncedTerm = request.getLeaderTerm();
+                }
+            }
+            return reply;
+        });
+    }
+
+    void sendCheckpoint(Connection link) throws IOException {
+        try (CheckpointCopy.Offer offer = machine.offerCheckpoint()) {
+            link.touch();
+            offer.send(link);
+        }
+    }
+
+    /** Waits for the request in hand, and refuses later ones. */
+    void close() {
+        closed = true;
+        turn.lock();
+        turn.unlock();
+    }
+
+    /** Keeps the leader informed meanwhile, so that it does not take a slow disk for a lost follower. */
+    private <T> T await(CompletableFuture<T> reply, Connection link) throws IOException {
+        while (true) {
+            try {
+                return reply.get(Settings.HEARTBEAT_MILLIS, TimeUnit.MILLISECONDS);
+            } catch (TimeoutException e) {
+                checkOpen();
+                link.sayWorking();
+            } catch (ExecutionException e) {
+                throw new RefusedException(String.valueOf(e.getCause()));
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException();
+            }
+        }
+    }
+
+    private <T> T inTurn(CheckedSupplier<T, IOException> request) throws IOException {
+        turn.lock();
+        try {
+            checkOpen();
+            return request.get();
+        } catch (RuntimeException e) {
+            // Ratis throws these when it is closing, and for a request that makes no sense.
+            throw new IOException(e);
+        } finally {
+            turn.unlock();
+        }
+    }
+
+    private void checkOpen() throws RefusedException {
+        if (closed) {
+            throw new RefusedException("The member is stopping");
+        }
+    }
+}
