@@ -22,6 +22,7 @@
     <module>knotwork-client</module>
     <module>knotwork-stress</module>
     <module>knotwork-cli</module>
+    <module>knotwork-bench</module>
     <module>knotwork-tests</module>
   </modules>
 
