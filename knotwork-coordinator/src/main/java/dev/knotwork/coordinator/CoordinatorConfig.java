@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * @param listen where it binds. Raft takes the next port.
  * @param advertised where others reach it, which is one of {@code coordinators}
- * @param coordinators all of them, the same on each
+ * @param coordinators all of them, in the same order on each
  * @param dir where it keeps its data
  */
 public record CoordinatorConfig(

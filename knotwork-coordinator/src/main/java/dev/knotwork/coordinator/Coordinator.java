@@ -1,0 +1,129 @@
+package dev.knotwork.coordinator;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.coordinator.control.Control;
+import dev.knotwork.coordinator.control.ControlConfig;
+import dev.knotwork.coordinator.shard.Shard;
+import dev.knotwork.net.Listener;
+import dev.knotwork.net.SocketLoop;
+import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Loop;
+import dev.knotwork.protocol.Status;
+import dev.knotwork.replication.Replica;
+import dev.knotwork.replication.Replication;
+import dev.knotwork.store.ResultStore;
+import java.io.IOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running coordinator: its member of the control group and of each shard, each on a thread of its own. */
+public final class Coordinator implements AutoCloseable {
+    /** A key's shard follows from this, so changing it would hide every saved result. */
+    public static final int SHARDS = 5;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+
+    private final CoordinatorConfig config;
+    private final long heapBytes = Runtime.getRuntime().maxMemory();
+    private final FileStore disk;
+    private final Map<Integer, SocketLoop> loops = new HashMap<>();
+    private final SequencedMap<String, Replica.Factory> groups = new LinkedHashMap<>();
+    private @Nullable Listener listener;
+    private @Nullable Replication replication;
+
+    private Coordinator(CoordinatorConfig config) throws IOException {
+        this.config = config;
+        this.disk = Files.getFileStore(Files.createDirectories(config.dir()));
+    }
+
+    /**
+     * Returns once it listens. Its groups join the other coordinators in the background.
+     *
+     * @param hubLoop the loop of the hub that shares its port. The caller closes it.
+     */
+    public static Coordinator start(CoordinatorConfig config, SocketLoop hubLoop) throws IOException {
+        if (!config.coordinators().contains(config.advertised())) {
+            throw new KnotworkException("This coordinator's address, " + config.advertised()
+                    + ", is not among the cluster's, " + config.coordinators() + ". Write it the same way in both.");
+        }
+        Coordinator coordinator = new Coordinator(config);
+        try {
+            coordinator.open(hubLoop);
+        } catch (IOException | RuntimeException e) {
+            coordinator.close();
+            throw e;
+        }
+        return coordinator;
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (listener != null) {
+            listener.close();
+        }
+        loops.values().forEach(SocketLoop::close);
+        if (replication != null) {
+            replication.close();
+        }
+    }
+
+    private void open(SocketLoop hubLoop) throws IOException {
+        for (int shard = 0; shard < SHARDS; shard++) {
+            addShard(shard);
+        }
+        addControl();
+        Map<Integer, SocketLoop> services = new HashMap<>(loops);
+        services.put(Hello.HUB, hubLoop);
+        listener = Listener.open(config.listen(), config.credentials(), services);
+        replication = Replication.start(
+                config.listen(),
+                config.advertised(),
+                config.coordinators(),
+                config.dir(),
+                config.credentials(),
+                groups);
+    }
+
+    private void addShard(int number) {
+        String name = "shard-" + number;
+        long storeBytes = Math.clamp(heapBytes / 16, 32L << 20, 256L << 20);
+        addLoop(number, name, loop -> {
+            Shard shard = new Shard(loop, number, this::status, InstantSource.system());
+            groups.put(name, (dir, group) -> new ShardReplica(ResultStore.open(dir, storeBytes), group, loop, shard));
+            return shard;
+        });
+    }
+
+    private void addControl() {
+        addLoop(Hello.CONTROL, "control", loop -> {
+            Control control =
+                    new Control(loop, new ControlConfig(config.name(), config.coordinators(), SHARDS, heapBytes / 4));
+            groups.put("control", (dir, group) -> new ControlReplica(dir, group, loop, control));
+            return control;
+        });
+    }
+
+    private void addLoop(int service, String name, Function<Loop, Endpoint> factory) {
+        loops.put(service, SocketLoop.start(name, config.credentials(), factory));
+    }
+
+    private Status.Coordinator status() {
+        String address = config.advertised().toString();
+        try {
+            return new Status.Coordinator(config.name(), address, true, disk.getUsableSpace(), disk.getTotalSpace());
+        } catch (IOException e) {
+            LOG.warn("Cannot tell how much disk is free: {}", e.toString());
+            return new Status.Coordinator(config.name(), address, true, 0, 0);
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package dev.knotwork.coordinator;
+
+import dev.knotwork.coordinator.shard.Results;
+import dev.knotwork.coordinator.shard.Shard;
+import dev.knotwork.protocol.Loop;
+import dev.knotwork.replication.Group;
+import dev.knotwork.replication.Replica;
+import dev.knotwork.store.CorruptStoreException;
+import dev.knotwork.store.ResultStore;
+import dev.knotwork.values.Key;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Joins a {@link Shard} on its loop to its store on disk and its Raft group. */
+final class ShardReplica implements Replica, Results {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
+    private static final long SCRUB_BYTES_PER_SECOND = 10 << 20;
+
+    private final ResultStore store;
+    private final Group group;
+    private final Loop loop;
+    private final Shard shard;
+    private final CountDownLatch closed = new CountDownLatch(1);
+
+    ShardReplica(ResultStore store, Group group, Loop loop, Shard shard) {
+        this.store = store;
+        this.group = group;
+        this.loop = loop;
+        this.shard = shard;
+        Thread.ofPlatform().daemon().name("scrub").start(this::scrubDaily);
+    }
+
+    @Override
+    public byte @Nullable [] get(Key key) {
+        try {
+            return store.get(key);
+        } catch (CorruptStoreException e) {
+            group.rebuild(e.toString());
+            throw new UncheckedIOException(e);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public long count() {
+        return store.count();
+    }
+
+    @Override
+    public long openedAt() {
+        return store.openedAt();
+    }
+
+    @Override
+    public void apply(long index, ByteBuffer entry) throws IOException {
+        store.apply(index, entry);
+    }
+
+    @Override
+    public List<Part> checkpoint(long index) throws IOException {
+        return store.checkpoint(index).stream()
+                .map(part -> new Part(part.file(), part.length()))
+                .toList();
+    }
+
+    @Override
+    public void leading(long term) {
+        loop.execute(() -> shard.lead(term, group, this));
+    }
+
+    @Override
+    public void following() {
+        loop.execute(shard::follow);
+    }
+
+    @Override
+    public void close() throws IOException {
+        closed.countDown();
+        store.close();
+    }
+
+    /** Finds damage to results that nobody reads, while the other members still have them. */
+    private void scrubDaily() {
+        try {
+            while (!closed.await(1, TimeUnit.DAYS)) {
+                store.verify(SCRUB_BYTES_PER_SECOND);
+            }
+        } catch (CorruptStoreException e) {
+            group.rebuild(e.toString());
+        } catch (IOException | InterruptedException e) {
+            if (closed.getCount() > 0) {
+                LOG.warn("The daily check of a shard's files has stopped: {}", e.toString());
+            }
+        }
+    }
+}
