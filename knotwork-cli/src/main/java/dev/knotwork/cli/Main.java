@@ -36,6 +36,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             UpCommand.class,
             DownCommand.class,
             StatusCommand.class,
+            CoordinatorCommand.class,
             HubCommand.class,
             WorkerCommand.class,
             CredentialsCommand.class,

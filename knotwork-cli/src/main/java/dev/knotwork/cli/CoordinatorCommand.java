@@ -1,0 +1,47 @@
+package dev.knotwork.cli;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.coordinator.Coordinator;
+import dev.knotwork.coordinator.CoordinatorConfig;
+import dev.knotwork.hub.Hub;
+import dev.knotwork.hub.HubConfig;
+import dev.knotwork.net.Credentials;
+import dev.knotwork.net.SocketLoop;
+import dev.knotwork.protocol.Address;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "coordinator",
+        header = "Runs one coordinator in the foreground.",
+        description = "A coordinator keeps saved results and accepted calls on disk, and is also a hub. Give every"
+                + " coordinator the same --cluster, listing them all in one order; without it, this one is a cluster by itself."
+                + " It also listens on the port after its own. Its name is coordinator-N, for its place in that list,"
+                + " unless given.")
+final class CoordinatorCommand extends NodeCommand {
+    @Option(names = "--dir", paramLabel = "D", required = true, description = "The folder for its data.")
+    Path dir = Path.of("");
+
+    @Mixin
+    ListenOptions place = new ListenOptions(7400);
+
+    @Override
+    void start(Credentials credentials) throws IOException {
+        Address address = place.advertised();
+        List<Address> all = cluster.addresses().orElse(List.of(address));
+        if (!all.contains(address) || Set.copyOf(all).size() < all.size()) {
+            throw new KnotworkException("--cluster must list each coordinator once, and this one as " + address
+                    + ", but is " + all + ". Correct it, or --listen, or --advertise.");
+        }
+        String name = nameOr("coordinator-" + (all.indexOf(address) + 1));
+        HubConfig hub = new HubConfig(name, address, all, false);
+        SocketLoop hubLoop = keep(SocketLoop.start("hub", credentials, loop -> new Hub(loop, hub)));
+        keep(Coordinator.start(new CoordinatorConfig(name, place.listen(), address, all, dir, credentials), hubLoop));
+        LOG.info("{} listens on {}, with its data in {}", name, place.listen(), dir);
+    }
+}
