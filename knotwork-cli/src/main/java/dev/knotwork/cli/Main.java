@@ -29,6 +29,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
         subcommands = {
             StressCommand.class,
             RunCommand.class,
+            CallCommand.class,
             RunsCommand.class,
             AttachCommand.class,
             LogsCommand.class,

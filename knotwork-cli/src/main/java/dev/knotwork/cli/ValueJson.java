@@ -1,0 +1,140 @@
+package dev.knotwork.cli;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.BeanProperty;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.cfg.CoercionAction;
+import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
+import com.fasterxml.jackson.databind.cfg.MapperConfig;
+import com.fasterxml.jackson.databind.deser.ContextualDeserializer;
+import com.fasterxml.jackson.databind.introspect.Annotated;
+import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
+import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.jsontype.NamedType;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.type.LogicalType;
+import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
+import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
+import dev.knotwork.Ref;
+import java.io.IOException;
+import java.lang.reflect.Type;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A function's values as JSON. Reading is strict, because a guess would give the answer to another question. */
+final class ValueJson {
+    private static final ObjectMapper MAPPER = JsonMapper.builder()
+            .addModules(new Jdk8Module(), new JavaTimeModule(), knotworkTypes())
+            .annotationIntrospector(new SealedTypes())
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .enable(
+                    DeserializationFeature.FAIL_ON_TRAILING_TOKENS,
+                    DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES,
+                    DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS,
+                    DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+            .disable(
+                    DeserializationFeature.ACCEPT_FLOAT_AS_INT,
+                    DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
+            .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+            .withCoercionConfig(
+                    LogicalType.Textual,
+                    text -> text.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
+                            .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
+                            .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
+            .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID)
+            .disable(
+                    SerializationFeature.WRITE_DATES_AS_TIMESTAMPS,
+                    SerializationFeature.WRITE_DURATIONS_AS_TIMESTAMPS,
+                    SerializationFeature.FAIL_ON_EMPTY_BEANS)
+            .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+            .build();
+
+    private ValueJson() {}
+
+    static @Nullable Object read(String json, Type type) throws JsonProcessingException {
+        return MAPPER.readValue(json, MAPPER.constructType(type));
+    }
+
+    static String write(@Nullable Object value, Type type) throws JsonProcessingException {
+        return MAPPER.writerFor(MAPPER.constructType(type)).writeValueAsString(value);
+    }
+
+    private static SimpleModule knotworkTypes() {
+        return new SimpleModule()
+                // A set's order is part of a call's identity, so it must be the order that was written.
+                .addAbstractTypeMapping(Set.class, LinkedHashSet.class)
+                .addSerializer(Ref.class, new RefWriter())
+                .addDeserializer(Ref.class, new RefReader(null));
+    }
+
+    /** A member of a sealed type is an object whose {@code "@type"} is its simple name. */
+    private static final class SealedTypes extends JacksonAnnotationIntrospector {
+        private static final long serialVersionUID = 1;
+
+        @Override
+        public JsonTypeInfo.@Nullable Value findPolymorphicTypeInfo(MapperConfig<?> config, Annotated annotated) {
+            return isSealed(annotated)
+                    ? JsonTypeInfo.Value.EMPTY
+                            .withIdType(JsonTypeInfo.Id.SIMPLE_NAME)
+                            .withInclusionType(JsonTypeInfo.As.PROPERTY)
+                            .withPropertyName("@type")
+                    : super.findPolymorphicTypeInfo(config, annotated);
+        }
+
+        @Override
+        public @Nullable List<NamedType> findSubtypes(Annotated annotated) {
+            return isSealed(annotated)
+                    ? Arrays.stream(annotated.getRawType().getPermittedSubclasses())
+                            .map(NamedType::new)
+                            .toList()
+                    : super.findSubtypes(annotated);
+        }
+
+        private static boolean isSealed(Annotated annotated) {
+            Class<?> type = annotated.getRawType();
+            return annotated instanceof AnnotatedClass && type.isSealed() && type.isInterface();
+        }
+    }
+
+    @SuppressWarnings("rawtypes")
+    private static final class RefWriter extends JsonSerializer<Ref> {
+        @Override
+        public void serialize(Ref ref, JsonGenerator out, SerializerProvider provider) throws IOException {
+            provider.defaultSerializeValue(ref.get(), out);
+        }
+    }
+
+    private static final class RefReader extends JsonDeserializer<Ref<?>> implements ContextualDeserializer {
+        private final @Nullable JavaType content;
+
+        RefReader(@Nullable JavaType content) {
+            this.content = content;
+        }
+
+        @Override
+        public JsonDeserializer<?> createContextual(DeserializationContext context, @Nullable BeanProperty property) {
+            return new RefReader(context.getContextualType().containedTypeOrUnknown(0));
+        }
+
+        @Override
+        public Ref<?> deserialize(JsonParser in, DeserializationContext context) throws IOException {
+            return Ref.of(context.<Object>readValue(in, content));
+        }
+    }
+}
