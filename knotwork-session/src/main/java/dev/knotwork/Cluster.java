@@ -95,7 +95,7 @@ public final class Cluster implements AutoCloseable {
      *
      * @throws BusyException if the cluster is overloaded, and did not accept it
      */
-    @SuppressWarnings("unchecked")
+    @SuppressWarnings({"unchecked", "NullAway"}) // The result is null only if R allows it.
     public <R extends @Nullable Object, E extends Exception> R call(Work<R, E> work) throws E {
         return (R) caller.submit(work).result();
     }

@@ -46,12 +46,18 @@ record Invocation(Method function, @Nullable Object[] arguments) {
         }
         if (!fitting.isEmpty()) {
             throw new KnotworkException("The arguments fit several overloads. Name one of them: "
-                    + fitting.stream().map(fit -> plain.substring(0, dot + 1) + label(fit.function)).collect(joining(" ")));
+                    + fitting.stream()
+                            .map(fit -> plain.substring(0, dot + 1) + label(fit.function))
+                            .collect(joining(" ")));
         }
         throw new KnotworkException(
                 mismatches.isEmpty()
                         ? "There is no @Knot function " + name + ". That class has: "
-                                + (functions.isEmpty() ? "none" : functions.stream().map(Invocation::label).collect(joining(" ")))
+                                + (functions.isEmpty()
+                                        ? "none"
+                                        : functions.stream()
+                                                .map(Invocation::label)
+                                                .collect(joining(" ")))
                         : String.join("\n", mismatches));
     }
 

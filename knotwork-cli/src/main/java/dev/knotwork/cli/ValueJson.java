@@ -1,5 +1,7 @@
 package dev.knotwork.cli;
 
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
@@ -62,7 +64,10 @@ final class ValueJson {
                     SerializationFeature.WRITE_DATES_AS_TIMESTAMPS,
                     SerializationFeature.WRITE_DURATIONS_AS_TIMESTAMPS,
                     SerializationFeature.FAIL_ON_EMPTY_BEANS)
-            .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+            // A record's other methods are not its data.
+            .visibility(PropertyAccessor.GETTER, Visibility.NONE)
+            .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
+            .visibility(PropertyAccessor.FIELD, Visibility.ANY)
             .build();
 
     private ValueJson() {}
@@ -90,10 +95,7 @@ final class ValueJson {
         @Override
         public JsonTypeInfo.@Nullable Value findPolymorphicTypeInfo(MapperConfig<?> config, Annotated annotated) {
             return isSealed(annotated)
-                    ? JsonTypeInfo.Value.EMPTY
-                            .withIdType(JsonTypeInfo.Id.SIMPLE_NAME)
-                            .withInclusionType(JsonTypeInfo.As.PROPERTY)
-                            .withPropertyName("@type")
+                    ? JsonTypeInfo.Value.construct(JsonTypeInfo.Id.SIMPLE_NAME, JsonTypeInfo.As.PROPERTY, "@type", null, false, null)
                     : super.findPolymorphicTypeInfo(config, annotated);
         }
 

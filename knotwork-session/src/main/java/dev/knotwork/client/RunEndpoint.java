@@ -56,6 +56,7 @@ public final class RunEndpoint implements Endpoint {
     private final Queue<Call> arrivals = new ConcurrentLinkedQueue<>();
 
     private final AtomicBoolean waking = new AtomicBoolean();
+    private final AtomicLong answered = new AtomicLong();
     private final AtomicLong expected = new AtomicLong();
 
     private int failedLinks;
@@ -77,7 +78,6 @@ public final class RunEndpoint implements Endpoint {
     private boolean outageNoticed;
     private volatile @Nullable KnotworkException ended;
     private volatile boolean unanswered;
-    private volatile long answered;
     private volatile long longestStall;
 
     /** @param notices takes lines for the user, on the loop's thread */
@@ -118,7 +118,7 @@ public final class RunEndpoint implements Endpoint {
 
     /** Any thread. */
     long answered() {
-        return answered;
+        return answered.get();
     }
 
     /** Any thread. */
@@ -232,7 +232,7 @@ public final class RunEndpoint implements Endpoint {
                 longestStall = now - answeredAt;
             }
             answeredAt = jobs.isEmpty() ? -1 : now;
-            answered = answered + 1;
+            answered.incrementAndGet();
             unanswered = !jobs.isEmpty();
             call.answer(answer.outcome());
         }

@@ -4,7 +4,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.values.ChunkStore;
 import dev.knotwork.values.Key;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -17,11 +17,12 @@ import org.jspecify.annotations.Nullable;
 final class Transfers implements ChunkStore {
     private static final long NEVER = Long.MAX_VALUE;
 
+    private record Transfer(CompletableFuture<?> future, long since) {}
+
     private final Loop loop;
     private final ChunkStore chunks;
 
-    /** When each began. */
-    private final Map<CompletableFuture<?>, Long> open = new ConcurrentHashMap<>();
+    private final Set<Transfer> open = ConcurrentHashMap.newKeySet();
 
     private @Nullable String closed;
 
@@ -45,23 +46,19 @@ final class Transfers implements ChunkStore {
         return start(loop.now(), () -> chunks.write(key, chunk).thenApply(_ -> true));
     }
 
-    private synchronized <T> CompletableFuture<T> start(long since, Supplier<CompletableFuture<T>> transfer) {
+    private synchronized <T> CompletableFuture<T> start(long since, Supplier<CompletableFuture<T>> begin) {
         if (closed != null) {
             return CompletableFuture.failedFuture(new KnotworkException(closed));
         }
-        CompletableFuture<T> future = transfer.get().copy();
-        open.put(future, since);
-        var _ = future.whenComplete((_, _) -> open.remove(future));
+        CompletableFuture<T> future = begin.get().copy();
+        Transfer transfer = new Transfer(future, since);
+open.add(transfer);
+        var _ = future.whenComplete((_, _) -> open.remove(transfer));
         return future;
     }
 
     void failBegunBy(long time, String why) {
-        open.forEach((future, since) -> {
-            if (since <= time) {
-                future.completeExceptionally(new KnotworkException(why));
-            }
-        });
-    }
+for (Transfer transfer : open) { if (transfer.since <= time) { transfer.future.completeExceptionally(new KnotworkException(why)); } } }
 
     synchronized void close(String why) {
         closed = why;

@@ -109,6 +109,6 @@ public final class Window {
     private double fullness() {
         double expectedBytes = answers == 0 ? 0 : (double) unanswered * answerBytes / answers;
         double ofCalls = (double) unanswered / (answers == 0 ? FIRST_CALLS : MOST_CALLS);
-        return Math.max(ofCalls, Math.max(unansweredBytes, expectedBytes) / MOST_BYTES);
+        return Math.max(ofCalls, Math.max((double) unansweredBytes, expectedBytes) / MOST_BYTES);
     }
 }

@@ -1,0 +1,198 @@
+package dev.knotwork.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.knotwork.BusyException;
+import dev.knotwork.KnotworkException;
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage;
+import dev.knotwork.protocol.RunMessage;
+import dev.knotwork.protocol.RunMessage.Accepted;
+import dev.knotwork.protocol.RunMessage.Refused;
+import dev.knotwork.protocol.RunMessage.Resync;
+import dev.knotwork.protocol.RunMessage.Submit;
+import dev.knotwork.protocol.RunMessage.Unavailable;
+import dev.knotwork.values.Key;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class RunEndpointTest {
+    private static final long RUN = Bench.RUN;
+
+    private final Bench bench = new Bench();
+
+    @Test
+    void aLoneCallLeavesAtOnceAfterItsRunIsOpened() {
+        assertThat(bench.sent()).isEmpty();
+        Call call = bench.submit("a");
+        List<Message> sent = bench.sent();
+        assertThat(sent).hasExactlyElementsOfTypes(RunMessage.Open.class, Submit.class);
+        bench.answer((Submit) sent.getLast());
+        assertThat(call.result()).isEqualTo("a");
+    }
+
+    @Test
+    void callsThatArriveWhileJobsAwaitRepliesShareOne() {
+        IntStream.range(0, 100).forEach(i -> bench.submit("call " + i));
+        List<Submit> first = bench.jobs();
+        bench.receive(new Accepted(RUN, first.getFirst().job()));
+        assertThat(first).hasSize(2);
+        assertThat(bench.jobs())
+                .singleElement()
+                .satisfies(job -> assertThat(job.tasks()).hasSize(98));
+    }
+
+    @Test
+    void jobsStayWithinTheirLimitOfBytes() {
+        IntStream.range(0, 20).forEach(i -> bench.submit("x".repeat(200_000) + i));
+        int calls = 0;
+        for (List<Submit> jobs = bench.jobs(); !jobs.isEmpty(); jobs = bench.jobs()) {
+            for (Submit job : jobs) {
+                assertThat(job.tasks().stream()
+                                .mapToInt(task -> task.arguments().length)
+                                .sum())
+                        .isLessThanOrEqualTo(Submit.MAX_BYTES);
+                calls += job.tasks().size();
+                bench.answer(job);
+            }
+        }
+        assertThat(calls).isEqualTo(20);
+    }
+
+    @Test
+    void aRefusedCallIsBusyAndIsNeverSentAgain() {
+        Call call = bench.submit("a");
+        bench.receive(new Refused(RUN, bench.jobs().getFirst().job(), "too many calls"));
+        bench.receive(new Resync(RUN));
+        assertThatThrownBy(call::awaitAcceptance)
+                .isInstanceOf(BusyException.class)
+                .hasMessageContaining("too many calls");
+        assertThat(bench.jobs()).isEmpty();
+    }
+
+    @Test
+    void aPatientCallSaysThatItWaitsAndTriesAgain() {
+        Call call = bench.submit("a", true);
+        bench.receive(new Refused(RUN, bench.jobs().getFirst().job(), "too many calls"));
+        assertThat(bench.jobs()).isEmpty();
+        bench.pass(1);
+        bench.answer(bench.jobs().getFirst());
+        assertThat(call.result()).isEqualTo("a");
+        assertThat(bench.notices).singleElement().asString().contains("busy");
+    }
+
+    @Test
+    void aJobInDoubtIsNeverReportedAsRefused() {
+        Call call = bench.submit("a");
+        Submit first = bench.jobs().getFirst();
+        bench.receive(new Resync(RUN));
+        Submit repeat = bench.jobs().getFirst();
+        bench.receive(new Refused(RUN, first.job(), "the reply to the first sending"));
+        assertThat(repeat.accepted()).isTrue();
+        assertThat(call.isDone()).isFalse();
+        bench.answer(repeat);
+        assertThat(call.result()).isEqualTo("a");
+    }
+
+    @Test
+    void aJobThatNeverLeftCanStillBeRefused() {
+        bench.dropLink();
+        bench.submit("a");
+        bench.openLink();
+        assertThat(bench.jobs()).singleElement().matches(job -> !job.accepted());
+    }
+
+    @Test
+    void withoutAMajorityOnlyUnacceptedCallsFail() {
+        Call accepted = bench.submit("accepted");
+        bench.receive(new Accepted(RUN, bench.jobs().getFirst().job()));
+        Call late = bench.submit("late");
+        bench.receive(new Unavailable(RUN, "only 2 of 5 coordinators answer"));
+        bench.pass(11);
+        assertThat(late.isDone()).isFalse();
+        bench.pass(2);
+        assertThatThrownBy(late::result)
+                .isExactlyInstanceOf(KnotworkException.class)
+                .hasMessageContaining("only 2 of 5");
+        bench.pass(600);
+        bench.jobs();
+        bench.receive(new Resync(RUN));
+        assertThat(bench.jobs()).singleElement().satisfies(bench::answer);
+        assertThat(accepted.result()).isEqualTo("accepted");
+        assertThat(bench.notices).hasSize(2).first().asString().contains("only 2 of 5");
+    }
+
+    @Test
+    void withoutAMajorityUploadsAndQueriesFailButReadsWait() {
+        byte[] chunk = {1, 2, 3};
+        CompletableFuture<?> write = bench.endpoint.chunks().write(Key.ofContent(chunk), chunk);
+        CompletableFuture<byte[]> read = bench.endpoint.chunks().read(new Key(1, 2));
+        CompletableFuture<String> reply = new CompletableFuture<>();
+        bench.endpoint.ask("status", List.of(), reply);
+        bench.pass(13);
+        assertThat(write).isCompletedExceptionally();
+        assertThat(reply).isCompletedExceptionally();
+        assertThat(bench.sent()).filteredOn(NodeMessage.Query.class::isInstance).hasSizeGreaterThan(1);
+        bench.receive(new KeyMessage.Saved(new Key(1, 2), chunk));
+        assertThat(read).isCompletedWithValue(chunk);
+    }
+
+    @Test
+    void aCancelledRunFailsItsCallsAndAnyLaterOne() {
+        Call before = bench.submit("a");
+        bench.receive(new RunMessage.Cancel(RUN));
+        assertThatThrownBy(before::result).hasMessageContaining("cancelled");
+        assertThatThrownBy(bench.submit("b")::result).hasMessageContaining("cancelled");
+    }
+
+    @Test
+    void leavingFailsWhatWaitsWithoutCancellingIt() {
+        Call call = bench.submit("a");
+        bench.sent();
+        bench.endpoint.leave();
+        assertThat(bench.sent()).containsExactly(new RunMessage.Close(RUN));
+        assertThatThrownBy(call::result).hasMessageContaining("closed");
+        assertThat(bench.endpoint.chunks().read(new Key(1, 2))).isCompletedExceptionally();
+    }
+
+    @Property(tries = 200, seed = "1")
+    void everyCallGetsItsOwnAnswerOnceThroughRefusalsRepeatsAndLostLinks(@ForAll long seed) {
+        Bench bench = new Bench();
+        Random random = new Random(seed);
+        List<Call> calls = new ArrayList<>();
+        List<Submit> held = new ArrayList<>();
+        for (int step = 0; step < 200; step++) {
+            held.addAll(bench.jobs());
+            Submit job = held.isEmpty() ? null : held.get(random.nextInt(held.size()));
+            switch (job == null ? 0 : random.nextInt(8)) {
+                case 0, 1, 2 -> calls.add(bench.submit("call " + calls.size(), true));
+                case 3, 4 -> bench.answer(job, random.nextInt(job.tasks().size()));
+                case 5 ->
+                    bench.receive(job.accepted() ? new Accepted(RUN, job.job()) : new Refused(RUN, job.job(), "full"));
+                case 6 -> bench.receive(new Resync(RUN));
+                default -> {
+                    held.clear();
+                    bench.dropLink();
+                    bench.openLink();
+                }
+            }
+        }
+        held.forEach(bench::answer);
+        for (int round = 0; round < 100; round++) {
+            bench.pass(1);
+            bench.jobs().forEach(bench::answer);
+        }
+        assertThat(calls).allMatch(Call::isDone);
+        IntStream.range(0, calls.size())
+                .forEach(i -> assertThat(calls.get(i).result()).isEqualTo("call " + i));
+        assertThat(bench.endpoint.answered()).isEqualTo(calls.size());
+    }
+}
