@@ -15,6 +15,7 @@ final class ProgressBar implements AutoCloseable {
     private String line = "";
     private boolean closed;
 
+    @SuppressWarnings("SystemConsoleNull") // Since JDK 25 it is null again when there is no terminal.
     private static boolean isTerminal() {
         Console console = System.console();
         return console != null && console.isTerminal();

@@ -1,8 +1,11 @@
 package dev.knotwork.cli;
 
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.SerializationConfig;
+import com.fasterxml.jackson.databind.module.SimpleSerializers;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
-import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -81,10 +84,10 @@ final class ValueJson {
     }
 
     private static SimpleModule knotworkTypes() {
-        return new SimpleModule()
-                // A set's order is part of a call's identity, so it must be the order that was written.
-                .addAbstractTypeMapping(Set.class, LinkedHashSet.class)
-                .addSerializer(Ref.class, new RefWriter())
+        SimpleModule module = new SimpleModule();
+        module.setSerializers(new RefWriters());
+        // A set's order is part of a call's identity, so it must be the order that was written.
+        return module.addAbstractTypeMapping(Set.class, LinkedHashSet.class)
                 .addDeserializer(Ref.class, new RefReader(null));
     }
 
@@ -95,7 +98,8 @@ final class ValueJson {
         @Override
         public JsonTypeInfo.@Nullable Value findPolymorphicTypeInfo(MapperConfig<?> config, Annotated annotated) {
             return isSealed(annotated)
-                    ? JsonTypeInfo.Value.construct(JsonTypeInfo.Id.SIMPLE_NAME, JsonTypeInfo.As.PROPERTY, "@type", null, false, null)
+                    ? JsonTypeInfo.Value.construct(
+                            JsonTypeInfo.Id.SIMPLE_NAME, JsonTypeInfo.As.PROPERTY, "@type", null, false, null)
                     : super.findPolymorphicTypeInfo(config, annotated);
         }
 
@@ -114,11 +118,21 @@ final class ValueJson {
         }
     }
 
-    @SuppressWarnings("rawtypes")
-    private static final class RefWriter extends JsonSerializer<Ref> {
+    /** A Ref is written as its content, by the content's declared type, which says where an "@type" is needed. */
+    private static final class RefWriters extends SimpleSerializers {
+        private static final long serialVersionUID = 1;
+
         @Override
-        public void serialize(Ref ref, JsonGenerator out, SerializerProvider provider) throws IOException {
-            provider.defaultSerializeValue(ref.get(), out);
+        public @Nullable JsonSerializer<?> findSerializer(SerializationConfig config, JavaType type, BeanDescription bean) {
+            if (!type.hasRawClass(Ref.class)) {
+                return null;
+            }
+            return new JsonSerializer<Ref<?>>() {
+                @Override
+                public void serialize(Ref<?> ref, JsonGenerator out, SerializerProvider provider) throws IOException {
+                    MAPPER.writerFor(type.containedTypeOrUnknown(0)).writeValue(out, ref.get());
+                }
+            };
         }
     }
 

@@ -27,7 +27,7 @@ class InvocationTest {
 
     record Bond(LocalDate due, Optional<ZonedDateTime> called) implements Asset {}
 
-    record Book(List<Asset> assets, Set<String> tags, Ref<List<Cash>> history, double risk) {}
+    record Book(List<Asset> assets, Set<String> tags, Ref<List<Asset>> history, double risk) {}
 
     static final class Functions {
         @Knot

@@ -52,13 +52,18 @@ final class Transfers implements ChunkStore {
         }
         CompletableFuture<T> future = begin.get().copy();
         Transfer transfer = new Transfer(future, since);
-open.add(transfer);
+        open.add(transfer);
         var _ = future.whenComplete((_, _) -> open.remove(transfer));
         return future;
     }
 
     void failBegunBy(long time, String why) {
-for (Transfer transfer : open) { if (transfer.since <= time) { transfer.future.completeExceptionally(new KnotworkException(why)); } } }
+        for (Transfer transfer : open) {
+            if (transfer.since <= time) {
+                transfer.future.completeExceptionally(new KnotworkException(why));
+            }
+        }
+    }
 
     synchronized void close(String why) {
         closed = why;
