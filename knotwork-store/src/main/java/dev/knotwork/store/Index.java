@@ -3,6 +3,7 @@ package dev.knotwork.store;
 import dev.knotwork.values.Key;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * runs. Every method is for a writer or a reader of the {@link Guard}, and only a writer changes anything.
  */
 final class Index implements Closeable {
+    /** How many searches to {@link #prefetch} before making them. */
+    static final int PREFETCH_WINDOW = 32;
+
     private static final int FIRST_CAPACITY = 4096;
 
     private final Guard guard;
@@ -36,44 +40,33 @@ final class Index implements Closeable {
     /** The key's value, if it has a record at or after a log position. */
     byte @Nullable [] find(Key key, long from) throws IOException {
         long hash = Hashes.of(key);
-        Run[] candidates = runs[Hashes.partition(hash)];
-        // The filters go first: nothing waits for them, so their cache misses overlap the table's.
-        long passed = passedFilters(candidates, hash);
         byte[] value = read(filling.positions(hash), key, from);
         if (value == null && spilling != null) {
             value = read(spilling.positions(hash), key, from);
         }
-        for (int i = candidates.length - 1; value == null && passed != 0; i--, passed >>>= 1) {
-            if ((passed & 1) != 0) {
+        Run[] candidates = runs[Hashes.partition(hash)];
+        for (int i = candidates.length - 1; value == null && i >= 0; i--) {
+            if (candidates[i].summary().mayHold(hash)) {
                 value = read(candidates[i].positions(hash), key, from);
             }
         }
         return value;
     }
 
-    /** False means that no key has this hash. It reads memory only. */
-    boolean mayHold(long hash) {
-        return passedFilters(runs[Hashes.partition(hash)], hash) != 0
-                || filling.positions(hash).length > 0
-                || (spilling != null && spilling.positions(hash).length > 0);
-    }
-
-    /** One bit for each run, the newest lowest. */
-    private static long passedFilters(Run[] candidates, long hash) {
-        long passed = 0;
-        for (Run run : candidates) {
-            passed = (passed << 1) | run.summary().mayHold(hash);
-        }
-        return passed;
-    }
-
-    /** Brings what {@link #mayHold} needs into the processor's cache. Keep the result, or the reads are compiled away. */
-    long touch(long hash) {
+    /** Starts all the cache misses of a search together. */
+    void prefetch(long hash) {
         long sum = filling.touch(hash) + (spilling == null ? 0 : spilling.touch(hash));
         for (Run run : runs[Hashes.partition(hash)]) {
             sum += run.summary().touch(hash);
         }
-        return sum;
+        consume(sum);
+    }
+
+    /** Java cannot prefetch, but it can read into a branch that the processor runs past and the compiler must keep. */
+    private static void consume(long read) {
+        if (read == Long.MIN_VALUE) {
+            Thread.onSpinWait();
+        }
     }
 
     private byte @Nullable [] read(long[] positions, Key key, long from) throws IOException {
@@ -117,8 +110,22 @@ final class Index implements Closeable {
         });
     }
 
-    /** Makes room for this many calls of {@link #add(long, long)}. */
-    void reserve(int count) {
+    /** Indexes the batch at this log position. */
+    void add(Frame batch, long position) {
+        reserve(batch.count());
+        ByteBuffer body = batch.body();
+        for (int at = 0; at < body.limit(); ) {
+            int ahead = at;
+            for (int i = 0; i < PREFETCH_WINDOW && ahead < body.limit(); i++, ahead += Records.size(body, ahead)) {
+                consume(filling.touch(Records.hash(body, ahead)));
+            }
+            for (; at < ahead; at += Records.size(body, at)) {
+                filling.add(Records.hash(body, at), position + Frame.HEADER_BYTES + at);
+            }
+        }
+    }
+
+    private void reserve(int count) {
         RecentTable old = filling;
         if (old.count() + count > old.capacity()) {
             RecentTable grown =
@@ -126,10 +133,6 @@ final class Index implements Closeable {
             guard.swap(() -> filling = grown);
             old.close();
         }
-    }
-
-    void add(long hash, long position) {
-        filling.add(hash, position);
     }
 
     /** Adds its partition's newest run. There must be no reader. */

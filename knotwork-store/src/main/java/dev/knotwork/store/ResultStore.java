@@ -5,6 +5,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -102,10 +103,31 @@ public final class ResultStore implements Closeable {
     public byte @Nullable [] get(Key key) throws IOException {
         guard.beginRead();
         try {
+            index.prefetch(Hashes.of(key));
             return index.find(key, log.floor());
         } finally {
             guard.endRead();
         }
+    }
+
+    /** As {@link #get} for each key, in order, but cheaper because their cache misses overlap. */
+    public List<byte @Nullable []> getAll(List<Key> keys) throws IOException {
+        List<byte @Nullable []> values = new ArrayList<>(keys.size());
+        for (int from = 0; from < keys.size(); from += Index.PREFETCH_WINDOW) {
+            List<Key> window = keys.subList(from, Math.min(keys.size(), from + Index.PREFETCH_WINDOW));
+            guard.beginRead();
+            try {
+                for (Key key : window) {
+                    index.prefetch(Hashes.of(key));
+                }
+                for (Key key : window) {
+                    values.add(index.find(key, log.floor()));
+                }
+            } finally {
+                guard.endRead();
+            }
+        }
+        return values;
     }
 
     /**
@@ -177,11 +199,7 @@ public final class ResultStore implements Closeable {
             index.startSpill(position);
             merging.request();
         }
-        index.reserve(batch.count());
-        ByteBuffer body = batch.body();
-        for (int at = 0; at < body.limit(); at += Records.size(body, at)) {
-            index.add(Records.hash(body, at), position + Frame.HEADER_BYTES + at);
-        }
+        index.add(batch, position);
     }
 
     /**

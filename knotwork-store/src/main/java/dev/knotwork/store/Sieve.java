@@ -10,9 +10,6 @@ import java.util.List;
 
 /** Takes the losing records out of a batch: those whose key is in the store, or comes earlier in the batch. */
 final class Sieve {
-    /** How many records' cache misses are started together. */
-    private static final int WINDOW = 32;
-
     /** @param winners the batch itself, unless a record lost */
     record Sifted(Frame winners, List<Key> lost) {}
 
@@ -23,9 +20,6 @@ final class Sieve {
     private int[] offsets = new int[0];
     private long[] hashes = new long[0];
     private int[] seen = new int[0];
-
-    @SuppressWarnings("UnusedVariable") // Written so that the reads of Index.touch are not compiled away.
-    private long touched;
 
     Sieve(Index index, Log log) {
         this.index = index;
@@ -49,29 +43,19 @@ final class Sieve {
 
         List<Key> lost = new ArrayList<>();
         BitSet losers = new BitSet(0);
-        for (int from = 0; from < count; from += WINDOW) {
-            int to = Math.min(count, from + WINDOW);
-            touch(from, to);
+        for (int from = 0; from < count; from += Index.PREFETCH_WINDOW) {
+            int to = Math.min(count, from + Index.PREFETCH_WINDOW);
             for (int i = from; i < to; i++) {
-                if (cameEarlier(body, i, mask) || isStored(body, i)) {
+                index.prefetch(hashes[i]);
+            }
+            for (int i = from; i < to; i++) {
+                if (cameEarlier(body, i, mask) || index.find(Records.key(body, offsets[i]), log.floor()) != null) {
                     losers.set(i);
                     lost.add(Records.key(body, offsets[i]));
                 }
             }
         }
         return new Sifted(lost.isEmpty() ? batch : without(batch, losers), lost);
-    }
-
-    private void touch(int from, int to) {
-        long sum = 0;
-        for (int i = from; i < to; i++) {
-            sum += index.touch(hashes[i]);
-        }
-        touched = sum;
-    }
-
-    private boolean isStored(ByteBuffer body, int record) throws IOException {
-        return index.mayHold(hashes[record]) && index.find(Records.key(body, offsets[record]), log.floor()) != null;
     }
 
     private boolean cameEarlier(ByteBuffer body, int record, int mask) {

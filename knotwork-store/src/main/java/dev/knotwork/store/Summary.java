@@ -21,7 +21,7 @@ final class Summary implements AutoCloseable {
     private static final int LINE_BYTES = 64;
     private static final int TRAILER_BYTES = 1 + Integer.BYTES;
     private static final int PIECE_BYTES = 1024 * 1024;
-    private static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG.withOrder(ByteOrder.LITTLE_ENDIAN);
+    private static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
     private final Arena arena = Arena.ofShared();
     private final long lines;
@@ -54,15 +54,14 @@ final class Summary implements AutoCloseable {
         }
     }
 
-    /** 1 if the run may hold the hash, or else 0. There is no branch, so that the misses of several runs overlap. */
-    long mayHold(long hash) {
+    boolean mayHold(long hash) {
         long line = line(hash);
         long bits = bits(hash);
         long all = 1;
         for (int word = 0; word < LINE_BYTES; word += Long.BYTES, bits >>>= 6) {
             all &= memory.get(WORD, line + word) >>> bits;
         }
-        return all;
+        return all != 0;
     }
 
     /** Reads the memory that {@link #mayHold} will. */

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -131,9 +132,12 @@ class ReplicaModelTest {
                 .filter(saved -> saved.time < clock - 100)
                 .count());
         assertThat(store.count()).isEqualTo(model.size());
+        List<byte[]> all =
+                store.getAll(LongStream.range(0, KEYS).mapToObj(Samples::key).toList());
         for (int number = 0; number < KEYS; number++) {
             Saved saved = model.get(key(number));
             byte[] found = store.get(key(number));
+            assertThat(all.get(number)).isEqualTo(found);
             assertThat(found == null ? null : ByteBuffer.wrap(found)).isEqualTo(saved == null ? null : saved.value);
         }
         store.verify(Long.MAX_VALUE);

@@ -51,12 +51,13 @@ public final class StoreBenchmark {
         long emptyBytes = residentBytes();
         System.out.println("Times are in ns for each result or read, and the worst pauses in ms.");
         System.out.println(
-                "millions  M/s  apply  all-CPU  worst-apply  worst-checkpoint  miss  recent    old  RAM-MiB  disk-MiB");
+                "millions  M/s  apply  all-CPU  worst-apply  worst-checkpoint  miss  miss-in-100  recent    old  RAM-MiB  disk-MiB");
         for (int stage = 1; stage <= STAGES; stage++) {
             load(results * stage / STAGES);
             System.out.printf(
-                    " %5d %7d %6d %8d %9d%n",
+                    " %5d %12d %7d %6d %8d %9d%n",
                     read(saved, Long.MAX_VALUE, 2_000_000),
+                    missInBatches(),
                     read(Math.max(0, saved - 200_000), saved, 500_000),
                     read(0, saved / 2, 100_000),
                     (residentBytes() - emptyBytes) >> 20,
@@ -120,6 +121,21 @@ public final class StoreBenchmark {
             }
         }
         return (System.nanoTime() - start) / count;
+    }
+
+    private long missInBatches() throws IOException {
+        int batches = 20_000;
+        Key[] keys = new Key[100];
+        long start = System.nanoTime();
+        for (int i = 0; i < batches; i++) {
+            Arrays.setAll(keys, _ -> key(random.nextLong(saved, Long.MAX_VALUE)));
+            for (byte[] value : store.getAll(Arrays.asList(keys))) {
+                if (value != null) {
+                    throw new AssertionError("An absent key has a value");
+                }
+            }
+        }
+        return (System.nanoTime() - start) / batches / keys.length;
     }
 
     private Key key(long number) {
