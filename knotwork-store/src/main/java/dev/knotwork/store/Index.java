@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Index implements Closeable {
     /** How many searches to {@link #prefetch} before making them. */
-    static final int PREFETCH_WINDOW = 32;
+    static final int PREFETCH_WINDOW = 64;
 
     private static final int FIRST_CAPACITY = 4096;
 
@@ -53,11 +53,13 @@ final class Index implements Closeable {
         return value;
     }
 
-    /** Starts all the cache misses of a search together. */
-    void prefetch(long hash) {
-        long sum = filling.touch(hash) + (spilling == null ? 0 : spilling.touch(hash));
-        for (Run run : runs[Hashes.partition(hash)]) {
-            sum += run.summary().touch(hash);
+    /** Starts the cache misses of some searches together. The loops are tight so that the processor sees far ahead. */
+    void prefetch(long[] hashes, int from, int to) {
+        long sum = filling.touch(hashes, from, to) + (spilling == null ? 0 : spilling.touch(hashes, from, to));
+        for (int i = from; i < to; i++) {
+            for (Run run : runs[Hashes.partition(hashes[i])]) {
+                sum += run.summary().touch(hashes[i]);
+            }
         }
         consume(sum);
     }
@@ -114,13 +116,17 @@ final class Index implements Closeable {
     void add(Frame batch, long position) {
         reserve(batch.count());
         ByteBuffer body = batch.body();
+        long[] hashes = new long[PREFETCH_WINDOW];
+        int[] offsets = new int[PREFETCH_WINDOW];
         for (int at = 0; at < body.limit(); ) {
-            int ahead = at;
-            for (int i = 0; i < PREFETCH_WINDOW && ahead < body.limit(); i++, ahead += Records.size(body, ahead)) {
-                consume(filling.touch(Records.hash(body, ahead)));
+            int count = 0;
+            for (; count < PREFETCH_WINDOW && at < body.limit(); count++, at += Records.size(body, at)) {
+                hashes[count] = Records.hash(body, at);
+                offsets[count] = at;
             }
-            for (; at < ahead; at += Records.size(body, at)) {
-                filling.add(Records.hash(body, at), position + Frame.HEADER_BYTES + at);
+            consume(filling.touch(hashes, 0, count));
+            for (int i = 0; i < count; i++) {
+                filling.add(hashes[i], position + Frame.HEADER_BYTES + offsets[i]);
             }
         }
     }

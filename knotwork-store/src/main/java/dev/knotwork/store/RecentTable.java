@@ -72,9 +72,14 @@ final class RecentTable implements AutoCloseable {
         return positions;
     }
 
-    /** Reads the memory that a search for this hash starts in. */
-    long touch(long hash) {
-        return positionAt(Hashes.scale(hash, slots));
+    /** Reads the first and third slot of each search, which may lie in different cache lines. */
+    long touch(long[] hashes, int from, int to) {
+        long sum = 0;
+        for (int i = from; i < to; i++) {
+            long slot = Hashes.scale(hashes[i], slots);
+            sum += positionAt(slot) + positionAt(Math.min(slot + 2, slots - 1));
+        }
+        return sum;
     }
 
     RecentTable grownTo(int newCapacity) {

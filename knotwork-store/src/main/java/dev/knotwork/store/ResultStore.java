@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -103,7 +104,7 @@ public final class ResultStore implements Closeable {
     public byte @Nullable [] get(Key key) throws IOException {
         guard.beginRead();
         try {
-            index.prefetch(Hashes.of(key));
+            index.prefetch(new long[] {Hashes.of(key)}, 0, 1);
             return index.find(key, log.floor());
         } finally {
             guard.endRead();
@@ -113,15 +114,15 @@ public final class ResultStore implements Closeable {
     /** As {@link #get} for each key, in order, but cheaper because their cache misses overlap. */
     public List<byte @Nullable []> getAll(List<Key> keys) throws IOException {
         List<byte @Nullable []> values = new ArrayList<>(keys.size());
-        for (int from = 0; from < keys.size(); from += Index.PREFETCH_WINDOW) {
-            List<Key> window = keys.subList(from, Math.min(keys.size(), from + Index.PREFETCH_WINDOW));
+        long[] hashes = new long[keys.size()];
+        Arrays.setAll(hashes, i -> Hashes.of(keys.get(i)));
+        for (int from = 0; from < hashes.length; from += Index.PREFETCH_WINDOW) {
+            int to = Math.min(hashes.length, from + Index.PREFETCH_WINDOW);
             guard.beginRead();
             try {
-                for (Key key : window) {
-                    index.prefetch(Hashes.of(key));
-                }
-                for (Key key : window) {
-                    values.add(index.find(key, log.floor()));
+                index.prefetch(hashes, from, to);
+                for (int i = from; i < to; i++) {
+                    values.add(index.find(keys.get(i), log.floor()));
                 }
             } finally {
                 guard.endRead();

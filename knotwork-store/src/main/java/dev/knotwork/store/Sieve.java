@@ -45,9 +45,7 @@ final class Sieve {
         BitSet losers = new BitSet(0);
         for (int from = 0; from < count; from += Index.PREFETCH_WINDOW) {
             int to = Math.min(count, from + Index.PREFETCH_WINDOW);
-            for (int i = from; i < to; i++) {
-                index.prefetch(hashes[i]);
-            }
+            index.prefetch(hashes, from, to);
             for (int i = from; i < to; i++) {
                 if (cameEarlier(body, i, mask) || index.find(Records.key(body, offsets[i]), log.floor()) != null) {
                     losers.set(i);

@@ -49,7 +49,7 @@ public final class StoreBenchmark {
 
     private void run(long results) throws IOException {
         long emptyBytes = residentBytes();
-        System.out.println("Times are in ns for each result or read, and the worst pauses in ms.");
+        System.out.println("Costs are in ns of CPU for each result or read, and the worst pauses in ms.");
         System.out.println(
                 "millions  M/s  apply  all-CPU  worst-apply  worst-checkpoint  miss  miss-in-100  recent    old  RAM-MiB  disk-MiB");
         for (int stage = 1; stage <= STAGES; stage++) {
@@ -90,11 +90,12 @@ public final class StoreBenchmark {
             ByteBuffer entry =
                     ByteBuffer.wrap(batch.finish(System.currentTimeMillis())).asReadOnlyBuffer();
             long before = System.nanoTime();
+            applyNanos -= threadCpuNanos();
             if (!store.apply(saved, entry).isEmpty()) {
                 throw new AssertionError("A new key lost");
             }
+            applyNanos += threadCpuNanos();
             long after = System.nanoTime();
-            applyNanos += after - before;
             worstApply = Math.max(worstApply, after - before);
             if (saved % CHECKPOINT_EVERY == 0) {
                 store.checkpoint(saved);
@@ -113,20 +114,20 @@ public final class StoreBenchmark {
 
     /** Reads and checks random results from a range of numbers, and gives the mean time. */
     private long read(long from, long to, int count) throws IOException {
-        long start = System.nanoTime();
+        long start = threadCpuNanos();
         for (int i = 0; i < count; i++) {
             long number = random.nextLong(from, to);
             if (!Arrays.equals(store.get(key(number)), number < saved ? value(number) : null)) {
                 throw new AssertionError("Wrong answer for result " + number);
             }
         }
-        return (System.nanoTime() - start) / count;
+        return (threadCpuNanos() - start) / count;
     }
 
     private long missInBatches() throws IOException {
         int batches = 20_000;
         Key[] keys = new Key[100];
-        long start = System.nanoTime();
+        long start = threadCpuNanos();
         for (int i = 0; i < batches; i++) {
             Arrays.setAll(keys, _ -> key(random.nextLong(saved, Long.MAX_VALUE)));
             for (byte[] value : store.getAll(Arrays.asList(keys))) {
@@ -135,7 +136,7 @@ public final class StoreBenchmark {
                 }
             }
         }
-        return (System.nanoTime() - start) / batches / keys.length;
+        return (threadCpuNanos() - start) / batches / keys.length;
     }
 
     private Key key(long number) {
@@ -144,6 +145,10 @@ public final class StoreBenchmark {
 
     private byte[] value(long number) {
         return small ? ByteBuffer.allocate(4).putInt((int) number).array() : Samples.value(number);
+    }
+
+    private static long threadCpuNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
     private static long cpuNanos() {
