@@ -13,9 +13,8 @@ import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
@@ -23,33 +22,19 @@ import org.jspecify.annotations.Nullable;
 final class Dialer extends ChannelInboundHandlerAdapter {
     private static final long CONNECT_NANOS = 2_000_000_000L;
 
-    /** For a host that took the connection and says nothing. It may be frozen, or just busy: see {@link #strikes}. */
+    /** For a host that took the connection and says nothing. A busy node answers at once, so it is frozen. */
     private static final long FIRST_WORD_NANOS = 3_000_000_000L;
 
     /** For a node that has begun to answer, and so is alive, but may have hundreds of handshakes on its hands. */
     private static final long HANDSHAKE_NANOS = 15_000_000_000L;
 
     /** Looking a name up can block for many seconds, which a loop must never do. */
-    private static final ThreadPoolExecutor RESOLVERS = new ThreadPoolExecutor(
-            8,
-            8,
-            5,
-            TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(4096),
-            Thread.ofPlatform().name("knotwork-resolver").daemon().factory(),
-            new ThreadPoolExecutor.DiscardOldestPolicy());
-
-    static {
-        RESOLVERS.allowCoreThreadTimeOut(true);
-    }
+    private static final Executor RESOLVERS = Sockets.pool("knotwork-resolver", 8);
 
     private final SocketLoop loop;
     private final SocketLink link;
     private final Address address;
     private final Frames incoming = new Frames(this::answered);
-
-    /** How many times in a row this address has been too slow. Each doubles our wait, so that retries end in success. */
-    private int strikes;
 
     private @Nullable SocketChannel channel;
     private long deadline;
@@ -65,18 +50,19 @@ final class Dialer extends ChannelInboundHandlerAdapter {
     }
 
     void start() {
-        RESOLVERS.execute(() -> {
-            InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
-            loop.execute(() -> connect(resolved));
-        });
+        try {
+            RESOLVERS.execute(() -> {
+                InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
+                loop.execute(() -> connect(resolved));
+            });
+        } catch (RejectedExecutionException e) {
+            link.abort("cannot reach " + address + ": too many host names are being looked up");
+        }
     }
 
     /** Gives up if it is time to. Returns whether there is nothing left to do. */
     boolean sweep() {
         if (!welcomed && !link.isClosed() && loop.attentive() >= deadline) {
-            if (connected && !heard) {
-                loop.strikes.put(address, Math.min(strikes + 1, 2));
-            }
             link.abort(connected ? address + " does not answer" : "cannot reach " + address + ": timed out");
         }
         return welcomed || link.isClosed();
@@ -120,9 +106,7 @@ final class Dialer extends ChannelInboundHandlerAdapter {
     @Override
     public void channelActive(ChannelHandlerContext context) {
         connected = true;
-        Integer earlier = loop.strikes.remove(address);
-        strikes = earlier == null ? 0 : earlier;
-        deadline = loop.attentive() + (FIRST_WORD_NANOS << strikes);
+        deadline = loop.attentive() + FIRST_WORD_NANOS;
     }
 
     @Override

@@ -13,7 +13,7 @@ import java.net.InetSocketAddress;
 import java.util.Map;
 
 /**
- * A node's port. It has a thread of its own for handshakes, so that neither strangers nor a crowd of workers take time
+ * A node's port. It has threads of its own for handshakes, so that neither strangers nor a crowd of workers take time
  * from the node's loops. A link that passes moves to the loop that its Hello names.
  */
 public final class Listener implements AutoCloseable {

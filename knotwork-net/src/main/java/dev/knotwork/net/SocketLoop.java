@@ -15,10 +15,8 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
@@ -47,9 +45,6 @@ public final class SocketLoop implements Loop, AutoCloseable {
     private static final int TASKS_PER_CLOCK_CHECK = 32;
     private static final long LONGEST_ATTENTIVE_STEP = 1_000_000_000;
     private static final long FAREWELL_NANOS = 1_000_000_000;
-
-    /** For each address, how many handshakes in a row it left unanswered. */
-    final Map<Address, Integer> strikes = new HashMap<>();
 
     private final Credentials credentials;
     private final SSLContext tls;
@@ -306,7 +301,7 @@ public final class SocketLoop implements Loop, AutoCloseable {
     void adopt(Channel channel, Hello hello) {
         // The link joins in the same step as the socket registers, so that it misses no event.
         ChannelPromise registration = new DefaultChannelPromise(channel, io);
-        io.register(registration.addListener(registered -> {
+        io().register(registration.addListener(registered -> {
             if (!registered.isSuccess() || stopping) {
                 Sockets.abort(channel);
                 return;
@@ -318,7 +313,7 @@ public final class SocketLoop implements Loop, AutoCloseable {
     }
 
     ChannelFuture register(Channel channel) {
-        return io.register(new DefaultChannelPromise(channel, io));
+        return io().register(new DefaultChannelPromise(channel, io));
     }
 
     boolean hasFailed() {

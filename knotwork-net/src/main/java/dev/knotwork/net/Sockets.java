@@ -16,6 +16,10 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
@@ -37,7 +41,23 @@ final class Sockets {
     /** The same, once all links together have most of the memory that the JVM allows for buffers. */
     private static final int CROWDED_BACKLOG_LIMIT = 1 << 20;
 
+    /** Does a server's signing and verifying, so that its listener is quick to answer and strangers get two cores. */
+    private static final Executor HANDSHAKERS = pool("knotwork-handshake", 2);
+
     private Sockets() {}
+
+    /** Daemon threads that come and go, for work that must not hold up a loop. It rejects what it has no room for. */
+    static Executor pool(String name, int threads) {
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
+                threads,
+                threads,
+                5,
+                TimeUnit.SECONDS,
+                new ArrayBlockingQueue<>(2 * Lobby.CAPACITY),
+                Thread.ofPlatform().name(name).daemon().factory());
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
+    }
 
     static IoHandlerFactory poller() {
         return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
@@ -76,7 +96,7 @@ final class Sockets {
         parameters.setNamedGroups(new String[] {"x25519"});
         parameters.setNeedClientAuth(true);
         engine.setSSLParameters(parameters);
-        SslHandler handler = new SslHandler(engine);
+        SslHandler handler = caller ? new SslHandler(engine) : new SslHandler(engine, HANDSHAKERS);
         handler.setHandshakeTimeoutMillis(0);
         // Closing a socket with unread bytes resets it, which could destroy our last frame on its way.
         handler.setCloseNotifyReadTimeoutMillis(1000);

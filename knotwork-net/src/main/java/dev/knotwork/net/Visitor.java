@@ -8,8 +8,10 @@ import dev.knotwork.protocol.WireException;
 import dev.knotwork.protocol.WireReader;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,6 +23,7 @@ final class Visitor extends ChannelInboundHandlerAdapter {
     /** All that it may send before it is admitted. A real handshake and Hello take about 2 KB. */
     private static final int BYTE_LIMIT = 16 * 1024;
 
+    private static final byte HANDSHAKE_RECORD = 22;
     private static final String SPOKE_TOO_SOON = "it spoke before it was welcomed";
     private static final long FIRST_BYTE_NANOS = 5_000_000_000L;
     private static final long HANDSHAKE_NANOS = 20_000_000_000L;
@@ -42,8 +45,25 @@ final class Visitor extends ChannelInboundHandlerAdapter {
         channel.pipeline().addLast(meter, this);
     }
 
-    /** Counts bytes before TLS sees them, and spends memory on TLS only when some have come. */
-    private final class Meter extends ChannelInboundHandlerAdapter {
+    /**
+     * Counts bytes before TLS sees them, and spends memory on TLS only when some have come.
+     *
+     * <p>The caller cannot tell a frozen node from one with a long queue of handshakes. But the answer to a handshake
+     * always begins with the same byte, so that byte is sent at once, and left out when the rest is ready.
+     */
+    private final class Meter extends ChannelDuplexHandler {
+        private boolean ahead;
+
+        @Override
+        public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+            ByteBuf bytes = (ByteBuf) message;
+            if (ahead && bytes.isReadable()) {
+                ahead = false;
+                bytes.skipBytes(1);
+            }
+            var unused = context.write(bytes, promise);
+        }
+
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
             ByteBuf bytes = (ByteBuf) message;
@@ -56,6 +76,10 @@ final class Visitor extends ChannelInboundHandlerAdapter {
             }
             if (first) {
                 lobby.spoke(Visitor.this);
+                ahead = bytes.getByte(bytes.readerIndex()) == HANDSHAKE_RECORD;
+                if (ahead) {
+                    var unused = context.writeAndFlush(context.alloc().buffer(1).writeByte(HANDSHAKE_RECORD));
+                }
                 context.pipeline().addAfter(context.name(), null, Sockets.tls(loop.tls(), false));
             }
             context.fireChannelRead(bytes);

@@ -165,6 +165,18 @@ class AdmissionTest {
     }
 
     @Test
+    void aCrowdThatConnectsAtOnceIsAllAdmitted() throws Exception {
+        int crowd = 200;
+        for (int i = 0; i < crowd; i++) {
+            node.caller.dial(node.address, Node.WORKER);
+        }
+        for (int i = 0; i < crowd; i++) {
+            node.caller.next(Opened.class);
+            node.hub.next(Opened.class);
+        }
+    }
+
+    @Test
     void aServerOfAnotherKindIsNamedAsSuch() throws Exception {
         try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             node.caller.dial(new Address("127.0.0.1", server.getLocalPort()), Node.WORKER);
