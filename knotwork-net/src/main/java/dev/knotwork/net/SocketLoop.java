@@ -301,7 +301,7 @@ public final class SocketLoop implements Loop, AutoCloseable {
     void adopt(Channel channel, Hello hello) {
         // The link joins in the same step as the socket registers, so that it misses no event.
         ChannelPromise registration = new DefaultChannelPromise(channel, io);
-        io().register(registration.addListener(registered -> {
+        var unused = io().register(registration.addListener(registered -> {
             if (!registered.isSuccess() || stopping) {
                 Sockets.abort(channel);
                 return;
