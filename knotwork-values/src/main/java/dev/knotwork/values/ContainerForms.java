@@ -6,7 +6,6 @@ import static dev.knotwork.values.Traits.keys;
 import static dev.knotwork.values.Traits.order;
 import static dev.knotwork.values.Traits.put;
 
-import dev.knotwork.values.ContainerForm.Builder;
 import dev.knotwork.values.Form.Nature;
 import java.time.DayOfWeek;
 import java.util.AbstractMap;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.Stack;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.Vector;
@@ -34,6 +34,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,7 @@ final class ContainerForms {
         table.addMaps();
         table.addViewsOfMaps();
         table.addWrappers();
+        table.addRareOnes();
         return table.forms;
     }
 
@@ -217,7 +219,32 @@ final class ContainerForms {
         wrapper(Traits::comparator, (order, parts) -> Collections.unmodifiableNavigableMap(treeMap(order, parts)));
     }
 
-    private void with(Nature nature, Function<Object, @Nullable Object> trait, Builder builder, Object... samples) {
+    private void addRareOnes() {
+        plain(MUTABLE, parts -> add(new Stack<>(), parts), new Stack<>());
+        plain(MUTABLE, parts -> add(new CopyOnWriteArraySet<>(), parts), new CopyOnWriteArraySet<>());
+        plain(MUTABLE, parts -> add(new LinkedList<>().reversed(), parts), new LinkedList<>().reversed());
+        plain(
+                MUTABLE,
+                parts -> new LinkedHashSet<>(Arrays.asList(parts).reversed()).reversed(),
+                new LinkedHashSet<>().reversed());
+        plain(
+                MUTABLE,
+                parts -> new LinkedHashMap<>(linkedMap(parts).reversed()).reversed(),
+                new LinkedHashMap<>().reversed());
+        // A map's own key set cannot be added to. Its trait is the complement of the size.
+        with(
+                MUTABLE,
+                set -> ((ConcurrentHashMap.KeySetView<?, ?>) set).getMappedValue() == null
+                        ? ~HashTables.sizeBits(set)
+                        : HashTables.sizeBits(set),
+                (trait, parts) -> trait instanceof Integer bits && bits < 0
+                        ? HashTables.concurrentMap(~bits, keys(parts)).keySet()
+                        : HashTables.concurrentMap(trait, keys(parts)).keySet(true),
+                ConcurrentHashMap.newKeySet());
+    }
+
+    private void with(
+            Nature nature, Function<Object, @Nullable Object> trait, ContainerForm.Builder builder, Object... samples) {
         forms.add(new ContainerForm(nature, false, trait, builder, samples));
     }
 
@@ -225,7 +252,7 @@ final class ContainerForms {
         with(nature, _ -> null, (_, parts) -> builder.apply(parts), samples);
     }
 
-    private void wrapper(Function<Object, @Nullable Object> trait, Builder builder) {
+    private void wrapper(Function<Object, @Nullable Object> trait, ContainerForm.Builder builder) {
         with(FIXED, trait, builder, builder.build(null, new Object[0]));
     }
 

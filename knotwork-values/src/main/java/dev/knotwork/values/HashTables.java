@@ -94,9 +94,9 @@ final class HashTables {
         return set;
     }
 
-    static Map<Object, Object> concurrentMap(@Nullable Object sizeBits, Object[] parts) {
+    static ConcurrentHashMap<Object, Object> concurrentMap(@Nullable Object sizeBits, Object[] parts) {
         int bits = bits(sizeBits);
-        Map<Object, Object> map = new ConcurrentHashMap<>();
+        ConcurrentHashMap<Object, Object> map = new ConcurrentHashMap<>();
         if (bits > 0) {
             // This constructor rounds one more than it is given up to a power of two.
             map = new ConcurrentHashMap<>(1 << (bits - 1), 1f);

@@ -45,17 +45,15 @@ final class RawObjects {
         }
     }
 
-    /** A throwable on which only {@code Throwable}'s own constructor has run. */
-    static Throwable throwable(Class<? extends Throwable> type, @Nullable String message) {
+    /** Makes throwables of a class from a message, running only the constructor of {@code Throwable} itself. */
+    static Constructor<?> bareConstructor(Class<?> throwable) {
         return reflect(() -> {
             Class<?> factory = Class.forName("sun.reflect.ReflectionFactory");
-            var constructor =
-                    (Constructor<?>) factory.getMethod("newConstructorForSerialization", Class.class, Constructor.class)
-                            .invoke(
-                                    factory.getMethod("getReflectionFactory").invoke(null),
-                                    type,
-                                    Throwable.class.getConstructor(String.class));
-            return type.cast(constructor.newInstance(message));
+            return (Constructor<?>) factory.getMethod("newConstructorForSerialization", Class.class, Constructor.class)
+                    .invoke(
+                            factory.getMethod("getReflectionFactory").invoke(null),
+                            throwable,
+                            Throwable.class.getConstructor(String.class));
         });
     }
 

@@ -7,7 +7,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.lang.ref.SoftReference;
 import java.lang.reflect.Constructor;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -110,8 +109,8 @@ final class Refs {
                 Object content = held.get();
                 if (content == null) {
                     byte[] encoded = Envelope.spilled(Envelope.VALUE, key);
-                    content = Depth.walk(
-                            () -> Objects.requireNonNullElse(new Decoder(values, encoded).read(Slot.ANY), NULL));
+                    Object read = Depth.<@Nullable Object>walk(() -> new Decoder(values, encoded).read(Slot.ANY));
+                    content = read == null ? NULL : read;
                     held = new SoftReference<>(content);
                 }
                 return content;

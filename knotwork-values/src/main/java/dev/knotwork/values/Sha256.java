@@ -7,7 +7,7 @@ import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
-/** Hashes with borrowed digests. Every call has a new virtual thread, so a thread-local one would never be reused. */
+/** Hashes with copies of one digest. Every call has a new virtual thread, so a thread-local would never be reused. */
 final class Sha256 {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final Sha256 FIRST = new Sha256();

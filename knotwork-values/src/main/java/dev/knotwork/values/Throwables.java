@@ -1,6 +1,7 @@
 package dev.knotwork.values;
 
 import dev.knotwork.values.ScalarForms.ClassName;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -21,8 +22,8 @@ final class Throwables {
 
     private static final Field DETAIL = RawObjects.field(Throwable.class, "detailMessage");
 
-    /** A class's own fields, and whether it computes its message. */
-    private record Layout(Map<String, Field> fields, boolean ownMessage) {}
+    /** A class's own fields, whether it computes its message, and how to make one. */
+    private record Layout(Map<String, Field> fields, boolean ownMessage, Constructor<?> constructor) {}
 
     private static final ClassValue<Layout> LAYOUTS = new ClassValue<>() {
         @Override
@@ -40,7 +41,10 @@ final class Throwables {
             }
             Class<?> source =
                     RawObjects.reflect(() -> type.getMethod("getMessage")).getDeclaringClass();
-            return new Layout(fields, source != Throwable.class && source != NullPointerException.class);
+            return new Layout(
+                    fields,
+                    source != Throwable.class && source != NullPointerException.class,
+                    RawObjects.bareConstructor(type));
         }
     };
 
@@ -151,7 +155,8 @@ final class Throwables {
         List<Throwable> made = new ArrayList<>();
         for (Thrown thrown : all) {
             Class<? extends Throwable> type = values.forms.load(thrown.type()).asSubclass(Throwable.class);
-            Throwable throwable = RawObjects.throwable(type, thrown.detail());
+            Throwable throwable = RawObjects.reflect(
+                    () -> type.cast(LAYOUTS.get(type).constructor.newInstance(thrown.detail())));
             List<StackTraceElement> below = made.isEmpty() ? caller : List.of();
             throwable.setStackTrace(
                     Stream.concat(thrown.frames().stream(), below.stream()).toArray(StackTraceElement[]::new));
