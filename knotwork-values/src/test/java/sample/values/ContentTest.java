@@ -106,7 +106,8 @@ class ContentTest {
         refs.add(Ref.of(List.of(Ref.of(random(700_000)))));
         Set<Key> reached = new HashSet<>();
         Queue<Key> open = new ArrayDeque<>(Outcomes.namedContent(trip.here.encodeResult(refs)));
-        for (Key key; (key = open.poll()) != null; ) {
+        while (!open.isEmpty()) {
+            Key key = open.remove();
             Manifest manifest = Content.manifest(store, key);
             reached.add(key);
             reached.addAll(manifest.chunks());

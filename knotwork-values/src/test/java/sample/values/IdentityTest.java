@@ -22,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -166,7 +167,7 @@ class IdentityTest {
     void anUnsupportedTypeIsNamedWithItsFunctionAndParameter() {
         class MyList extends ArrayList<Object> {}
         Comparator<String> byLength = Comparator.comparing(String::length);
-        for (Object value : List.of(new StringBuilder(), new MyList(), new IdentityHashMap<>(), String.class)) {
+        for (Object value : List.of(new Random(), new MyList(), new IdentityHashMap<>(), String.class)) {
             assertThatThrownBy(() -> trip.encode(List.of(value)))
                     .isInstanceOf(KnotworkException.class)
                     .hasMessageContainingAll(

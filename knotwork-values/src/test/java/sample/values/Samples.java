@@ -98,6 +98,8 @@ final class Samples {
     }
 
     private Object lists(List<Object> items, List<Object> present) {
+        Stack<Object> stack = new Stack<>();
+        stack.addAll(items);
         int half = items.size() / 2;
         return pick(
                 () -> items,
@@ -116,7 +118,7 @@ final class Samples {
                 () -> Arrays.asList(items.toArray()).subList(0, half),
                 () -> items.reversed(),
                 () -> new LinkedList<>(items).reversed(),
-                () -> items.stream().collect(Collectors.toCollection(Stack::new)),
+                () -> stack,
                 () -> Collections.unmodifiableList(items),
                 () -> Collections.unmodifiableList(new LinkedList<>(items)),
                 () -> Collections.unmodifiableCollection(items),
@@ -128,6 +130,8 @@ final class Samples {
 
     private Object sets(List<Object> keys) {
         TreeSet<String> sorted = new TreeSet<>(order());
+        Set<Object> concurrent = ConcurrentHashMap.newKeySet();
+        concurrent.addAll(keys);
         sorted.addAll(list(this::text));
         return pick(
                 () -> new HashSet<>(keys),
@@ -135,7 +139,7 @@ final class Samples {
                 () -> Set.copyOf(keys),
                 () -> new LinkedHashSet<>(keys).reversed(),
                 () -> new CopyOnWriteArraySet<>(keys),
-                () -> keys.stream().collect(Collectors.toCollection(ConcurrentHashMap::newKeySet)),
+                () -> concurrent,
                 () -> sorted,
                 () -> sorted.descendingSet(),
                 () -> new ConcurrentSkipListSet<>(sorted),

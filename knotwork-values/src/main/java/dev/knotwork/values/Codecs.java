@@ -28,7 +28,8 @@ final class Codecs {
     @Nullable
     Form formOf(Class<?> type) {
         Queue<Class<?>> candidates = new ArrayDeque<>(List.of(type));
-        for (Class<?> candidate; (candidate = candidates.poll()) != null; ) {
+        while (!candidates.isEmpty()) {
+            Class<?> candidate = candidates.remove();
             UseCodec annotation = candidate.getDeclaredAnnotation(UseCodec.class);
             Class<?> codec = annotation != null ? annotation.value() : listed().get(candidate);
             // The codec of a concrete class would drop whatever a subclass adds.

@@ -59,9 +59,10 @@ public final class Content {
 
     private static Key copy(InputStream bytes, ContentWriter writer) {
         try {
-            byte[] chunk;
-            while ((chunk = bytes.readNBytes(ChunkStore.MAX_BYTES)).length == ChunkStore.MAX_BYTES) {
+            byte[] chunk = bytes.readNBytes(ChunkStore.MAX_BYTES);
+            while (chunk.length == ChunkStore.MAX_BYTES) {
                 writer.add(chunk);
+                chunk = bytes.readNBytes(ChunkStore.MAX_BYTES);
             }
             return writer.finish(chunk, List.of());
         } catch (IOException e) {

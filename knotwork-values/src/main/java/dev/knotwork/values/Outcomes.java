@@ -49,7 +49,8 @@ public final class Outcomes {
     public static boolean isCircumstance(Throwable thrown) {
         Set<Throwable> seen = Collections.newSetFromMap(new IdentityHashMap<>());
         Queue<Throwable> open = new ArrayDeque<>(List.of(thrown));
-        for (Throwable next; (next = open.poll()) != null; ) {
+        while (!open.isEmpty()) {
+            Throwable next = open.remove();
             if (seen.add(next)) {
                 if (isCircumstanceItself(next) || seen.size() > Throwables.MAX_THROWABLES) {
                     return true;

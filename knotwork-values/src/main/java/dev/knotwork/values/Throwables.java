@@ -50,7 +50,7 @@ final class Throwables {
 
     private final Values values;
     private final List<Throwable> found = new ArrayList<>();
-    private final Map<Throwable, Integer> positions = new IdentityHashMap<>();
+    private final IdentityHashMap<Throwable, Integer> positions = new IdentityHashMap<>();
     private @Nullable String leftOut;
 
     private Throwables(Values values) {
