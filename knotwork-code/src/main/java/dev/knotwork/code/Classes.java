@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The classes that a bundle's code can name, read without loading them. Names are internal: {@code com/acme/Model}. */
 final class Classes {
     static final String KNOT = "Ldev/knotwork/Knot;";
+    static final String USE_CODEC = "Ldev/knotwork/UseCodec;";
     static final String KNOTWORK = "dev/knotwork/Knotwork";
     static final String CLUSTER = "dev/knotwork/Cluster";
     static final String OBJECT = "java/lang/Object";
@@ -36,7 +38,7 @@ final class Classes {
         for (Library library : bundle.libraries()) {
             library.entries().forEach((file, entry) -> {
                 if (entry.header() != null && !JDK_PACKAGES.contains(packageOf(file))) {
-                    bundled.putIfAbsent(file.substring(0, file.length() - Library.CLASS.length()), entry);
+                    bundled.putIfAbsent(Library.className(file), entry);
                 }
             });
         }
@@ -130,11 +132,15 @@ final class Classes {
         }
     }
 
+    List<MethodModel> methods(String owner) {
+        ClassModel model = owner.startsWith("[") ? null : model(owner);
+        return model == null ? List.of() : model.methods();
+    }
+
     /** The method that a class itself declares. */
     @Nullable
     MethodModel declared(String owner, String name, String descriptor) {
-        ClassModel model = owner.startsWith("[") ? null : model(owner);
-        for (MethodModel method : model == null ? List.<MethodModel>of() : model.methods()) {
+        for (MethodModel method : methods(owner)) {
             if (method.methodName().equalsString(name) && method.methodType().equalsString(descriptor)) {
                 return method;
             }
@@ -152,6 +158,14 @@ final class Classes {
             }
         }
         return null;
+    }
+
+    /** Every declaration of a method in a class and above it. */
+    List<MethodModel> declarations(String owner, Member method) {
+        return ancestors(owner).stream()
+                .map(type -> declared(type, method.name(), method.descriptor()))
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     /** The declaration of a field. The JVM looks in a class's interfaces before its superclass. */

@@ -32,6 +32,7 @@ record Header(int flags, List<String> supertypes, boolean usesKnotwork) {
             usesKnotwork |= entry instanceof Utf8Entry text
                     && (text.equalsString(Classes.KNOT)
                             || text.equalsString(Classes.KNOTWORK)
+                            || text.equalsString(Classes.USE_CODEC)
                             || text.equalsString(Classes.CLUSTER));
         }
         return new Header(model.flags().flagsMask(), hierarchyOf(model).supertypes, usesKnotwork);

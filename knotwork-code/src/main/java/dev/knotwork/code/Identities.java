@@ -1,19 +1,79 @@
 package dev.knotwork.code;
 
+import dev.knotwork.KnotworkException;
 import dev.knotwork.values.Key;
-import java.nio.charset.StandardCharsets;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.MethodModel;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
-/** Gives each function of a bundle its identity. */
+/** Gives each function of a bundle its identity, or refuses it. docs/reruns.md states the rules. */
 final class Identities {
-    private final Bundle bundle;
+    /** Changes with the rules, so that no result is trusted that weaker ones let through. */
+    private static final int VERSION = 1;
 
-    @SuppressWarnings("UnusedVariable")
+    private static final ClassFile WITHOUT_DEBUG_INFORMATION = ClassFile.of(
+            ClassFile.ConstantPoolSharingOption.NEW_POOL,
+            ClassFile.DebugElementsOption.DROP_DEBUG,
+            ClassFile.LineNumbersOption.DROP_LINE_NUMBERS,
+            ClassFile.StackMapsOption.DROP_STACK_MAPS);
+
+    private final Bundle bundle;
+    private final Catalog catalog;
+    private final SharedState state;
+    private final Map<Doubt, Key> beyond = new EnumMap<>(Doubt.class);
+    private final Map<Member, String> refusals = new HashMap<>();
+
     Identities(Bundle bundle, Classes classes) {
         this.bundle = bundle;
+        this.catalog = new Catalog(bundle, classes);
+        this.state = new SharedState(catalog);
     }
 
-    Key of(Member function) {
-        return Key.ofContent(
-                (bundle.key() + " " + Runtime.version().feature() + " " + function).getBytes(StandardCharsets.UTF_8));
+    synchronized Key of(Member function) {
+        if (!refusals.containsKey(function)) {
+            MethodModel method = Objects.requireNonNull(catalog.classes.resolve(function));
+            Reach reach = new Reach(catalog, List.of(method));
+            state.refusal(method, reach).ifPresent(why -> refusals.put(function, why));
+            if (!refusals.containsKey(function)) {
+                return new Digest()
+                        .add(VERSION, Runtime.version().feature(), function, Shapes.genericType(method))
+                        .add(catalog.facts(method).digest, reach.digest())
+                        .add(beyond.computeIfAbsent(reach.doubt(), this::digestBeyond))
+                        .finish();
+            }
+        }
+        throw new KnotworkException(refusals.get(function));
+    }
+
+    private Key digestBeyond(Doubt doubt) {
+        Digest digest = new Digest().add(doubt);
+        if (doubt == Doubt.EVERYTHING) {
+            digest.add(bundle.key());
+        } else if (doubt != Doubt.NONE) {
+            for (Library library : bundle.libraries()) {
+                digest.add("library");
+                library.entries().forEach((name, entry) -> {
+                    if (entry.header() == null || doubt == Doubt.CODE) {
+                        digest.add(name, Key.ofContent(significant(name, entry)));
+                    }
+                });
+            }
+        }
+        return digest.finish();
+    }
+
+    /** Libraries are not rebuilt with new comments, so their classes are not worth rewriting. */
+    private byte[] significant(String name, Library.Entry entry) {
+        if (entry.header() == null || !catalog.authored.contains(Library.className(name))) {
+            return entry.packed();
+        }
+        return WITHOUT_DEBUG_INFORMATION.transformClass(
+                WITHOUT_DEBUG_INFORMATION.parse(entry.bytes()),
+                ClassTransform.transformingMethodBodies((code, element) -> code.with(element)));
     }
 }

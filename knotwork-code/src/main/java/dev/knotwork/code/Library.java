@@ -82,6 +82,10 @@ final class Library {
         }
     }
 
+    static String className(String file) {
+        return file.substring(0, file.length() - CLASS.length());
+    }
+
     static void checkVersion(int found, int known) {
         if (found != known) {
             throw new KnotworkException("The code was uploaded in format " + found + " and this node reads format "

@@ -3,6 +3,7 @@ package dev.knotwork.code;
 import static java.util.stream.Collectors.joining;
 
 import dev.knotwork.KnotworkException;
+import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.constant.ClassDesc;
@@ -24,6 +25,13 @@ record Member(String owner, String name, String descriptor) {
                 method.parent().orElseThrow().thisClass().asInternalName(),
                 method.methodName().stringValue(),
                 method.methodType().stringValue());
+    }
+
+    static Member of(FieldModel field) {
+        return new Member(
+                field.parent().orElseThrow().thisClass().asInternalName(),
+                field.fieldName().stringValue(),
+                field.fieldType().stringValue());
     }
 
     static Member of(Method method) {
@@ -70,6 +78,6 @@ record Member(String owner, String name, String descriptor) {
 
     @Override
     public String toString() {
-        return owner + "." + name + descriptor;
+        return owner + "." + name + (descriptor.startsWith("(") ? "" : ";") + descriptor;
     }
 }

@@ -2,6 +2,7 @@ package dev.knotwork.code;
 
 import dev.knotwork.Knot;
 import java.io.ByteArrayOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.StringWriter;
@@ -70,11 +71,24 @@ record Sample(Map<String, byte[]> files) {
         List<String> flags = new ArrayList<>(List.of("-g", "-proc:none", "-cp", API));
         flags.addAll(List.of(options));
         StringWriter errors = new StringWriter();
-        var unit = SimpleJavaFileObject.forSource(URI.create("memory:///Model.java"), IMPORTS + source);
+        var unit = SimpleJavaFileObject.forSource(
+                URI.create("memory:///Model.java"), source.replaceFirst("^(package .*?;)?", "$0" + IMPORTS));
         if (!COMPILER.getTask(errors, memory, null, flags, null, List.of(unit)).call()) {
             throw new AssertionError(errors);
         }
         return new Sample(files).with(JarFile.MANIFEST_NAME, "Manifest-Version: 1.0\nMain-Class: Model\n");
+    }
+
+    /** A fat jar of this library and a {@code Model} with these members. */
+    Sample linkedTo(String members) throws IOException {
+        Path jar = writeJar(Files.createTempFile("library", ".jar"), 0);
+        try {
+            Sample program = compile("class Model { " + members + "\n}", "-cp", API + File.pathSeparator + jar);
+            files.forEach(program.files::putIfAbsent);
+            return program;
+        } finally {
+            Files.delete(jar);
+        }
     }
 
     Sample with(String name, String text) {

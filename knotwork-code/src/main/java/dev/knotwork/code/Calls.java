@@ -1,0 +1,156 @@
+package dev.knotwork.code;
+
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.invoke.MethodHandleInfo;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Adds the effects of one method's calls to its own. */
+final class Calls {
+    /** Stands for the arguments that a lambda is given later. */
+    private static final Origin.Part LATER = new Origin.Part(new Origin.Parameter(-1), null);
+
+    /** Locales that format as a server's usual one does. Programs set them to get the same output everywhere. */
+    private static final Set<String> NEUTRAL_LOCALES = Set.of("ROOT", "US", "ENGLISH");
+
+    private final Summaries summaries;
+    private final Classes classes;
+    private final Member caller;
+    private final Effects effects;
+    private boolean changedLater;
+
+    Calls(Summaries summaries, Classes classes, Member caller, Effects effects) {
+        this.summaries = summaries;
+        this.classes = classes;
+        this.caller = caller;
+        this.effects = effects;
+    }
+
+    Set<Origin> read(Set<Origin> value) {
+        for (Origin origin : value) {
+            if (origin instanceof Origin.Part part) {
+                effects.reads.add(part.root());
+            }
+        }
+        return value;
+    }
+
+    /** Something in this object changes: in the given field of it, if that is known. */
+    void change(Set<Origin> object, @Nullable Member field, @Nullable Member filler) {
+        for (Origin origin : object) {
+            if (origin instanceof Origin.Part part && part.root().equals(LATER.root())) {
+                changedLater = true;
+            } else if (origin instanceof Origin.Part part) {
+                effects.writes.add(new Effects.Write(narrowed(part, field), false, filler));
+            }
+        }
+    }
+
+    private static Origin.Part narrowed(Origin.Part part, @Nullable Member field) {
+        return field == null ? part : new Origin.Part(part.root(), field);
+    }
+
+    static Set<Origin> holding(List<Set<Origin>> values) {
+        Set<Origin> holders = new LinkedHashSet<>();
+        for (Set<Origin> value : values) {
+            for (Origin origin : value) {
+                if (origin instanceof Origin.Part part) {
+                    holders.add(new Origin.Holder(part.root()));
+                } else if (origin instanceof Origin.Holder) {
+                    holders.add(origin);
+                }
+            }
+        }
+        return holders;
+    }
+
+    /** Making a lambda counts as calling it. */
+    Set<Origin> link(InvokeDynamicInstruction site, List<Set<Origin>> captured) {
+        Lambda lambda = Lambda.of(site);
+        if (lambda == null) {
+            captured.forEach(this::read);
+            return Set.of();
+        }
+        List<Set<Origin>> arguments = new ArrayList<>(captured);
+        if (lambda.kind() == MethodHandleInfo.REF_newInvokeSpecial) {
+            arguments.addFirst(Set.of());
+        }
+        arguments.addAll(Collections.nCopies(lambda.instantiated().parameterCount(), Set.of(LATER)));
+        changedLater = false;
+        call(lambda.target(), lambda.isStatic() ? Opcode.INVOKESTATIC : Opcode.INVOKEVIRTUAL, arguments, false);
+        Set<Origin> result = holding(captured);
+        if (changedLater) {
+            result.add(new Origin.Changer());
+        }
+        return result;
+    }
+
+    /** Returns the origins of the result. */
+    Set<Origin> call(Member method, Opcode opcode, List<Set<Origin>> arguments, boolean discarded) {
+        MethodModel declared = classes.isBundled(method.owner()) ? classes.resolve(method) : null;
+        Member target = declared == null ? method : Member.of(declared);
+        if (!classes.isBundled(target.owner())) {
+            return callJdk(target, opcode == Opcode.INVOKESTATIC, arguments, discarded);
+        }
+        arguments.forEach(this::read);
+        Set<Origin> result = new LinkedHashSet<>();
+        for (Effects callee : summaries.ofCall(caller, method, opcode)) {
+            for (Effects.Write write : callee.writes) {
+                if (write.target().root() instanceof Origin.Parameter(int index)) {
+                    change(argument(arguments, index), write.target().via(), write.filler());
+                } else {
+                    effects.writes.add(write);
+                }
+            }
+            for (Origin returned : callee.returned) {
+                if (returned instanceof Origin.Part(Origin.Parameter(int index), Member via)) {
+                    for (Origin origin : argument(arguments, index)) {
+                        result.add(origin instanceof Origin.Part part ? narrowed(part, via) : origin);
+                    }
+                } else if (returned instanceof Origin.Holder(Origin.Parameter(int index))) {
+                    result.addAll(holding(List.of(argument(arguments, index))));
+                } else {
+                    result.add(returned);
+                }
+            }
+        }
+        return result;
+    }
+
+    private static Set<Origin> argument(List<Set<Origin>> arguments, int index) {
+        return index >= 0 && index < arguments.size() ? arguments.get(index) : Set.of();
+    }
+
+    private Set<Origin> callJdk(Member method, boolean isStatic, List<Set<Origin>> arguments, boolean discarded) {
+        int changed = JdkCalls.changed(method, isStatic);
+        for (int i = 0; i < arguments.size(); i++) {
+            if (i != changed || !discarded || !JdkCalls.isBlind(method)) {
+                read(arguments.get(i));
+            }
+        }
+        change(argument(arguments, changed), null, null);
+        Set<Origin> first = argument(arguments, 0);
+        if (method.name().startsWith("forEach") && argument(arguments, 1).contains(new Origin.Changer())) {
+            change(first, null, null);
+        }
+        String key = first.size() == 1 && first.iterator().next() instanceof Origin.Text(String text) ? text : null;
+        Origin.Root read = JdkCalls.settingRead(method, key);
+        if (read != null) {
+            effects.reads.add(read);
+        }
+        Origin.Root written = JdkCalls.settingWritten(method, key);
+        if (written != null && !(written instanceof Origin.Setting && key != null && NEUTRAL_LOCALES.contains(key))) {
+            effects.writes.add(new Effects.Write(new Origin.Part(written, null), true, null));
+        }
+        if (method.owner().equals("java/lang/System") && method.name().equals("getProperties")) {
+            return Set.of(new Origin.Part(new Origin.Property(null), null));
+        }
+        return JdkCalls.returnsAPart(method) ? first : Set.of();
+    }
+}

@@ -1,0 +1,78 @@
+package dev.knotwork.code;
+
+import java.lang.classfile.MethodModel;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** What the analyses of one bundle's functions have in common. One thread uses it at a time. */
+final class Catalog {
+    final Classes classes;
+
+    /** The classes of the program's authors, as opposed to their libraries, in order of name. */
+    final Set<String> authored = new TreeSet<>();
+
+    /** The codecs that are registered as services, in order. */
+    final List<String> codecs = new ArrayList<>();
+
+    private final Map<String, List<String>> children = new HashMap<>();
+    private final Map<Member, Facts> facts = new HashMap<>();
+
+    Catalog(Bundle bundle, Classes classes) {
+        this.classes = classes;
+        // A fat jar mixes both sorts, so packages tell them apart: com/acme is authored if any of it uses Knotwork.
+        Set<String> domains = new HashSet<>();
+        if (!bundle.mainClass().isEmpty()) {
+            domains.add(domain(bundle.mainClass().replace('.', '/')));
+        }
+        for (String name : classes.bundled()) {
+            Header header = classes.header(name);
+            for (String supertype : header.supertypes()) {
+                children.computeIfAbsent(supertype, _ -> new ArrayList<>()).add(name);
+            }
+            if (header.usesKnotwork()) {
+                domains.add(domain(name));
+            }
+        }
+        classes.bundled().stream()
+                .filter(name -> domains.contains(domain(name)))
+                .forEach(authored::add);
+        for (Library library : bundle.libraries()) {
+            Library.Entry services = library.entries().get("META-INF/services/dev.knotwork.Codec");
+            if (services != null) {
+                new String(services.bytes(), StandardCharsets.UTF_8)
+                        .lines()
+                        .map(line -> line.replaceFirst("#.*", "").strip().replace('.', '/'))
+                        .filter(line -> !line.isEmpty())
+                        .forEach(codecs::add);
+            }
+        }
+    }
+
+    private static String domain(String className) {
+        int second = className.indexOf('/', className.indexOf('/') + 1);
+        return second < 0 ? Classes.packageOf(className) : className.substring(0, second);
+    }
+
+    Facts facts(MethodModel method) {
+        return facts.computeIfAbsent(Member.of(method), _ -> new Facts(classes, method));
+    }
+
+    /** A type of the bundle and all that extend it. */
+    Set<String> subtypes(String type) {
+        Set<String> found = new TreeSet<>();
+        addSubtypes(type, found);
+        return found;
+    }
+
+    private void addSubtypes(String type, Set<String> found) {
+        if (found.add(type)) {
+            children.getOrDefault(type, List.of()).forEach(child -> addSubtypes(child, found));
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package dev.knotwork.code;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What a method does with state that outlives it. */
+final class Effects {
+    /**
+     * A change of state.
+     *
+     * @param assigns whether the root itself is given a new value, and not something in it
+     * @param filler the innermost method that both reads the state and makes this change, as a lazy cache does
+     */
+    record Write(
+            Origin.Part target, boolean assigns, @Nullable Member filler) {}
+
+    /** A static field that is given a value from elsewhere. */
+    record Alias(Origin.Root field, Origin value) {}
+
+    /** Its own changes and those of the methods that it calls, except {@code @Knot} functions. */
+    final Set<Write> writes = new LinkedHashSet<>();
+
+    /** What its own code can learn something from. Adding to a counter or a log tells it nothing. */
+    final Set<Origin.Root> reads = new LinkedHashSet<>();
+
+    final Set<Origin> returned = new LinkedHashSet<>();
+    final Set<Alias> aliases = new LinkedHashSet<>();
+}

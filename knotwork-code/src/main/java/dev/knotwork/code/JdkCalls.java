@@ -1,0 +1,114 @@
+package dev.knotwork.code;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** What the JDK's methods do to their arguments and to the JVM's settings, judged by their names. */
+final class JdkCalls {
+    private static final Origin.Setting LOCALE = new Origin.Setting("the default locale");
+    private static final Origin.Setting ZONE = new Origin.Setting("the default time zone");
+
+    private static final Pattern CHANGES_RECEIVER = Pattern.compile(
+            "(set|put|add|remove|retain|clear|compute|merge|replace|sort|offer|push|pop|poll|append|insert|delete|load"
+                    + "|increment|decrement|getAnd|compareAnd|weakCompareAnd|lazySet|update|accumulate|reset"
+                    + "|sumThenReset|complete|flip|apply(?=Pattern))([A-Z].*)?");
+
+    /** Their {@code add} and the like return a new value, or reach nothing that a function reads back. */
+    private static final List<String> UNCHANGING = List.of(
+            "java/lang/String.",
+            "java/math/",
+            "java/time/",
+            "java/util/regex/",
+            "java/util/logging/",
+            "java/io/Print",
+            "java/util/stream/");
+
+    /** The argument that each static helper changes. */
+    private static final Map<String, Integer> CHANGED_ARGUMENT = Map.ofEntries(
+            Map.entry("arraycopy", 2),
+            Map.entry("fill", 0),
+            Map.entry("sort", 0),
+            Map.entry("parallelSort", 0),
+            Map.entry("setAll", 0),
+            Map.entry("parallelSetAll", 0),
+            Map.entry("parallelPrefix", 0),
+            Map.entry("addAll", 0),
+            Map.entry("replaceAll", 0),
+            Map.entry("shuffle", 0),
+            Map.entry("reverse", 0),
+            Map.entry("rotate", 0),
+            Map.entry("swap", 0),
+            Map.entry("copy", 0));
+
+    private static final Set<String> FILLS_ARGUMENT =
+            Set.of("read", "readFully", "readNBytes", "nextBytes", "toArray", "get", "drainTo");
+
+    private static final Pattern RETURNS_A_PART = Pattern.compile(
+            "get(OrDefault|First|Last|Key|Value)?|compute.*|putIfAbsent|values|keySet|entrySet|(list|descending)?[iI]terator"
+                    + "|next|sub(List|Map|Set)|(head|tail)(Map|Set)|reversed|peek.*|orElse.*|first(Entry)?|last(Entry)?"
+                    + "|(floor|ceiling|higher|lower)(Entry)?|requireNonNull|asList|wrap|unmodifiable.*|synchronized.*"
+                    + "|stream|filter|findFirst|findAny|append");
+
+    private JdkCalls() {}
+
+    /** The position of the argument that it changes, counting a receiver as 0; or -1. */
+    static int changed(Member method, boolean isStatic) {
+        String name = method.name();
+        if (isStatic) {
+            boolean helper = method.owner().matches("java/util/(Arrays|Collections)|java/lang/System");
+            return helper ? CHANGED_ARGUMENT.getOrDefault(name, -1) : -1;
+        }
+        if (FILLS_ARGUMENT.contains(name) && method.descriptor().matches("\\((\\[|Ljava/util/Collection).*")) {
+            return 1;
+        }
+        boolean draws = name.startsWith("next") && method.owner().contains("Random");
+        return (draws || CHANGES_RECEIVER.matcher(name).matches())
+                        && UNCHANGING.stream().noneMatch(method.toString()::startsWith)
+                ? 0
+                : -1;
+    }
+
+    /** Whether it returns a part or a view of its receiver, or of its first argument if it is static. */
+    static boolean returnsAPart(Member method) {
+        return RETURNS_A_PART.matcher(method.name()).matches();
+    }
+
+    /** Whether it tells its caller nothing, provided that its result is thrown away. */
+    static boolean isBlind(Member method) {
+        return !method.name().matches("compute.*|merge|replaceAll|removeIf|sort|.*[uU]pdate.*|arraycopy");
+    }
+
+    static Origin.@Nullable Root settingWritten(Member method, @Nullable String key) {
+        return switch (method.owner() + "." + method.name()) {
+            case "java/lang/System.setProperty", "java/lang/System.clearProperty", "java/lang/System.setProperties" ->
+                new Origin.Property(key);
+            case "java/util/Locale.setDefault" -> LOCALE;
+            case "java/util/TimeZone.setDefault" -> ZONE;
+            default -> null;
+        };
+    }
+
+    static Origin.@Nullable Root settingRead(Member method, @Nullable String key) {
+        return switch (method.owner() + "." + method.name()) {
+            case "java/lang/System.getProperty",
+                    "java/lang/Integer.getInteger",
+                    "java/lang/Long.getLong",
+                    "java/lang/Boolean.getBoolean" -> new Origin.Property(key);
+            case "java/util/Locale.getDefault",
+                    "java/lang/String.format",
+                    "java/lang/String.formatted",
+                    "java/text/MessageFormat.format",
+                    "java/text/DecimalFormat.<init>",
+                    "java/text/NumberFormat.getInstance",
+                    "java/text/NumberFormat.getNumberInstance",
+                    "java/text/NumberFormat.getCurrencyInstance",
+                    "java/text/NumberFormat.getPercentInstance" ->
+                method.descriptor().matches("\\(.*(Locale|Symbols);.*\\).*") ? null : LOCALE;
+            case "java/util/TimeZone.getDefault", "java/time/ZoneId.systemDefault" -> ZONE;
+            default -> null;
+        };
+    }
+}

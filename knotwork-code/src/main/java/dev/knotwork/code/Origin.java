@@ -1,0 +1,32 @@
+package dev.knotwork.code;
+
+import org.jspecify.annotations.Nullable;
+
+/** Where a value in a method can have come from. */
+sealed interface Origin {
+    /** Some state that outlives the method, and the instance field that was last followed from its root, if any. */
+    record Part(Root root, @Nullable Member via) implements Origin {}
+
+    /** A new object or lambda that keeps some state. Changing it is not changing the state. */
+    record Holder(Root root) implements Origin {}
+
+    /** A string constant, which may name a system property. */
+    record Text(String text) implements Origin {}
+
+    /** A lambda that changes what it is given. */
+    record Changer() implements Origin {}
+
+    sealed interface Root {}
+
+    /** A method's receiver is its parameter 0. */
+    record Parameter(int index) implements Root {}
+
+    /** A static field, or a field of an enum's constants. */
+    record Field(Member field) implements Root {}
+
+    /** A setting of the JVM, in words. */
+    record Setting(String name) implements Root {}
+
+    /** A system property; null if its name is computed. */
+    record Property(@Nullable String name) implements Root {}
+}

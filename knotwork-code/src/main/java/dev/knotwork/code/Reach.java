@@ -1,0 +1,271 @@
+package dev.knotwork.code;
+
+import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+
+import dev.knotwork.values.Key;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.FieldModel;
+import java.lang.classfile.MethodModel;
+import java.lang.reflect.AccessFlag;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * All the code that some functions can run, by rapid type analysis: a call on an object reaches its implementations in
+ * those classes that can have objects, which are the ones that reached code makes and the ones that can arrive in an
+ * argument. The JDK is not read. It is taken to call every method that overrides one of its own.
+ */
+final class Reach {
+    final Map<Member, MethodModel> methods = new LinkedHashMap<>();
+    final Set<Member> fields = new HashSet<>();
+
+    private final Catalog catalog;
+    private final Classes classes;
+    private final Arrivals arrivals;
+    private final Deque<MethodModel> unread = new ArrayDeque<>();
+
+    /** A line for each thing that behaviour can depend on. */
+    private final SortedSet<String> lines = new TreeSet<>();
+
+    private final Set<String> touched = new HashSet<>();
+    private final Set<String> initialized = new HashSet<>();
+    private final Set<String> live = new HashSet<>();
+    private final Set<Member> followed = new HashSet<>();
+    private final Map<String, List<String>> liveUnder = new HashMap<>();
+    private final Map<String, List<Member>> calledOn = new HashMap<>();
+
+    /** Methods that can start outside any class initializer. */
+    private final List<MethodModel> entries = new ArrayList<>();
+
+    private Doubt doubt = Doubt.NONE;
+    private boolean namesClassFile;
+
+    Reach(Catalog catalog, List<MethodModel> functions) {
+        this.catalog = catalog;
+        this.classes = catalog.classes;
+        this.arrivals = new Arrivals(catalog, this);
+        lines.add("codecs " + catalog.codecs);
+        catalog.codecs.forEach(this::useCodec);
+        for (MethodModel function : functions) {
+            enter(function);
+            initialize(Member.of(function).owner());
+            arrivals.throughParameters(function);
+            arrivals.throughResult(function);
+        }
+        while (!unread.isEmpty()) {
+            read(unread.remove());
+        }
+    }
+
+    Doubt doubt() {
+        return namesClassFile && doubt != Doubt.NONE ? Doubt.EVERYTHING : doubt;
+    }
+
+    void doubt(Doubt more) {
+        doubt = doubt.or(more);
+    }
+
+    Key digest() {
+        return new Digest().add(lines.toArray()).finish();
+    }
+
+    /** The methods that can run outside a class initializer. */
+    Set<Member> afterInitialization() {
+        Set<Member> found = new HashSet<>();
+        Deque<MethodModel> open = new ArrayDeque<>(entries);
+        while (!open.isEmpty()) {
+            MethodModel method = open.remove();
+            if (methods.containsKey(Member.of(method)) && found.add(Member.of(method))) {
+                catalog.facts(method).direct.forEach(call -> open.addAll(targets(call)));
+            }
+        }
+        return found;
+    }
+
+    private void enter(MethodModel method) {
+        if (reach(method)) {
+            entries.add(method);
+        }
+    }
+
+    /** Returns whether the method is the bundle's. */
+    private boolean reach(MethodModel method) {
+        Member member = Member.of(method);
+        boolean bundled = classes.isBundled(member.owner());
+        if (bundled && methods.putIfAbsent(member, method) == null) {
+            unread.add(method);
+        }
+        return bundled;
+    }
+
+    private void read(MethodModel method) {
+        Facts facts = catalog.facts(method);
+        if (!Facts.isLambda(method)) {
+            lines.add("method " + Member.of(method) + " " + facts.digest);
+        }
+        doubt(facts.doubt);
+        namesClassFile |= facts.namesClassFile;
+        facts.types.forEach(this::touch);
+        facts.made.forEach(this::instantiate);
+        facts.fields.forEach(this::access);
+        facts.direct.forEach(this::callDirectly);
+        for (Member handle : facts.handles) {
+            callDirectly(handle);
+            entries.addAll(targets(handle));
+        }
+        facts.virtual.forEach(this::callOnObject);
+    }
+
+    /** What a call without dispatch can run. A {@code super} call picks among default methods, so all count. */
+    private List<MethodModel> targets(Member call) {
+        MethodModel nearest = classes.isBundled(call.owner()) ? classes.resolve(call) : null;
+        if (nearest == null) {
+            return List.of();
+        }
+        return isOverridable(nearest) ? classes.declarations(call.owner(), call) : List.of(nearest);
+    }
+
+    private void callDirectly(Member call) {
+        link(call);
+        for (MethodModel target : targets(call)) {
+            if (reach(target) && target.flags().has(AccessFlag.STATIC)) {
+                initialize(Member.of(target).owner());
+            }
+        }
+    }
+
+    private void callOnObject(Member call) {
+        if (!followed.add(call)) {
+            return;
+        }
+        link(call);
+        if (classes.isBundled(call.owner())) {
+            calledOn.computeIfAbsent(call.owner(), _ -> new ArrayList<>()).add(call);
+            for (String type : liveUnder.getOrDefault(call.owner(), List.of())) {
+                classes.declarations(type, call).forEach(this::enter);
+            }
+        }
+    }
+
+    /** Notes the doubt in a call that ends outside the bundle, as one of an inherited method can. */
+    private void link(Member call) {
+        touch(call.owner());
+        MethodModel inherited = classes.isBundled(call.owner()) ? classes.resolve(call) : null;
+        Member target = inherited == null ? call : Member.of(inherited);
+        if (!classes.isBundled(target.owner())) {
+            Doubt inCall = Doubt.ofCall(target);
+            // An optional library that is absent holds no code.
+            doubt(inCall == Doubt.NONE || classes.model(target.owner()) != null ? inCall : Doubt.NONE);
+        }
+    }
+
+    private void access(Member reference) {
+        if (!classes.isBundled(reference.owner()) || !followed.add(reference)) {
+            return;
+        }
+        touch(reference.owner());
+        FieldModel field = classes.resolveField(reference);
+        if (field != null) {
+            fields.add(Member.of(field));
+            lines.add("field " + reference + " " + Shapes.of(field));
+            if (field.flags().has(AccessFlag.STATIC)) {
+                initialize(Member.of(field).owner());
+            }
+        }
+    }
+
+    private void touch(String name) {
+        if (!classes.isBundled(name) || !touched.add(name)) {
+            return;
+        }
+        Header header = classes.header(name);
+        lines.add("class " + name + " " + header.flags() + " " + header.supertypes());
+        header.supertypes().forEach(this::touch);
+        if (header.is(ClassFile.ACC_ENUM)) {
+            instantiate(name); // The JDK can get an enum's constants from its class alone.
+        }
+    }
+
+    private void initialize(String name) {
+        if (classes.isBundled(name) && initialized.add(name)) {
+            touch(name);
+            classes.header(name).supertypes().forEach(this::initialize);
+            MethodModel initializer = classes.declared(name, CLASS_INIT_NAME, "()V");
+            if (initializer != null) {
+                reach(initializer);
+            }
+        }
+    }
+
+    /** Objects of this class can exist. */
+    void instantiate(String name) {
+        if (!classes.isBundled(name) || !live.add(name)) {
+            return;
+        }
+        initialize(name);
+        Set<String> ancestors = classes.ancestors(name);
+        List<String> outside =
+                ancestors.stream().filter(type -> !classes.isBundled(type)).toList();
+        boolean copied = ancestors.contains("java/lang/Throwable") || ancestors.contains("java/lang/Record");
+        for (String type : ancestors) {
+            if (!classes.isBundled(type)) {
+                continue;
+            }
+            liveUnder.computeIfAbsent(type, _ -> new ArrayList<>()).add(name);
+            for (Member call : calledOn.getOrDefault(type, List.of())) {
+                classes.declarations(name, call).forEach(this::enter);
+            }
+            Shapes shape = new Shapes(classes, type);
+            lines.add("shape " + type + " " + shape.digest());
+            for (MethodModel method : classes.methods(type)) {
+                if (overridesAny(method, outside) || (copied && shape.isUsedToCopy(method))) {
+                    enter(method);
+                } else if (method.methodName().equalsString("values") && ancestors.contains("java/lang/Enum")) {
+                    reach(method);
+                }
+            }
+            shape.codec().ifPresent(this::useCodec);
+        }
+    }
+
+    private boolean overridesAny(MethodModel method, List<String> types) {
+        Member member = Member.of(method);
+        return isOverridable(method)
+                && types.stream().anyMatch(type -> classes.declared(type, member.name(), member.descriptor()) != null);
+    }
+
+    private static boolean isOverridable(MethodModel method) {
+        return !method.flags().has(AccessFlag.STATIC)
+                && !method.flags().has(AccessFlag.PRIVATE)
+                && !method.methodName().equalsString(INIT_NAME);
+    }
+
+    /** Its encode and decode override the API's, so they are reached once it has objects. */
+    private void useCodec(String codec) {
+        Member constructor = new Member(codec, INIT_NAME, "()V");
+        if (!followed.add(constructor)) {
+            return;
+        }
+        instantiate(codec);
+        callDirectly(constructor);
+        for (String type : classes.ancestors(codec)) {
+            for (MethodModel method : classes.isBundled(type) ? classes.methods(type) : List.<MethodModel>of()) {
+                if (method.methodName().equalsString("decode")
+                        && !method.flags().has(AccessFlag.BRIDGE)) {
+                    lines.add("codec " + Member.of(method) + " " + Shapes.genericType(method));
+                    arrivals.throughParameters(method);
+                }
+            }
+        }
+    }
+}

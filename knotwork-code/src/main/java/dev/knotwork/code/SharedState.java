@@ -1,0 +1,199 @@
+package dev.knotwork.code;
+
+import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
+
+import java.lang.classfile.FieldModel;
+import java.lang.classfile.MethodModel;
+import java.lang.reflect.AccessFlag;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses a function that reads static state which the rest of the program changes. The rest runs in the user's own
+ * process, so a worker would see only what the class initializers left. It is every authored method that no function
+ * reaches, with all that those call.
+ */
+final class SharedState {
+    private record Change(Member by, Effects.Write write) {}
+
+    private final Catalog catalog;
+    private final Classes classes;
+    private final Summaries summaries;
+    private final Map<Origin.Root, List<Change>> changes = new LinkedHashMap<>();
+    private final List<Effects.Alias> aliases = new ArrayList<>();
+    private final List<MethodModel> functions = new ArrayList<>();
+    private boolean surveyed;
+    private @Nullable Reach onWorkers;
+
+    SharedState(Catalog catalog) {
+        this.catalog = catalog;
+        this.classes = catalog.classes;
+        this.summaries = new Summaries(catalog);
+    }
+
+    /** Why the function cannot run on a worker, if it cannot. */
+    Optional<String> refusal(MethodModel function, Reach reach) {
+        List<MethodModel> readers =
+                reach.methods.values().stream().filter(this::mayReadState).toList();
+        if (readers.isEmpty()) {
+            return Optional.empty();
+        }
+        survey();
+        Set<Member> late = changes.isEmpty() ? Set.of() : reach.afterInitialization();
+        for (MethodModel reader : changes.isEmpty() ? List.<MethodModel>of() : readers) {
+            Member member = Member.of(reader);
+            for (Origin.Root root : summaries.of(reader).reads) {
+                // Nothing else can get at a class's fields before its initializer is done.
+                if (!late.contains(member)
+                        && root instanceof Origin.Field(Member field)
+                        && field.owner().equals(member.owner())) {
+                    continue;
+                }
+                for (Change change : changesTo(root, catalog.authored.contains(member.owner()))) {
+                    if (isMissedBy(reach, late, change)) {
+                        return Optional.of(explain(Member.of(function), member, root, change));
+                    }
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** A quick test, which spares most programs the survey. */
+    private boolean mayReadState(MethodModel method) {
+        Facts facts = catalog.facts(method);
+        return facts.fields.stream().anyMatch(this::mayBeState)
+                || List.of(facts.direct, facts.virtual, facts.handles).stream()
+                        .flatMap(Set::stream)
+                        .anyMatch(call -> JdkCalls.settingRead(call, null) != null
+                                || call.name().equals("getProperties"));
+    }
+
+    private boolean mayBeState(Member reference) {
+        FieldModel field = classes.isBundled(reference.owner()) ? classes.resolveField(reference) : null;
+        return field != null
+                && !field.flags().has(AccessFlag.SYNTHETIC)
+                && !field.flags().has(AccessFlag.ENUM)
+                && (field.flags().has(AccessFlag.STATIC)
+                        || classes.ancestors(reference.owner()).contains("java/lang/Enum"))
+                && !(field.flags().has(AccessFlag.FINAL)
+                        && reference.descriptor().matches(".|Ljava/lang/String;"));
+    }
+
+    private void survey() {
+        if (surveyed) {
+            return;
+        }
+        for (String type : catalog.authored) {
+            for (MethodModel method : classes.methods(type)) {
+                Member by = Member.of(method);
+                if (Classes.isKnot(method)) {
+                    functions.add(method);
+                    continue;
+                }
+                Effects effects = summaries.of(method);
+                aliases.addAll(effects.aliases);
+                for (Effects.Write write : effects.writes) {
+                    Origin.Root root = write.target().root();
+                    boolean initial = by.name().equals(CLASS_INIT_NAME)
+                            && root instanceof Origin.Field(Member field)
+                            && field.owner().equals(type);
+                    if (!initial && !(root instanceof Origin.Parameter)) {
+                        changes.computeIfAbsent(root, _ -> new ArrayList<>()).add(new Change(by, write));
+                    }
+                }
+            }
+        }
+        surveyed = true;
+    }
+
+    /** The changes to this state, under its own name or another. */
+    private List<Change> changesTo(Origin.Root root, boolean authored) {
+        List<Change> found = new ArrayList<>(changes.getOrDefault(root, List.of()));
+        if (root instanceof Origin.Property read) {
+            // Where a name is computed it may be any, but libraries read many properties that change no answer.
+            found.removeIf(_ -> !authored && read.name() == null);
+            changes.forEach((other, made) -> {
+                if (authored && other instanceof Origin.Property set && (set.name() == null) != (read.name() == null)) {
+                    found.addAll(made);
+                }
+            });
+        }
+        Set<Origin.Root> same = new LinkedHashSet<>();
+        addAliases(root, same);
+        same.remove(root);
+        for (Origin.Root other : same) {
+            changes.getOrDefault(other, List.of()).stream()
+                    .filter(change -> !change.write().assigns())
+                    .forEach(found::add);
+        }
+        return found;
+    }
+
+    private void addAliases(Origin.Root root, Set<Origin.Root> same) {
+        if (!(root instanceof Origin.Field) || !same.add(root)) {
+            return;
+        }
+        for (Effects.Alias alias : aliases) {
+            if (alias.value() instanceof Origin.Part part && part.root().equals(root)) {
+                addAliases(alias.field(), same);
+            } else if (alias.value() instanceof Origin.Part part
+                    && alias.field().equals(root)) {
+                addAliases(part.root(), same);
+            } else if (alias.value() instanceof Origin.Holder holder
+                    && alias.field().equals(root)) {
+                addAliases(holder.root(), same);
+            }
+        }
+    }
+
+    /** Whether a function with this reach could see the change in plain Java, and would not on a worker. */
+    private boolean isMissedBy(Reach reach, Set<Member> late, Change change) {
+        Member via = change.write().target().via();
+        Member filler = change.write().filler();
+        if (reach.methods.containsKey(change.by())
+                || (via != null && classes.isBundled(via.owner()) && !reach.fields.contains(via))
+                || (filler != null && late.contains(filler))) {
+            return false;
+        }
+        if (change.by().name().equals(CLASS_INIT_NAME)) {
+            return true; // On a worker it would have run or not, depending on the calls that came before.
+        }
+        if (onWorkers == null) {
+            onWorkers = new Reach(catalog, functions);
+        }
+        return !onWorkers.methods.containsKey(change.by());
+    }
+
+    private static String explain(Member function, Member reader, Origin.Root root, Change change) {
+        Origin.Root changed = change.write().target().root();
+        return sourceName(function) + " reads " + describe(root)
+                + (sourceName(reader).equals(sourceName(function)) ? "" : " in " + sourceName(reader))
+                + ", and " + sourceName(change.by()) + " can change "
+                + (changed.equals(root) ? "it" : describe(changed))
+                + ". Workers do not share static state with your process, so they would not see the change. Pass the"
+                + " value as an argument (in a Ref if it is large), or set it only in its class's initializer.";
+    }
+
+    private static String sourceName(Member method) {
+        String label = method.label();
+        return method.name().startsWith("lambda$")
+                ? "a lambda in " + label.replaceFirst("lambda\\$([^$]*).*", "$1")
+                : label.replaceFirst("(.*)\\.<clinit>.*", "the initializer of $1");
+    }
+
+    private static String describe(Origin.Root root) {
+        return switch (root) {
+            case Origin.Field(Member field) -> "the field " + field.label();
+            case Origin.Setting(String name) -> name;
+            case Origin.Property(String name) -> name == null ? "a system property" : "the system property " + name;
+            case Origin.Parameter _ -> throw new IllegalArgumentException();
+        };
+    }
+}

@@ -1,0 +1,104 @@
+package dev.knotwork.code;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.knotwork.KnotworkException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SharedStateTest {
+    private static Routine function(String members, String main, String body) throws Exception {
+        return Sample.of(members + " @Knot static Object f() { " + body + " }"
+                        + " public static void main(String[] args) throws Exception { " + main + " f(); }")
+                .routine("f");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Model.rate | static double rate; | rate = 2; | return rate;
+            Model.rate | static double rate; static double get() { return rate; } static void set(double r) { rate = r; } static { set(1); } | set(2); | return get();
+            Model.rate | static double rate; static double get() { if (rate == 0) rate = 1; return rate; } | rate = 2; | return get();
+            Model.rate | static double rate; static class Late { static final double TWICE = 2 * rate; } | rate = 2; | return Late.TWICE;
+            Model.rate | static double rate; static final DoubleSupplier S = () -> rate; | rate = 2; | return S.getAsDouble();
+            Model.rate | static double rate; @Knot static double g() { return rate; } | new Thread(() -> rate = 2).start(); | return g();
+            Model.n | static int n; | n++; | return n++;
+            Model.MAP | static final Map<String, String> MAP = new HashMap<>(); | MAP.put("a", "b"); | return MAP.get("a");
+            Model.MAP | static final Map<String, String> MAP = new HashMap<>(); | Map.of("a", "b").forEach(MAP::put); | return MAP.size();
+            Model.MAP | static final Map<String, List<String>> MAP = new HashMap<>(); | var l = MAP.get("a"); l.add("b"); | return MAP.toString();
+            Model.MAP | static final Map<String, String> MAP = new HashMap<>(); static void fill(Map<String, String> m) { m.put("a", "b"); } | fill(MAP); | return MAP.get("a");
+            Model.MAP | static final Map<String, String> MAP = new HashMap<>(), VIEW = Collections.unmodifiableMap(MAP); | MAP.clear(); | return VIEW.get("a");
+            Model.MAP | static final Map<String, String> MAP = new HashMap<>(); static final Function<String, String> G = MAP::get; | MAP.clear(); | return G.apply("a");
+            Model.MAP | static final Map<String, String> MAP = new HashMap<>(); static class Plugin { static { MAP.put("a", "b"); } } | new Plugin(); | return MAP.get("a");
+            Model.X | static final double[] X = new double[2]; | X[0] = 1; | return X[0];
+            Model.X | static final double[][] X = new double[2][2]; | for (double[] row : X) Arrays.fill(row, 1); | return X[0][0];
+            Model.X | static final double[] X = new double[2]; | System.arraycopy(new double[2], 0, X, 0, 2); | return X.clone();
+            Model.X | static final List<int[]> X = List.of(new int[1]); | X.forEach(row -> row[0] = 1); | return X.get(0)[0];
+            Model.X | static final AtomicLong X = new AtomicLong(); | X.set(4); | return X.get();
+            Model.X | static final Properties X = new Properties(); | X.load(System.in); | return X.getProperty("a");
+            C.ONE | static class C { static final C ONE = new C(); int n; static C get() { return ONE; } void set(int m) { n = m; } } | C.get().set(3); | return C.get().n;
+            E.rate | enum E { A; double rate; } | E.valueOf(args[0]).rate = 1; | return E.A.rate;
+            property rate | '' | System.setProperty("rate", "2"); | return Integer.getInteger("rate");
+            property rate | '' | System.getProperties().load(System.in); | return System.getProperty("rate");
+            default locale | '' | Locale.setDefault(Locale.GERMANY); | return String.format("%f", 1.5);
+            """)
+    void stateThatMainChangesIsRefused(String named, String members, String main, String body) throws Exception {
+        assertThatThrownBy(function(members, main, body)::identity)
+                .isInstanceOf(KnotworkException.class)
+                .hasMessageStartingWith("Model.f() reads")
+                .hasMessageContaining(named);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            static double rate = 2; | System.out.println(rate); | return rate;
+            static double other, rate = 2; | other = 3; | return rate;
+            static int[] table; static int[] table() { if (table == null) table = new int[3]; return table; } | '' | return table()[0];
+            static int[] table; static int[] table() { if (table == null) table = new int[3]; return table; } | table(); | return table()[0];
+            static final Map<Integer, Integer> MEMO = new ConcurrentHashMap<>(); static int g(int i) { return MEMO.computeIfAbsent(i, k -> k); } | g(1); | return g(2);
+            static final Map<Integer, Integer> MEMO = new HashMap<>(); @Knot static int g() { MEMO.put(1, 1); return 1; } | g(); | return MEMO.getOrDefault(1, 1);
+            static int calls; | calls = 0; System.out.println(calls); | calls++; return 1;
+            static final AtomicLong CALLS = new AtomicLong(); | System.out.println(CALLS.get()); | return CALLS.incrementAndGet();
+            static final AtomicLong CALLS = new AtomicLong(); | CALLS.set(0); | CALLS.incrementAndGet(); return 1;
+            static final java.util.logging.Logger LOG = java.util.logging.Logger.getLogger("m"); | LOG.setLevel(null); | LOG.info("f"); return 1;
+            static final double[] X = {1}; | for (double x : X) {} double[] mine = X.clone(); mine[0] = 2; Arrays.sort(mine); | return X[0];
+            static final List<String> X = List.of("a"); | var mine = new ArrayList<>(X); mine.add("b"); X.get(0).replace('a', 'b'); | return X;
+            static final java.math.BigDecimal X = java.math.BigDecimal.ONE; | X.add(X); | return X;
+            static final Map<String, String> MAP = new HashMap<>(); static void defaults() { MAP.put("a", "b"); } static { defaults(); } | '' | return MAP.get("a");
+            static final List<String> SEEN = new ArrayList<>(); static final int N = SEEN.size(); | SEEN.add("a"); | return N;
+            static class C { int rate = 1, runs; } static final C ONE = new C(); | ONE.runs++; | return ONE.rate;
+            enum E { A(1); final int[] w; E(int n) { w = new int[] {n}; w[0]++; } } | E.values()[0] = null; | return E.values()[0].w[0];
+            '' | System.setProperty("other", "2"); Locale.setDefault(Locale.ROOT); | return System.getProperty("rate", "%d".formatted(1));
+            """)
+    void soundProgramsAreNotRefused(String members, String main, String body) throws Exception {
+        assertThat(function(members, main, body).identity()).isNotNull();
+    }
+
+    @Test
+    void aClientsLambdaIsRefusedWhenItRuns() {
+        Routine lambda = Sample.of("""
+                        static int rate;
+                        @Knot static int f(int rate) { return rate; }
+                        static void main() { rate = 2; IntSupplier sent = () -> f(rate); }""").load(new Recorder()).routine("Model.lambda$main$0()I");
+        assertThatThrownBy(() -> lambda.runBody(new Object[0]))
+                .hasMessageStartingWith("a lambda in Model.main reads the field Model.rate, and Model.main() can");
+    }
+
+    @Test
+    void aLibrarysSetterCountsOnlyIfTheProgramCallsIt() throws Exception {
+        Sample library = Sample.compile("""
+                package org.other; public class Model {
+                    static int scale = 1;
+                    public static void precision(int digits) { setScale(digits); }
+                    static void setScale(int digits) { scale = digits; }
+                    public static int round(int n) { return n / scale; }
+                }""");
+        String program = "@Knot static int f() { return org.other.Model.round(5); } static void main() { %s }";
+        assertThat(library.linkedTo(program.formatted("")).routine("f").identity())
+                .isNotNull();
+        assertThatThrownBy(library.linkedTo(program.formatted("org.other.Model.precision(2);"))
+                        .routine("f")::identity)
+                .hasMessageContaining("Model.scale");
+    }
+}
