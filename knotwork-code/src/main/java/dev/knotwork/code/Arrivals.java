@@ -17,6 +17,10 @@ final class Arrivals {
     private static final Set<String> CONTAINERS =
             Set.of("java/util/Optional", "java/lang/Iterable", "dev/knotwork/Ref", "java/util/Map$Entry");
 
+    /** Any other container can bring a comparator with it. */
+    private static final Set<String> NEVER_SORTED =
+            Set.of("java/util/List", "java/util/ArrayList", "java/util/Optional", "dev/knotwork/Ref");
+
     private final Catalog catalog;
     private final Classes classes;
     private final Reach reach;
@@ -83,22 +87,31 @@ final class Arrivals {
                 || ancestors.contains("java/util/Collection")
                 || ancestors.contains("java/util/Map")) {
             addAnything(incoming && !hasArguments);
-            // A record, or a type with a codec, can be a collection too.
-            for (String subtype : incoming ? catalog.subtypes(name) : Set.<String>of()) {
-                if (classes.isBundled(subtype) && isValue(subtype)) {
-                    addValue(subtype, true, false);
-                }
+            if (incoming) {
+                addSubtypes(name); // A record, or a type with a codec, can be a collection too.
+            }
+            if (incoming && !NEVER_SORTED.contains(name)) {
+                addSubtypes("java/util/Comparator");
             }
         } else {
             boolean closed = classes.header(name).is(ClassFile.ACC_FINAL)
                     || ancestors.contains("java/lang/Number")
                     || name.equals("java/time/ZoneId");
+            if (incoming && closed) {
+                addSubtypes(name);
+            }
             addAnything(incoming && !closed);
         }
     }
 
+    private void addSubtypes(String name) {
+        if (seen.add(name)) {
+            catalog.subtypes(name).forEach(subtype -> addValue(subtype, true, false));
+        }
+    }
+
     private void addValue(String name, boolean incoming, boolean bound) {
-        if (!isValue(name)) {
+        if (!classes.isBundled(name) || !isValue(name)) {
             return;
         }
         reach.instantiate(name);

@@ -3,6 +3,8 @@ package dev.knotwork.code;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.classfile.Annotation;
+import java.lang.classfile.AttributedElement;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
@@ -17,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The classes that a bundle's code can name, read without loading them. Names are internal: {@code com/acme/Model}. */
@@ -67,10 +70,13 @@ final class Classes {
                 .toList();
     }
 
+    static Stream<Annotation> annotations(AttributedElement element) {
+        return element.findAttribute(Attributes.runtimeVisibleAnnotations()).stream()
+                .flatMap(attribute -> attribute.annotations().stream());
+    }
+
     static boolean isKnot(MethodModel method) {
-        return method.findAttribute(Attributes.runtimeVisibleAnnotations()).stream()
-                .flatMap(attribute -> attribute.annotations().stream())
-                .anyMatch(annotation -> annotation.className().equalsString(KNOT));
+        return annotations(method).anyMatch(annotation -> annotation.className().equalsString(KNOT));
     }
 
     Set<String> bundled() {

@@ -48,7 +48,7 @@ final class Shapes {
         }
         components().forEach(component -> digest.add(component.name(), component.descriptor()));
         model.findAttribute(Attributes.permittedSubclasses())
-                .ifPresent(sealed -> sealed.permittedSubclasses().forEach(type -> digest.add(type.name())));
+                .ifPresent(closed -> closed.permittedSubclasses().forEach(type -> digest.add(type.name())));
         return digest.finish();
     }
 
@@ -66,8 +66,7 @@ final class Shapes {
 
     /** The class that its own {@code @UseCodec} names. */
     Optional<String> codec() {
-        return model.findAttribute(Attributes.runtimeVisibleAnnotations()).stream()
-                .flatMap(attribute -> attribute.annotations().stream())
+        return Classes.annotations(model)
                 .filter(annotation -> annotation.className().equalsString(Classes.USE_CODEC))
                 .flatMap(annotation -> annotation.elements().stream())
                 .flatMap(element -> element.value() instanceof AnnotationValue.OfClass codec

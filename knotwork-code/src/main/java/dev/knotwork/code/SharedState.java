@@ -2,6 +2,7 @@ package dev.knotwork.code;
 
 import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
 
+import java.lang.classfile.ClassModel;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
 import java.lang.reflect.AccessFlag;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +22,11 @@ import org.jspecify.annotations.Nullable;
  * reaches, with all that those call.
  */
 final class SharedState {
+    /** @param by a method, or an annotation with no member's name */
     private record Change(Member by, Effects.Write write) {}
+
+    /** The annotations by which command-line parsers and containers set a field. */
+    private static final Pattern INJECTED = Pattern.compile(".*[/$](Option|Parameters?|Argument|Inject);");
 
     private final Catalog catalog;
     private final Classes classes;
@@ -99,18 +105,60 @@ final class SharedState {
                 }
                 Effects effects = summaries.of(method);
                 aliases.addAll(effects.aliases);
+                surveyReflection(method);
                 for (Effects.Write write : effects.writes) {
                     Origin.Root root = write.target().root();
                     boolean initial = by.name().equals(CLASS_INIT_NAME)
                             && root instanceof Origin.Field(Member field)
                             && field.owner().equals(type);
                     if (!initial && !(root instanceof Origin.Parameter)) {
-                        changes.computeIfAbsent(root, _ -> new ArrayList<>()).add(new Change(by, write));
+                        add(new Change(by, write));
                     }
                 }
             }
+            for (FieldModel field : assignable(type)) {
+                Classes.annotations(field)
+                        .filter(annotation ->
+                                INJECTED.matcher(annotation.className()).matches())
+                        .forEach(annotation -> assigned(
+                                field,
+                                new Member(
+                                        Classes.namedIn(annotation.className().stringValue())
+                                                .getFirst(),
+                                        "",
+                                        "")));
+            }
         }
         surveyed = true;
+    }
+
+    /** A method that sets fields by reflection is taken to set those of the classes that it names. */
+    private void surveyReflection(MethodModel method) {
+        Facts facts = catalog.facts(method);
+        if (facts.virtual.stream()
+                .anyMatch(call -> call.owner().equals("java/lang/reflect/Field")
+                        && call.name().matches("set(?!Accessible).*"))) {
+            facts.types.forEach(type -> assignable(type).forEach(field -> assigned(field, Member.of(method))));
+        }
+    }
+
+    private List<FieldModel> assignable(String type) {
+        ClassModel model = classes.isBundled(type) ? classes.model(type) : null;
+        return model == null
+                ? List.of()
+                : model.fields().stream()
+                        .filter(field -> field.flags().has(AccessFlag.STATIC)
+                                && !field.flags().has(AccessFlag.FINAL))
+                        .toList();
+    }
+
+    private void assigned(FieldModel field, Member by) {
+        add(new Change(by, new Effects.Write(new Origin.Part(new Origin.Field(Member.of(field)), null), true, null)));
+    }
+
+    private void add(Change change) {
+        changes.computeIfAbsent(change.write().target().root(), _ -> new ArrayList<>())
+                .add(change);
     }
 
     /** The changes to this state, under its own name or another. */
@@ -185,7 +233,8 @@ final class SharedState {
         String label = method.label();
         return method.name().startsWith("lambda$")
                 ? "a lambda in " + label.replaceFirst("lambda\\$([^$]*).*", "$1")
-                : label.replaceFirst("(.*)\\.<clinit>.*", "the initializer of $1");
+                : label.replaceFirst("(.*)\\.<clinit>.*", "the initializer of $1")
+                        .replaceFirst("(.*)\\.$", "@$1");
     }
 
     private static String describe(Origin.Root root) {

@@ -134,10 +134,18 @@ record Sample(Map<String, byte[]> files) {
 
     /** What {@code Model.test()} gives in plain Java. */
     Object plain() throws Throwable {
+        return inPlainJava(Sample::test);
+    }
+
+    interface Use {
+        Object of(ClassLoader loader) throws Throwable;
+    }
+
+    Object inPlainJava(Use use) throws Throwable {
         Path jar = writeJar(Files.createTempFile("sample", ".jar"), 0);
         try (URLClassLoader loader = new URLClassLoader(new URL[] {jar.toUri().toURL()})) {
             loader.setDefaultAssertionStatus(false);
-            return test(loader);
+            return use.of(loader);
         } finally {
             Files.delete(jar);
         }

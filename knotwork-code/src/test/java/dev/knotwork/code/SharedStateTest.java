@@ -23,6 +23,8 @@ class SharedStateTest {
             Model.rate | static double rate; static class Late { static final double TWICE = 2 * rate; } | rate = 2; | return Late.TWICE;
             Model.rate | static double rate; static final DoubleSupplier S = () -> rate; | rate = 2; | return S.getAsDouble();
             Model.rate | static double rate; @Knot static double g() { return rate; } | new Thread(() -> rate = 2).start(); | return g();
+            Model.rate | static double rate; | Model.class.getDeclaredField("rate").setDouble(null, 2); | return rate;
+            and @Option can | @java.lang.annotation.Retention(java.lang.annotation.RetentionPolicy.RUNTIME) @interface Option {} @Option static double rate; | '' | return rate;
             Model.n | static int n; | n++; | return n++;
             Model.MAP | static final Map<String, String> MAP = new HashMap<>(); | MAP.put("a", "b"); | return MAP.get("a");
             Model.MAP | static final Map<String, String> MAP = new HashMap<>(); | Map.of("a", "b").forEach(MAP::put); | return MAP.size();

@@ -1,0 +1,78 @@
+package dev.knotwork.code;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.knotwork.values.Key;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class IdentityTest {
+    private static final String MODEL = """
+            class Model {
+                record Position(String currency, double notional) {}
+                record Curve(List<Double> points) {}
+                enum Basis { ACTUAL }
+                @Knot static double value(Position p) { return p.notional() * 2; }
+                @Knot static Curve curve(String currency, Basis basis, List<Position> held, java.time.LocalDate day) {
+                    int years = held.size();
+                    assert years >= 0;
+                    return new Curve(Knotwork.map(List.of(1, 2), n -> Math.exp(n * years + currency.length())));
+                }
+                public static void main(String[] args) { System.out.println("one"); }
+            }""";
+
+    private static Key identity(Sample sample, String function) throws Exception {
+        return sample.routine(function).identity();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            p.notional() * 2       | p.notional() * 3
+            p.notional() * 2       | Stream.of(p).mapToDouble(q -> q.notional()).sum()
+            enum Basis             | static Curve earlier() { Runnable r = () -> {}; return null; } enum Basis
+            enum Basis             | record Report(int pages) {} enum Basis
+            years                  | term
+            int years              | /* a comment */ int years
+            "one"                  | "two"
+            """)
+    void anEditElsewhereKeepsTheIdentity(String before, String after) throws Exception {
+        Sample edited = Sample.compile("\n\n" + MODEL.replace(before, after)).with("notes.txt", "new");
+        assertThat(identity(edited, "curve")).isEqualTo(identity(Sample.compile(MODEL), "curve"));
+    }
+
+    @Test
+    void theConstantPoolsLayoutDoesNotCount() throws Exception {
+        StringBuilder crowd = new StringBuilder("static String[] many() { return new String[] {");
+        for (int i = 0; i < 300; i++) {
+            crowd.append('"').append(i).append("\",");
+        }
+        String function = "@Knot static String f() { return \"text\"; }";
+        assertThat(identity(Sample.of(crowd + "}; }" + function), "f")).isEqualTo(identity(Sample.of(function), "f"));
+    }
+
+    @Test
+    void reflectionCoversAllCodeButNoComments() throws Exception {
+        String model =
+                "@Knot static Object f() { int %s = 1; return Model.class.getMethods().length; } int g() { return %d; }";
+        Key first = identity(Sample.of(model.formatted("a", 1)), "f");
+        assertThat(identity(Sample.of("\n\n" + model.formatted("b", 1)), "f")).isEqualTo(first);
+        assertThat(identity(Sample.of(model.formatted("a", 2)), "f")).isNotEqualTo(first);
+    }
+
+    @Test
+    void aCodecCountsHoweverItIsRegistered() throws Exception {
+        String model = """
+                static class Money { long cents; }
+                public static class Cents implements Codec<Money, Long> {
+                    public Long encode(Money money) { return money.cents; }
+                    public Money decode(Long cents) { Money money = new Money(); money.cents = cents * %d; return money; }
+                }
+                @Knot static long f(Money money) { return money.cents; }""";
+        String services = "META-INF/services/dev.knotwork.Codec";
+        assertThat(identity(Sample.of(model.formatted(1)).with(services, "Model$Cents # money"), "f"))
+                .isNotEqualTo(identity(Sample.of(model.formatted(2)).with(services, "Model$Cents # money"), "f"));
+        assertThat(identity(Sample.of("@UseCodec(Cents.class) " + model.formatted(1)), "f"))
+                .isNotEqualTo(identity(Sample.of("@UseCodec(Cents.class) " + model.formatted(2)), "f"));
+    }
+}
