@@ -2,8 +2,8 @@ package dev.knotwork.cli;
 
 import dev.knotwork.Fork;
 import dev.knotwork.client.Call;
+import dev.knotwork.client.CallStream;
 import dev.knotwork.client.Session;
-import dev.knotwork.client.Window;
 import dev.knotwork.code.Dispatcher;
 import dev.knotwork.code.Routine;
 import java.util.ArrayList;
@@ -24,7 +24,7 @@ final class MainDispatcher implements Dispatcher {
     private static final int LEAST_EXPECTED = 100;
 
     private final Session session;
-    private final Window window;
+    private final CallStream stream;
     private final @Nullable Verifier verifier;
     private final BiConsumer<Integer, Boolean> exit;
     private final Semaphore mapThreads = new Semaphore(MOST_THREADS);
@@ -49,7 +49,7 @@ final class MainDispatcher implements Dispatcher {
             Runnable beforeCall,
             BiConsumer<Integer, Boolean> exit) {
         this.session = session;
-        this.window = new Window(session, patient);
+        this.stream = session.stream(patient);
         this.verifier = verifier;
         this.beforeCall = beforeCall;
         this.exit = exit;
@@ -68,7 +68,7 @@ final class MainDispatcher implements Dispatcher {
     Sent send(Routine function, @Nullable Object[] arguments) {
         beforeCall.run();
         Call call = new Call(function.bundle(), function.name(), function.signature(), arguments);
-        window.send(call);
+        stream.send(call);
         return new Sent(call, verifier == null ? null : verifier.sample(function, call));
     }
 

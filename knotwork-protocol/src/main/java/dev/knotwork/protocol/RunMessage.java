@@ -29,6 +29,9 @@ public sealed interface RunMessage extends Message {
     /** Down: the job is on a majority's disks, and will finish. */
     record Accepted(long run, long job) implements RunMessage {}
 
+    /** Down, as a job is taken in: how much the run may have unfinished just now before its next job is refused. */
+    record Allowance(long run, long calls, long bytes) implements RunMessage {}
+
     /** Down: the job was not accepted, because the cluster is overloaded or short of disk. */
     record Refused(long run, long job, String reason) implements RunMessage {}
 

@@ -1,6 +1,5 @@
 package dev.knotwork.client;
 
-import dev.knotwork.BusyException;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
@@ -19,11 +18,9 @@ public final class Call {
     private final CompletableFuture<@Nullable Void> accepted = new CompletableFuture<>();
     private final CompletableFuture<byte[]> outcome = new CompletableFuture<>();
 
-    /** When the cluster is busy it waits and tries again, where another call would get a {@link BusyException}. */
-    boolean patient;
-
+    /** Null for a call on its own. */
     @Nullable
-    Window window;
+    CallStream stream;
 
     /** When the loop first saw it. */
     long since;
@@ -85,28 +82,32 @@ public final class Call {
         return bytes() + 100 + (outcome.state() == Future.State.SUCCESS ? outcome.resultNow().length : 0);
     }
 
+    boolean isPatient() {
+        return stream != null && stream.patient;
+    }
+
     /** A stream that has begun counts as accepted, so that a pause in the cluster does not end a night's run. */
     boolean outlastsOutage() {
-        return patient && window != null && window.hasBegun();
+        return stream != null && stream.patient && stream.begun;
     }
 
     void accept() {
         accepted.complete(null);
-        if (window != null) {
-            window.accepted();
+        if (stream != null && !stream.begun) {
+            stream.begun = true;
         }
     }
 
     void answer(byte[] bytes) {
-        if (outcome.complete(bytes) && window != null) {
-            window.finished(this);
+        if (outcome.complete(bytes) && stream != null) {
+            stream.window.leave(this);
         }
     }
 
     void fail(KnotworkException why) {
         accepted.completeExceptionally(why);
-        if (outcome.completeExceptionally(why) && window != null) {
-            window.finished(this);
+        if (outcome.completeExceptionally(why) && stream != null) {
+            stream.window.leave(this);
         }
     }
 }

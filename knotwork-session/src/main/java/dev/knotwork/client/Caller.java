@@ -60,7 +60,7 @@ public final class Caller {
         if (items instanceof Collection<?> collection) {
             session.expect(collection.size());
         }
-        Window window = new Window(session, patient);
+        CallStream stream = session.stream(patient);
         Deque<Sent<T>> sent = new ArrayDeque<>();
         for (T item : items) {
             Call call;
@@ -72,9 +72,9 @@ public final class Caller {
                 throw unsendable;
             }
             do {
-                deliver(sent, window.mostHeld(), results);
-            } while (!window.awaitRoom());
-            window.send(call);
+                deliver(sent, stream.window.mostHeld(), results);
+            } while (!stream.window.awaitRoom());
+            stream.send(call);
             sent.add(new Sent<>(item, call));
         }
         deliver(sent, 0, results);

@@ -39,6 +39,9 @@ final class Jobs {
 
         boolean unreplied;
 
+        /** It was refused although it may have been accepted, and must be sent again. */
+        boolean rebuffed;
+
         Job(long id) {
             this.id = id;
         }
@@ -62,7 +65,7 @@ final class Jobs {
     }
 
     void add(Call call) {
-        (call.patient ? patient : eager).add(call);
+        (call.isPatient() ? patient : eager).add(call);
     }
 
     boolean isEmpty() {
@@ -88,6 +91,8 @@ final class Jobs {
         if (job == null) {
             return null;
         }
+        replied(job);
+        job.rebuffed = false;
         job.unreplied = true;
         unreplied++;
         // A leader forgets a job once it has finished, and might then refuse it. So one in doubt is not open to
@@ -129,6 +134,15 @@ final class Jobs {
         toRepeat.addAll(open.values());
     }
 
+    void repeatRebuffed() {
+        for (Job job : open.values()) {
+            if (job.rebuffed) {
+                job.rebuffed = false;
+                toRepeat.add(job);
+            }
+        }
+    }
+
     void accepted(long id) {
         Job job = open.get(id);
         if (job != null) {
@@ -142,7 +156,7 @@ final class Jobs {
             job.accepted = true;
             for (Call call : job.calls) {
                 if (call != null) {
-                    backoff = call.patient ? 0 : backoff;
+                    backoff = call.isPatient() ? 0 : backoff;
                     call.accept();
                 }
             }
@@ -152,16 +166,20 @@ final class Jobs {
     /** Returns whether calls now wait to try again. */
     boolean refused(long id, String reason, long now) {
         Job job = open.get(id);
-        if (job == null || job.accepted || job.inDoubt) {
-            // This answers the first sending, and the repeat has a reply of its own to come.
+        if (job == null) {
             return false;
         }
         replied(job);
+        if (job.accepted || job.inDoubt) {
+            // This may answer an earlier sending, or come from a leader with no memory left. It settles nothing.
+            job.rebuffed = true;
+            return false;
+        }
         open.remove(id);
         BusyException busy = new BusyException("The cluster is busy, and did not accept the call: " + reason);
         boolean waiting = false;
         for (Call call : job.calls.reversed()) {
-            if (call != null && call.patient) {
+            if (call != null && call.isPatient()) {
                 patient.addFirst(call);
                 waiting = true;
             } else if (call != null) {

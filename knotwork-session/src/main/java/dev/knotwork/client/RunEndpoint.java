@@ -46,6 +46,7 @@ public final class RunEndpoint implements Endpoint {
     private final Uplink uplink;
     private final Chunks chunks;
     private final Jobs jobs;
+    private final Window window = new Window();
     private final Transfers transfers;
     private final Questions questions;
     private final CompletableFuture<@Nullable Void> connected = new CompletableFuture<>();
@@ -95,8 +96,7 @@ public final class RunEndpoint implements Endpoint {
     }
 
     /** Any thread. */
-    public void submit(Call call, boolean patient) {
-        call.patient = patient;
+    public void submit(Call call) {
         arrivals.add(call);
         KnotworkException why = ended;
         if (why != null) {
@@ -104,6 +104,11 @@ public final class RunEndpoint implements Endpoint {
         } else if (!waking.get() && waking.compareAndSet(false, true)) {
             loop.execute(() -> waking.set(false));
         }
+    }
+
+    /** Any thread. */
+    public CallStream stream(boolean patient) {
+        return new CallStream(this, window, patient);
     }
 
     /** Any thread. */
@@ -214,9 +219,10 @@ public final class RunEndpoint implements Endpoint {
                 long now = heardLeader();
                 if (jobs.refused(refused.job(), refused.reason(), now) && now >= nextBusyNotice) {
                     nextBusyNotice = now + BUSY_NOTICE_NANOS;
-                    notices.accept("The cluster is busy: " + refused.reason() + " Waiting to try again.");
+                    notices.accept("The cluster is busy: " + refused.reason() + ". Waiting to try again.");
                 }
             }
+            case RunMessage.Allowance allowance -> window.allow(allowance.calls(), allowance.bytes());
             case RunMessage.Resync _ -> repeat();
             case RunMessage.Unavailable unavailable -> beginOutage(unavailable.reason());
             case RunMessage.Cancel _ -> end(cancelled());
@@ -256,12 +262,12 @@ public final class RunEndpoint implements Endpoint {
             announced = true;
             announce();
         }
-        for (RunMessage.Submit job; uplink.isOpen() && (job = jobs.next(now)) != null; ) {
-            uplink.send(job, 0);
-        }
         if (now >= nextSweep) {
             nextSweep = now + SWEEP_NANOS;
             sweep(now);
+        }
+        for (RunMessage.Submit job; uplink.isOpen() && (job = jobs.next(now)) != null; ) {
+            uplink.send(job, 0);
         }
         return Math.min(Math.min(nextSweep, jobs.wakeAt(now)), uplink.tick(now));
     }
@@ -272,6 +278,7 @@ public final class RunEndpoint implements Endpoint {
         questions.failAskedBy(overdue, unavailable());
         questions.repeatStale(now);
         chunks.expire(now);
+        jobs.repeatRebuffed();
         if (shardHeardAt <= overdue) {
             transfers.failBegunBy(overdue, unavailable() + " The call was not accepted.");
         }

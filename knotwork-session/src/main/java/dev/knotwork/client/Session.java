@@ -89,13 +89,14 @@ public final class Session implements AutoCloseable {
         return endpoint.chunks();
     }
 
-    /** Sends one call, which a busy cluster refuses. A {@link Window} sends many. */
+    /** Sends one call, which a busy cluster refuses. */
     public void submit(Call call) {
-        submit(call, false);
+        endpoint.submit(call);
     }
 
-    void submit(Call call, boolean patient) {
-        endpoint.submit(call, patient);
+    /** @param patient whether its calls wait and try again when the cluster is busy */
+    public CallStream stream(boolean patient) {
+        return endpoint.stream(patient);
     }
 
     /** Adds to the calls that the run means to make, from which the cluster shows its progress. */

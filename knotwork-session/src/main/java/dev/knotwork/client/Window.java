@@ -4,41 +4,38 @@ import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
- * Paces a stream of calls: enough are unanswered to fill a large cluster, and few enough that their answers fit in
- * memory. Once full it stays shut until a whole job's worth has been answered, because each job costs a Raft entry.
+ * Paces a run. It keeps half as much unanswered as the cluster allows, which fills the workers and leaves a margin for
+ * the allowance to fall, and no more than can be answered into memory. Once full it stays shut until an eighth has
+ * been answered, so that calls leave in large jobs: each job costs a Raft entry.
  */
-public final class Window {
-    static final int MOST_CALLS = 65_536;
+final class Window {
+    private static final int MOST_CALLS = 65_536;
 
-    /** The most that a stream keeps for calls in flight, and again for answers that wait for an earlier one. */
+    /** The most memory for calls in flight, and again for answers that wait for an earlier one. */
     private static final long MOST_BYTES =
             Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 8);
 
-    /** Until an answer shows how large they are. */
-    private static final int FIRST_CALLS = 8192;
-
+    private static final double REOPEN_AT = 7.0 / 8;
     private static final long MOMENT_NANOS = 20_000_000;
 
-    private final Session session;
-    private final boolean patient;
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition reopened = lock.newCondition();
+
+    // Until the cluster has said, these are less than any allows.
+    private long allowedCalls = 256;
+    private long allowedBytes = 1 << 20;
+
     private int unanswered;
     private long unansweredBytes;
-    private long answers;
-    private long answerBytes;
+
+    /** The memory that recent calls took, once answered. */
+    private double meanBytes;
+
     private volatile boolean shut;
     private volatile long mostHeld = MOST_CALLS;
-    private volatile boolean begun;
 
-    /** @param patient whether calls wait and try again when the cluster is busy */
-    public Window(Session session, boolean patient) {
-        this.session = session;
-        this.patient = patient;
-    }
-
-    /** Submits a call, first waiting for room if there is none. */
-    public void send(Call call) {
+    /** Counts a call in, first waiting for room if there is none. */
+    void enter(Call call) {
         lock.lock();
         try {
             while (shut) {
@@ -52,11 +49,9 @@ public final class Window {
         } finally {
             lock.unlock();
         }
-        call.window = this;
-        session.submit(call, patient);
     }
 
-    /** Whether {@link #send} would not wait, after waiting a moment for that. */
+    /** Whether {@link #enter} would not wait, after waiting a moment for that. */
     boolean awaitRoom() {
         if (!shut) {
             return true;
@@ -79,36 +74,39 @@ public final class Window {
         return mostHeld;
     }
 
-    boolean hasBegun() {
-        return begun;
-    }
-
-    void accepted() {
-        if (!begun) {
-            begun = true;
-        }
-    }
-
-    void finished(Call call) {
+    void allow(long calls, long bytes) {
         lock.lock();
         try {
-            unanswered--;
-            unansweredBytes -= call.bytes();
-            answers++;
-            answerBytes += call.heldBytes();
-            mostHeld = (long) (2.0 * MOST_BYTES * answers / answerBytes);
-            if (shut && fullness() <= 15.0 / 16) {
-                shut = false;
-                reopened.signalAll();
-            }
+            allowedCalls = Math.clamp(calls / 2, 1, MOST_CALLS);
+            allowedBytes = Math.clamp(bytes / 2, 1, MOST_BYTES);
+            reopenIfRoomy();
         } finally {
             lock.unlock();
         }
     }
 
+    void leave(Call call) {
+        lock.lock();
+        try {
+            unanswered--;
+            unansweredBytes -= call.bytes();
+            meanBytes += (call.heldBytes() - meanBytes) / (meanBytes == 0 ? 1 : 256);
+            mostHeld = (long) (2.0 * MOST_BYTES / meanBytes);
+            reopenIfRoomy();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void reopenIfRoomy() {
+        if (shut && fullness() <= REOPEN_AT) {
+            shut = false;
+            reopened.signalAll();
+        }
+    }
+
     private double fullness() {
-        double expectedBytes = answers == 0 ? 0 : (double) unanswered * answerBytes / answers;
-        double ofCalls = (double) unanswered / (answers == 0 ? FIRST_CALLS : MOST_CALLS);
-        return Math.max(ofCalls, Math.max((double) unansweredBytes, expectedBytes) / MOST_BYTES);
+        double ofAllowance = Math.max((double) unanswered / allowedCalls, (double) unansweredBytes / allowedBytes);
+        return Math.max(ofAllowance, unanswered * meanBytes / MOST_BYTES);
     }
 }

@@ -13,6 +13,7 @@ import dev.knotwork.values.Signature;
 import dev.knotwork.values.Values;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** A client's endpoint with a clock and a hub that the test plays. Every call is of a function that echoes. */
 final class Bench implements Loop, Link {
@@ -46,12 +47,12 @@ final class Bench implements Loop, Link {
     }
 
     Call submit(String text) {
-        return submit(text, false);
+        return submit(text, endpoint::submit);
     }
 
-    Call submit(String text, boolean patient) {
+    Call submit(String text, Consumer<Call> sender) {
         Call call = call(text);
-        endpoint.submit(call, patient);
+        sender.accept(call);
         endpoint.tick(now);
         return call;
     }

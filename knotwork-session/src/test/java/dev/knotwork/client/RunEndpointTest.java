@@ -80,7 +80,7 @@ class RunEndpointTest {
 
     @Test
     void aPatientCallSaysThatItWaitsAndTriesAgain() {
-        Call call = bench.submit("a", true);
+        Call call = bench.submit("a", bench.endpoint.stream(true)::send);
         bench.receive(new Refused(RUN, bench.jobs().getFirst().job(), "too many calls"));
         assertThat(bench.jobs()).isEmpty();
         bench.pass(1);
@@ -100,6 +100,42 @@ class RunEndpointTest {
         assertThat(call.isDone()).isFalse();
         bench.answer(repeat);
         assertThat(call.result()).isEqualTo("a");
+    }
+
+    @Test
+    void aRepeatThatIsRefusedIsSentOnceMore() {
+        Call call = bench.submit("a");
+        bench.receive(new Accepted(RUN, bench.jobs().getFirst().job()));
+        bench.receive(new Resync(RUN));
+        bench.receive(new Refused(RUN, bench.jobs().getFirst().job(), "no memory"));
+        bench.pass(1);
+        assertThat(bench.jobs()).singleElement().satisfies(bench::answer);
+        assertThat(call.result()).isEqualTo("a");
+    }
+
+    @Test
+    void aStreamKeepsHalfOfItsAllowanceUnansweredAndResumesInBatches() {
+        CallStream stream = bench.endpoint.stream(true);
+        bench.receive(new RunMessage.Allowance(RUN, 160, 1 << 30));
+        IntStream.range(0, 80).forEach(i -> stream.send(bench.call("call " + i)));
+        bench.pass(1);
+        Submit job = bench.jobs().getFirst();
+        IntStream.range(0, 9).forEach(index -> bench.answer(job, index));
+        assertThat(stream.window.awaitRoom()).isFalse();
+        bench.answer(job, 9);
+        assertThat(stream.window.awaitRoom()).isTrue();
+    }
+
+    @Test
+    void aStreamThatHasBegunOutlastsAnOutage() {
+        CallStream begun = bench.endpoint.stream(true);
+        bench.submit("first", begun::send);
+        bench.answer(bench.jobs().getFirst());
+        Call second = bench.submit("second", begun::send);
+        Call other = bench.submit("other", bench.endpoint.stream(true)::send);
+        bench.pass(600);
+        assertThat(second.isDone()).isFalse();
+        assertThatThrownBy(other::result).hasMessageContaining("unavailable");
     }
 
     @Test
@@ -173,10 +209,11 @@ class RunEndpointTest {
             held.addAll(bench.jobs());
             Submit job = held.isEmpty() ? null : held.get(random.nextInt(held.size()));
             switch (job == null ? 0 : random.nextInt(8)) {
-                case 0, 1, 2 -> calls.add(bench.submit("call " + calls.size(), true));
+                case 0, 1, 2 -> calls.add(bench.submit("call " + calls.size(), bench.endpoint.stream(true)::send));
                 case 3, 4 -> bench.answer(job, random.nextInt(job.tasks().size()));
                 case 5 ->
-                    bench.receive(job.accepted() ? new Accepted(RUN, job.job()) : new Refused(RUN, job.job(), "full"));
+                    bench.receive(
+                            random.nextBoolean() ? new Accepted(RUN, job.job()) : new Refused(RUN, job.job(), "full"));
                 case 6 -> bench.receive(new Resync(RUN));
                 default -> {
                     held.clear();

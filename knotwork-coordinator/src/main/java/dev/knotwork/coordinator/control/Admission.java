@@ -1,5 +1,6 @@
 package dev.knotwork.coordinator.control;
 
+import dev.knotwork.protocol.RunMessage.Allowance;
 import dev.knotwork.protocol.RunMessage.Submit;
 import java.util.Optional;
 
@@ -46,6 +47,11 @@ final class Admission {
         return !hasRoom() || (!small && (crowded || full))
                 ? Optional.of("the cluster has " + cluster.calls() + " unfinished calls")
                 : Optional.empty();
+    }
+
+    /** The limits on one run, which a client that paces itself stays under. */
+    Allowance allowance(long id, Backlog run, Load load, long now) {
+        return new Allowance(id, limit(run, load, now), memoryBytes / 4);
     }
 
     /** Whether there is memory for any job at all. New jobs stop well short of this, which leaves room for repeats. */

@@ -223,6 +223,7 @@ final class RunBook {
             if (refusal.isPresent()) {
                 return refusal;
             }
+            run.tell(admission.allowance(run.id, run.backlog, load, now));
         }
         run.count(job, submit.accepted());
         run.add(job);
