@@ -82,6 +82,7 @@ class ContentTest {
         Ref<String> copy = trip.copy(ref);
         store.down = true;
         assertThatThrownBy(copy::get).hasMessage("the store is down");
+        assertThat(store.failedFetches).hasValue(1);
         store.down = false;
         assertThat(copy.get()).isEqualTo("content");
     }

@@ -16,6 +16,7 @@ final class MemoryStore implements ChunkStore {
     final AtomicInteger reads = new AtomicInteger();
     final AtomicInteger questions = new AtomicInteger();
     final AtomicInteger writes = new AtomicInteger();
+    final AtomicInteger failedFetches = new AtomicInteger();
     volatile boolean down;
 
     @Override
@@ -39,6 +40,11 @@ final class MemoryStore implements ChunkStore {
         writes.incrementAndGet();
         chunks.put(key, chunk);
         return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public void fetchFailed(Throwable failure) {
+        failedFetches.incrementAndGet();
     }
 
     private static <T> CompletableFuture<T> failed() {

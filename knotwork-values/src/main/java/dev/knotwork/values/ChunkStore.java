@@ -18,4 +18,10 @@ public interface ChunkStore {
 
     /** Completes when the chunk is durable. */
     CompletableFuture<?> write(Key key, byte[] chunk);
+
+    /**
+     * Told, on the thread that called it, that {@code Ref.get()} is about to throw. User code may catch that, and a
+     * fallback value must not be saved.
+     */
+    default void fetchFailed(Throwable failure) {}
 }

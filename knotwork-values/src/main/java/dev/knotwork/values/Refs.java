@@ -2,6 +2,7 @@ package dev.knotwork.values;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.knotwork.KnotworkException;
 import dev.knotwork.Ref;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -115,7 +116,12 @@ final class Refs {
                 }
                 return content;
             } catch (RuntimeException e) {
-                throw Refusal.explain("Cannot read the content of a Ref", e);
+                KnotworkException failure = Refusal.explain("Cannot read the content of a Ref", e);
+                values.store.fetchFailed(failure);
+                throw failure;
+            } catch (Error e) {
+                values.store.fetchFailed(e);
+                throw e;
             } finally {
                 fetching.unlock();
             }

@@ -48,4 +48,12 @@ final class CachedChunks implements ChunkStore {
         }
         return cluster.write(key, chunk).thenRun(() -> durable.put(key, chunk));
     }
+
+    @Override
+    public void fetchFailed(Throwable failure) {
+        Strand strand = Strand.current();
+        if (strand != null) {
+            strand.tainted(failure);
+        }
+    }
 }
