@@ -44,6 +44,7 @@
               <artifactSet>
                 <excludes>
                   <exclude>dev.knotwork:knotwork-api</exclude>
+                  <exclude>io.netty:netty-transport-native-epoll</exclude>
                   <exclude>org.jspecify:*</exclude>
                   <exclude>com.google.errorprone:*</exclude>
                 </excludes>

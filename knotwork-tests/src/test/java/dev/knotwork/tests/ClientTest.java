@@ -1,0 +1,216 @@
+package dev.knotwork.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.knotwork.Cluster;
+import dev.knotwork.Knot;
+import dev.knotwork.KnotworkException;
+import dev.knotwork.Ref;
+import dev.knotwork.net.Credentials;
+import dev.knotwork.protocol.Status;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code Cluster}, and the commands that make and follow runs. */
+class ClientTest {
+    private static TestCluster cluster;
+    private static Cluster client;
+    private static UserProgram habits;
+
+    record Point(int x, List<String> tags) {}
+
+    static final class Missing extends IOException {
+        private static final long serialVersionUID = 1;
+
+        Missing(String message) {
+            super(message);
+        }
+    }
+
+    static final class Functions {
+        @Knot
+        static long twice(long number) {
+            return 2 * number;
+        }
+
+        @Knot
+        static Point moved(Point point) {
+            if (point.x() < 0) {
+                throw new IllegalArgumentException("at " + point.x());
+            }
+            return new Point(point.x() + 1, point.tags());
+        }
+
+        @Knot
+        static Ref<double[]> zeros(int count) {
+            return Ref.of(new double[count]);
+        }
+
+        @Knot
+        static int find(String name) throws Missing {
+            throw new Missing(name);
+        }
+    }
+
+    @BeforeAll
+    static void start() throws IOException {
+        cluster = TestCluster.start("--coordinators", "1", "--workers", "1", "--slots", "2");
+        client = Cluster.connect(
+                cluster.local().address(), cluster.local().credentials().path());
+        habits = UserProgram.named("Habits");
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        client.close();
+        cluster.close();
+    }
+
+    @Test
+    void resultsAndExceptionsComeBackInTheCallersClasses() throws Exception {
+        Point point = new Point(1, List.of("a"));
+        assertThat(client.call(() -> Functions.moved(point))).isEqualTo(new Point(2, List.of("a")));
+        assertThat(client.submit(() -> Functions.twice(21)).get()).isEqualTo(42);
+        assertThat(client.call(() -> Functions.zeros(100_000)).get()).hasSize(100_000);
+        assertThatThrownBy(() -> client.call(() -> Functions.find("x")))
+                .isInstanceOf(Missing.class)
+                .hasMessage("x");
+    }
+
+    @Test
+    void mapKeepsOrderAndThrowsTheFirstFailure() {
+        List<Integer> items = IntStream.range(0, 20_000).boxed().toList();
+        assertThat(client.<Integer, Long, RuntimeException>map(items, Functions::twice))
+                .isEqualTo(items.stream().map(i -> 2L * i).toList());
+        assertThatThrownBy(() -> client.map(items, i -> Functions.moved(new Point(50 - i, List.of()))))
+                .hasMessage("at -1");
+    }
+
+    /** Sent with every item, the table would come to 20 GB. */
+    @Test
+    void aLargeCapturedValueIsSentOnce() {
+        long[] table = new Random(1).longs(250_000).toArray();
+        List<Long> seen = new ArrayList<>();
+        client.map(
+                IntStream.range(0, 10_000).boxed()::iterator, (Integer i) -> table[i], (_, value) -> seen.add(value));
+        assertThat(seen).isEqualTo(Arrays.stream(table, 0, 10_000).boxed().toList());
+    }
+
+    @Test
+    void aCallbackThatCallsAgainDoesNotHoldUpTheClient() throws Exception {
+        CompletableFuture<Long> chained =
+                client.submit(() -> Functions.twice(1)).thenApply(two -> client.call(() -> Functions.twice(two)));
+        assertThat(chained.get()).isEqualTo(4);
+    }
+
+    @Test
+    void anUnsupportedCaptureIsNamed() {
+        Thread thread = Thread.currentThread();
+        assertThatThrownBy(() -> client.call(() -> thread.getName()))
+                .isInstanceOf(KnotworkException.class)
+                .hasMessageContaining("java.lang.Thread");
+    }
+
+    @Test
+    void anotherClustersCredentialsAreRefused(@TempDir Path dir) {
+        Path strangers = Credentials.create(dir.resolve("credentials")).path();
+        assertThatThrownBy(() -> Cluster.connect(cluster.local().address(), strangers))
+                .isInstanceOf(KnotworkException.class)
+                .hasMessageContainingAll("refused", strangers.toString());
+    }
+
+    @Test
+    void branchesInMainGiveWhatPlainJavaGives() throws Exception {
+        Command.Result result =
+                cluster.knotwork("run", habits.jar(), "branches").await();
+        assertThat(result.output()).isEqualTo(habits.plainOutput("branches"));
+        assertThat(result.err()).contains("DUPLICATES", "Habits.square(long)");
+    }
+
+    @Test
+    void argumentsInputAndExitStatusPassThrough() throws Exception {
+        Command command = cluster.knotwork("run", habits.jar(), "echo", "--cluster", "-h", "--", "@x", "");
+        try (var input = command.process().getOutputStream()) {
+            input.write("typed".getBytes(StandardCharsets.UTF_8));
+        }
+        Command.Result result = command.await();
+        assertThat(result.out()).isEqualTo("[echo, --cluster, -h, --, @x, ]typed9\n");
+        assertThat(result.status()).isEqualTo(7);
+    }
+
+    @Test
+    void anUncaughtExceptionShowsTheChainOfCalls() throws Exception {
+        Command.Result result = cluster.knotwork("run", habits.jar(), "throw").await();
+        assertThat(result.status()).isEqualTo(1);
+        assertThat(result.err())
+                .containsSubsequence(
+                        "Exception in thread \"main\" java.lang.IllegalArgumentException: not 37",
+                        "picky(int) with 37",
+                        "outer(int) with 36",
+                        "Habits.main");
+    }
+
+    @Test
+    void verifyBlamesTheNestedFunctionThatIsImpure() throws Exception {
+        Command.Result result =
+                cluster.knotwork("run", "--verify", habits.jar(), "impure").await();
+        assertThat(result.status()).isEqualTo(3);
+        assertThat(result.err()).contains("Habits.process(int) is impure", "1 proved impure");
+    }
+
+    @Test
+    void callPrintsJsonAndLogsFindsWhatWasPrinted() throws Exception {
+        assertThat(cluster.knotwork("call", habits.jar(), "Habits.pair", "\"x\"", "-3")
+                        .await()
+                        .output())
+                .isEqualTo("{\"name\":\"x\",\"value\":9}\n");
+        String id = List.of(cluster.query(Status.Run[].class, "runs")).stream()
+                .filter(run -> run.name().endsWith("Habits.pair"))
+                .findAny()
+                .orElseThrow()
+                .id();
+        assertThat(cluster.knotwork("logs", id).await().output()).contains("pairing x");
+    }
+
+    @Test
+    void anInterruptCancelsTheRun() throws Exception {
+        assertThat(cluster.knotwork("attach", interrupted()).await().out()).contains("is cancelled");
+    }
+
+    @Test
+    void aDetachedRunGoesOnUntilItIsCancelled() throws Exception {
+        String id = interrupted("--detach");
+        assertThat(cluster.knotwork("runs").await().output()).containsPattern(id + " +detached");
+        assertThat(cluster.knotwork("cancel", id).await().output()).contains("is cancelled");
+    }
+
+    /** Starts a long run, signals it once its call is accepted, and returns its id. */
+    private static String interrupted(Object... options) throws Exception {
+        Command command = cluster.knotwork("run", options, habits.jar(), "sleep", 600);
+        String id = sleeping(cluster.awaitStatus(status -> !sleeping(status).isEmpty()))
+                .getFirst()
+                .id();
+        command.process().toHandle().destroy();
+        assertThat(command.await().err()).doesNotContain("Exception");
+        return id;
+    }
+
+    private static List<Status.Run> sleeping(Status status) {
+        return status.runs().stream()
+                .filter(run -> run.name().equals("app.jar") && run.state() == Status.State.RUNNING)
+                .filter(run -> run.accepted() > run.finished())
+                .toList();
+    }
+}
