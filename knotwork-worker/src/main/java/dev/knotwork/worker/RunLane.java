@@ -64,7 +64,7 @@ final class RunLane implements Lane {
         if (!listed) {
             slots.list(this);
         }
-        slots.wakeOne();
+        engine.queued();
     }
 
     @Nullable

@@ -49,6 +49,8 @@ final class SlotEngine implements Engine {
     private final AtomicBoolean woken = new AtomicBoolean();
     private final long incarnation = ThreadLocalRandom.current().nextLong();
     private final LongAdder executions = new LongAdder();
+    private @Nullable Thread schedulerThread;
+    private int queuedInTurn;
     private long choresAt;
     private boolean listening;
 
@@ -66,7 +68,7 @@ final class SlotEngine implements Engine {
     /** Waking the scheduler costs more than a short call, so news waits for its next turn while slots have work. */
     void post(News news, boolean urgent) {
         inbox.add(news);
-        if (urgent || slots.idle() > 0) {
+        if (urgent) {
             wakeScheduler();
         }
     }
@@ -79,6 +81,7 @@ final class SlotEngine implements Engine {
 
     @Override
     public void catchUp(long now) {
+        schedulerThread = Thread.currentThread();
         woken.set(false);
         for (News news; (news = inbox.poll()) != null; ) {
             news.tell(scheduler);
@@ -90,6 +93,23 @@ final class SlotEngine implements Engine {
             chunks.expire(now);
             heap.look();
         }
+    }
+
+    /** A strand was queued. A slot woken at once would drain the queue and sleep again for each strand of a turn. */
+    void queued() {
+        if (Thread.currentThread() == schedulerThread) {
+            queuedInTurn++;
+        } else {
+            slots.wakeOne();
+        }
+    }
+
+    @Override
+    public void dispatch() {
+        while (queuedInTurn > 0 && slots.wakeOne()) {
+            queuedInTurn--;
+        }
+        queuedInTurn = 0;
     }
 
     @Override

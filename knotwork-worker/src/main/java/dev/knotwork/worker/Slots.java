@@ -97,19 +97,17 @@ final class Slots {
         lanes = Stream.of(lanes).filter(lane -> lane.listed).toArray(RunLane[]::new);
     }
 
-    /** Called after queueing a strand. */
-    void wakeOne() {
+    /** Called after queueing a strand. Returns whether there was a slot to wake. */
+    boolean wakeOne() {
         if (idle.get() > 0) {
             for (int i = 0; i < regular; i++) {
                 if (slots[i].wake()) {
-                    return;
+                    return true;
                 }
             }
         }
         int reserve = stuck;
-        if (reserve >= regular && reserve < slots.length) {
-            slots[reserve].wake();
-        }
+        return reserve >= regular && reserve < slots.length && slots[reserve].wake();
     }
 
     private final class Slot {

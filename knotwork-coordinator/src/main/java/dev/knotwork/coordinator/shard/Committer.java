@@ -2,6 +2,7 @@ package dev.knotwork.coordinator.shard;
 
 import dev.knotwork.coordinator.member.Appends;
 import dev.knotwork.protocol.KeyMessage.Commit;
+import dev.knotwork.protocol.relay.Patience;
 import dev.knotwork.replication.Group;
 import dev.knotwork.store.Batch;
 import dev.knotwork.values.Key;
@@ -54,7 +55,7 @@ final class Committer {
 
     /** Someone with this much patience waits for a value that may be queued. */
     void hurry(long patience) {
-        this.patience = Math.min(this.patience, patience);
+        this.patience = Math.min(this.patience, Patience.ofWorkers(patience));
     }
 
     /** The size of all that is not yet applied. */

@@ -15,6 +15,11 @@ public final class Patience {
         return link.patience() / 4;
     }
 
+    /** The patience of the workers behind a hub that has this much. */
+    public static long ofWorkers(long hubPatience) {
+        return 4 * hubPatience;
+    }
+
     /** Sends a message down, in as much of a hurry as the node below is in. */
     public static void sendDown(Link link, Message message) {
         link.send(message, link.patience() / 2);

@@ -74,6 +74,10 @@ final class Backlog {
         group.counted = now;
     }
 
+    int deepest() {
+        return levels.isEmpty() ? 0 : levels.lastKey();
+    }
+
     boolean isEmpty() {
         return levels.isEmpty();
     }

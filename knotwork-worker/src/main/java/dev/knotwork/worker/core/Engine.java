@@ -16,6 +16,9 @@ public interface Engine {
     /** Passes on to the scheduler all that frames have done since the last time. Begins each of its turns. */
     void catchUp(long now);
 
+    /** Wakes slots for what the scheduler has queued. Ends each of its turns. */
+    void dispatch();
+
     int idleSlots();
 
     /** Whether every slot is in the middle of something long. */

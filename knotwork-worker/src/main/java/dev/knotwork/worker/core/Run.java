@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class Run {
     private static final int MOST_BYTES_GIVEN = 512 * 1024;
 
+    /** Down to this depth, chains are too short to matter to the budget. */
+    private static final int SHALLOW = 16;
+
     final long id;
     final Lane lane;
     final Window window;
@@ -34,6 +37,12 @@ final class Run {
     /** Steps that are ready, or expected from what this turn has queued. */
     private int expected;
 
+    /** The control leader has top-level calls to deal, so asking for more takes nothing from another worker. */
+    boolean dealing;
+
+    /** More work could be opened if the window were wider. */
+    private boolean plenty;
+
     private long usedBytes;
 
     /** A task takes some round trips to turn into work, so only so many may start in one. */
@@ -50,7 +59,7 @@ final class Run {
         lane = engine.lane(id);
         load = lane.load();
         window = new Window(engine.slots());
-        window.update(load, outbox, true);
+        window.update(load, outbox, true, false);
     }
 
     void use(long bytes) {
@@ -69,7 +78,7 @@ final class Run {
 
     void measure() {
         load = lane.load();
-        window.update(load, outbox, load.ready() < engine.idleSlots());
+        window.update(load, outbox, load.ready() < engine.idleSlots(), plenty);
         lane.setUrgent(window.patience == 0);
     }
 
@@ -86,19 +95,24 @@ final class Run {
         while (!tasks.isEmpty() && room(1) > 0 && recentTasks < window.sizeInTasks()) {
             start(tasks.remove());
         }
+        plenty = (dealing || backlog.queued > 0) && width(backlog.deepest()) >= window.size;
         if (load.ready() + load.running() + asking + committing == 0 && expected == load.blocked()) {
             backlog.deepestFirst(this::unblock);
         }
     }
 
+    /** How many more steps may be opened at a depth. */
+    private int room(int depth) {
+        return (int) Math.min(window.size, width(depth)) - asking - expected;
+    }
+
     /**
-     * How many more steps may be opened at a depth. A request may be the top of a chain as long again, so the room
+     * How wide a window the budget allows at a depth. A request may be the top of a chain as long again, so the window
      * narrows as memory runs out, and what is left goes to the deepest.
      */
-    private int room(int depth) {
+    private long width(int depth) {
         long free = budget.free(usedBytes);
-        long width = free <= 0 ? 0 : 1 + free / (2L * Frame.BYTES * Math.max(1, depth));
-        return (int) Math.min(window.size, width) - asking - expected;
+        return free <= 0 ? 0 : 1 + free / (2L * Frame.BYTES * Math.max(1, depth - SHALLOW));
     }
 
     private boolean fillFrom(Group group) {

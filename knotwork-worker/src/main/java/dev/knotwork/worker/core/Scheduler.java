@@ -146,7 +146,7 @@ public final class Scheduler implements Endpoint {
             if (trader == null) {
                 trader = new Trader(new Run(each.run(), engine, calls, outbox, budget), engine, outbox);
             }
-            trader.dealing = each.backlog();
+            trader.run.dealing = each.backlog();
             runs.put(each.run(), trader);
         }
         ended.values().forEach(trader -> trader.run.close());
@@ -176,6 +176,7 @@ public final class Scheduler implements Endpoint {
             anyBlocked |= trader.run.load.blocked() > 0;
         }
         stalls.rescueLockHolders(anyBlocked);
+        engine.dispatch();
         return Math.min(now + pause, uplink.tick(now));
     }
 

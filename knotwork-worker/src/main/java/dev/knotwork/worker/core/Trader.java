@@ -15,9 +15,6 @@ final class Trader {
     private final Engine engine;
     private final Outbox outbox;
 
-    /** The control leader has top-level calls to deal, so asking for more takes nothing from another worker. */
-    boolean dealing;
-
     private long receivedOnLink;
     private long receivedEver;
 
@@ -69,7 +66,7 @@ final class Trader {
         boolean idleChanged = want > 0 && isIdle() != toldIdle;
         if (want > 2 * toldWant
                 || (want == 0 && toldWant > 0)
-                || (!dealing && magnitude(spare(!barren)) != magnitude(toldSpare))
+                || (!run.dealing && magnitude(spare(!barren)) != magnitude(toldSpare))
                 || (idleChanged && outbox.now >= toldAt + IDLE_NEWS_NANOS)) {
             tell(run.window.patience);
             return false;
@@ -96,7 +93,7 @@ final class Trader {
 
     private int want() {
         boolean stuckHere = engine.isStuck() && run.load.running() > 0;
-        boolean isShort = dealing
+        boolean isShort = run.dealing
                 ? run.backlog.queued + run.backlog.untouched < run.window.size
                 : inHand() <= run.window.keep / 2 && (run.window.keep > 1 || run.load.running() == 0);
         if (engine.quarantine().isHere() || !run.hasMemory() || stuckHere || !(isShort || isIdle())) {

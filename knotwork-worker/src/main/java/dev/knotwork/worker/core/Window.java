@@ -5,7 +5,7 @@ package dev.knotwork.worker.core;
  * and no more, since a claim that sits in a queue stalls its waiters everywhere. All sizes are counts of steps.
  */
 final class Window {
-    /** With this much work in hand, the cost of a frame to the hub is lost in it. */
+    /** With this much work in hand for each slot, the cost of a frame to the hub is lost in it. */
     private static final long AMPLE_NANOS = 80_000_000;
 
     /** So it is with this many steps for each slot, however short they are. */
@@ -15,6 +15,9 @@ final class Window {
 
     /** A shorter wait costs more in timers than it saves. */
     private static final long LEAST_PATIENCE_NANOS = 200_000;
+
+    /** The least wait while more work is there for the taking, since a wider window then hides it. */
+    private static final long PLENTY_PATIENCE_NANOS = 4_000_000;
 
     /** The averages forget half of their past after this much work on each slot. */
     private static final long MEMORY_NANOS = 500_000_000;
@@ -53,7 +56,11 @@ final class Window {
         return (int) Math.max(Math.min(size, 2L * slots), size * Math.min(1, tasks / steps));
     }
 
-    void update(Lane.Load load, Outbox outbox, boolean idle) {
+    /**
+     * @param idle a slot has nothing to run
+     * @param plenty only the window's size keeps more work from being opened
+     */
+    void update(Lane.Load load, Outbox outbox, boolean idle, boolean plenty) {
         nanos += (double) (load.nanos() - seenNanos);
         steps += (double) (load.steps() - seenSteps);
         seenNanos = load.nanos();
@@ -64,11 +71,14 @@ final class Window {
             tasks /= 2;
         }
         double step = Math.max(100, nanos / steps);
-        double ample = Math.min(AMPLE_NANOS / step, (double) AMPLE_STEPS * slots);
+        double ample = slots * Math.min(AMPLE_NANOS / step, AMPLE_STEPS);
         double hidden = 1.5 * slots * outbox.roundTrip / step;
         size = slots + (int) Math.min(Math.max(ample, hidden), (double) MOST_STEPS * slots);
         keep = (int) Math.min(4.0 * slots * outbox.bestRoundTrip / step, size);
         long affordable = idle ? 0 : (long) (Math.min(ample, load.ready()) * step / slots / 4);
-        patience = affordable < LEAST_PATIENCE_NANOS ? 0 : affordable;
+        patience = plenty ? Math.max(affordable, PLENTY_PATIENCE_NANOS) : affordable;
+        if (patience < LEAST_PATIENCE_NANOS) {
+            patience = 0;
+        }
     }
 }
