@@ -7,12 +7,9 @@ import dev.knotwork.values.ChunkStore;
 import dev.knotwork.values.Content;
 import dev.knotwork.values.Key;
 import java.io.BufferedInputStream;
-import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,7 +21,7 @@ import java.util.jar.Attributes;
  * key, so one that has not changed is uploaded once and shared by every version that uses it.
  */
 public final class Bundle {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
     /** The libraries of the programs that this process has loaded, which the next version mostly has too. */
     private static final Cache<Key, Library> IN_USE =
@@ -32,9 +29,18 @@ public final class Bundle {
 
     private final String mainClass;
     private final List<Library> libraries;
+    private final Surroundings surroundings;
     private final Key key;
 
     private Bundle(String mainClass, List<Library> libraries) {
+        this(
+                mainClass,
+                libraries,
+                Surroundings.capture(Authors.classes(mainClass, libraries).values()));
+    }
+
+    private Bundle(String mainClass, List<Library> libraries, Surroundings surroundings) {
+        this.surroundings = surroundings;
         this.mainClass = mainClass;
         this.libraries = libraries;
         this.key = Content.keyOf(open());
@@ -72,12 +78,12 @@ public final class Bundle {
     static Bundle fetch(Key key, ChunkStore chunks) {
         try (DataInputStream in = new DataInputStream(Content.read(chunks, key))) {
             Library.checkVersion(in.readInt(), VERSION);
-            String mainClass = new String(in.readNBytes(in.readInt()), StandardCharsets.UTF_8);
+            String mainClass = in.readUTF();
             List<Library> libraries = new ArrayList<>();
             for (int left = in.readInt(); left > 0; left--) {
                 libraries.add(fetchLibrary(new Key(in.readLong(), in.readLong()), chunks));
             }
-            return new Bundle(mainClass, libraries);
+            return new Bundle(mainClass, libraries, Surroundings.read(in));
         } catch (IOException e) {
             throw ClassPath.unreadable("bundle " + key, e);
         }
@@ -117,12 +123,20 @@ public final class Bundle {
         return libraries;
     }
 
+    Surroundings surroundings() {
+        return surroundings;
+    }
+
     private InputStream open() {
-        byte[] main = mainClass.getBytes(StandardCharsets.UTF_8);
-        ByteBuffer out = ByteBuffer.allocate(3 * Integer.BYTES + main.length + libraries.size() * Key.BYTES);
-        out.putInt(VERSION).putInt(main.length).put(main).putInt(libraries.size());
-        libraries.forEach(library ->
-                out.putLong(library.key().high()).putLong(library.key().low()));
-        return new ByteArrayInputStream(out.array());
+        return Library.stored(out -> {
+            out.writeInt(VERSION);
+            out.writeUTF(mainClass);
+            out.writeInt(libraries.size());
+            for (Library library : libraries) {
+                out.writeLong(library.key().high());
+                out.writeLong(library.key().low());
+            }
+            surroundings.write(out);
+        });
     }
 }

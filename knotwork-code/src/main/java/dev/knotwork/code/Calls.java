@@ -99,6 +99,10 @@ final class Calls {
             return callJdk(target, opcode == Opcode.INVOKESTATIC, arguments, discarded);
         }
         arguments.forEach(this::read);
+        // A library's interface can have too many implementations to follow, but its names are like the JDK's.
+        if (declared != null && declared.code().isEmpty() && discarded && summaries.entersLibrary(caller, target)) {
+            change(argument(arguments, JdkCalls.changed(target, false)), null, null);
+        }
         Set<Origin> result = new LinkedHashSet<>();
         for (Effects callee : summaries.ofCall(caller, method, opcode)) {
             for (Effects.Write write : callee.writes) {

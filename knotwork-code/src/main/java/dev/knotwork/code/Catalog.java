@@ -4,7 +4,6 @@ import java.lang.classfile.MethodModel;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,7 +14,7 @@ final class Catalog {
     final Classes classes;
 
     /** The classes of the program's authors, as opposed to their libraries, in order of name. */
-    final Set<String> authored = new TreeSet<>();
+    final Set<String> authored;
 
     /** The codecs that are registered as services, in order. */
     final List<String> codecs = new ArrayList<>();
@@ -25,23 +24,12 @@ final class Catalog {
 
     Catalog(Bundle bundle, Classes classes) {
         this.classes = classes;
-        // A fat jar mixes both sorts, so packages tell them apart: com/acme is authored if any of it uses Knotwork.
-        Set<String> domains = new HashSet<>();
-        if (!bundle.mainClass().isEmpty()) {
-            domains.add(domain(bundle.mainClass().replace('.', '/')));
-        }
+        this.authored = Authors.classes(bundle.mainClass(), bundle.libraries()).keySet();
         for (String name : classes.bundled()) {
-            Header header = classes.header(name);
-            for (String supertype : header.supertypes()) {
+            for (String supertype : classes.header(name).supertypes()) {
                 children.computeIfAbsent(supertype, _ -> new ArrayList<>()).add(name);
             }
-            if (header.usesKnotwork()) {
-                domains.add(domain(name));
-            }
         }
-        classes.bundled().stream()
-                .filter(name -> domains.contains(domain(name)))
-                .forEach(authored::add);
         for (Library library : bundle.libraries()) {
             Library.Entry services = library.entries().get("META-INF/services/dev.knotwork.Codec");
             if (services != null) {
@@ -52,11 +40,6 @@ final class Catalog {
                         .forEach(codecs::add);
             }
         }
-    }
-
-    private static String domain(String className) {
-        int second = className.indexOf('/', className.indexOf('/') + 1);
-        return second < 0 ? Classes.packageOf(className) : className.substring(0, second);
     }
 
     Facts facts(MethodModel method) {

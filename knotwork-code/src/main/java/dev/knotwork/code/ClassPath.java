@@ -15,11 +15,11 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URL;
 import java.net.URLClassLoader;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -180,14 +180,32 @@ final class ClassPath {
     }
 
     private Map<String, Library.Entry> readFolder(Path folder) {
-        try (Stream<Path> walk = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
-            List<String> names = walk.filter(Files::isRegularFile)
-                    .map(file -> folder.relativize(file).toString().replace(File.separatorChar, '/'))
-                    .toList();
+        try {
+            List<String> names = new ArrayList<>();
+            list(folder, "", new HashSet<>(), names);
             return pack(folder, names, name -> Files.newInputStream(folder.resolve(name)));
         } catch (IOException | UncheckedIOException e) {
             throw unreadable(folder, e);
         }
+    }
+
+    /** With {@code -cp .} a folder holds much more than a program, so what is plainly private stays out. */
+    private void list(Path folder, String prefix, Set<Path> above, List<String> names) throws IOException {
+        Path real = folder.toRealPath();
+        if (!above.add(real)) {
+            return;
+        }
+        try (Stream<Path> files = Files.list(folder)) {
+            for (Path file : files.filter(Files::isReadable).toList()) {
+                String name = prefix + file.getFileName();
+                if (Files.isDirectory(file) && !Files.isHidden(file) && !OwnFiles.isPrivate(file)) {
+                    list(file, name + "/", above, names);
+                } else if (Files.isRegularFile(file) && !paths.contains(file)) {
+                    names.add(name);
+                }
+            }
+        }
+        above.remove(real);
     }
 
     private Map<String, Library.Entry> readJar(Path path) {

@@ -13,6 +13,8 @@ enum Doubt {
     /** It can see line numbers or the bytes of a class. */
     EVERYTHING;
 
+    static final String RESOURCE_BUNDLE = "java/util/ResourceBundle";
+
     /** Parts of the JDK that call a program back only through the objects that they are given. */
     private static final List<String> PLAIN = List.of(
             "java/lang/",
@@ -41,7 +43,7 @@ enum Doubt {
             "java/nio/file/FileSystems",
             "java/nio/file/spi/",
             "java/util/ServiceLoader",
-            "java/util/ResourceBundle",
+            RESOURCE_BUNDLE,
             "java/util/logging/LogManager");
 
     private static final Set<String> HARMLESS_ON_CLASS = Set.of(
@@ -78,7 +80,8 @@ enum Doubt {
             return EVERYTHING;
         }
         if ((owner.startsWith("java/lang/") && name.startsWith("getResource"))
-                || (owner.equals("java/net/URL") && name.equals("openStream"))) {
+                || (owner.equals("java/net/URL") && name.equals("openStream"))
+                || owner.equals(RESOURCE_BUNDLE)) {
             return RESOURCES;
         }
         if ((owner.equals("java/lang/Class") && HARMLESS_ON_CLASS.contains(name))

@@ -26,7 +26,7 @@ final class Identities {
     private final Catalog catalog;
     private final SharedState state;
     private final Map<Doubt, Key> beyond = new EnumMap<>(Doubt.class);
-    private final Map<Member, String> refusals = new HashMap<>();
+    private final Map<Member, KnotworkException> refusals = new HashMap<>();
 
     Identities(Bundle bundle, Classes classes) {
         this.bundle = bundle;
@@ -35,25 +35,30 @@ final class Identities {
     }
 
     synchronized Key of(Member function) {
-        if (!refusals.containsKey(function)) {
-            MethodModel method = Objects.requireNonNull(catalog.classes.resolve(function));
-            Reach reach = new Reach(catalog, List.of(method));
-            state.refusal(method, reach).ifPresent(why -> refusals.put(function, why));
-            if (!refusals.containsKey(function)) {
-                return new Digest()
-                        .add(VERSION, Runtime.version().feature(), function, Shapes.genericType(method))
-                        .add(catalog.facts(method).digest, reach.digest())
-                        .add(beyond.computeIfAbsent(reach.doubt(), this::digestBeyond))
-                        .finish();
-            }
+        KnotworkException refusal = refusals.get(function);
+        if (refusal != null) {
+            throw new KnotworkException(String.valueOf(refusal.getMessage()));
         }
-        throw new KnotworkException(refusals.get(function));
+        MethodModel method = Objects.requireNonNull(catalog.classes.resolve(function));
+        Reach reach = new Reach(catalog, List.of(method));
+        try {
+            state.check(method, reach);
+            return new Digest()
+                    .add(VERSION, Runtime.version().feature(), function, Shapes.genericType(method))
+                    .add(catalog.facts(method).digest, reach.digest())
+                    .add(bundle.surroundings().seenBy(function, state.readByAuthors(reach)))
+                    .add(beyond.computeIfAbsent(reach.doubt(), this::digestBeyond))
+                    .finish();
+        } catch (KnotworkException refused) {
+            refusals.put(function, refused); // A million calls must not each repeat the analysis.
+            throw refused;
+        }
     }
 
     private Key digestBeyond(Doubt doubt) {
         Digest digest = new Digest().add(doubt);
         if (doubt == Doubt.EVERYTHING) {
-            digest.add(bundle.key());
+            bundle.libraries().forEach(library -> digest.add(library.key()));
         } else if (doubt != Doubt.NONE) {
             for (Library library : bundle.libraries()) {
                 digest.add("library");

@@ -91,8 +91,16 @@ final class JdkCalls {
         };
     }
 
+    static boolean readsSurroundings(Member method) {
+        Origin.Root read = settingRead(method, null);
+        return read instanceof Origin.Property
+                || read instanceof Origin.Variable
+                || method.toString().startsWith("java/lang/System.getProperties(");
+    }
+
     static Origin.@Nullable Root settingRead(Member method, @Nullable String key) {
         return switch (method.owner() + "." + method.name()) {
+            case "java/lang/System.getenv" -> new Origin.Variable(key);
             case "java/lang/System.getProperty",
                     "java/lang/Integer.getInteger",
                     "java/lang/Long.getLong",

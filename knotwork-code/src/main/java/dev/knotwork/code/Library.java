@@ -103,8 +103,7 @@ final class Library {
 
     /** The form in which it is stored. */
     InputStream open() {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        try (DataOutputStream out = new DataOutputStream(bytes)) {
+        return stored(out -> {
             out.writeInt(VERSION);
             out.writeInt(entries.size());
             for (Map.Entry<String, Entry> file : entries.entrySet()) {
@@ -117,6 +116,17 @@ final class Library {
                     header.write(out);
                 }
             }
+        });
+    }
+
+    interface Writer {
+        void write(DataOutputStream out) throws IOException;
+    }
+
+    static InputStream stored(Writer writer) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (DataOutputStream out = new DataOutputStream(bytes)) {
+            writer.write(out);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -29,4 +29,7 @@ sealed interface Origin {
 
     /** A system property; null if its name is computed. */
     record Property(@Nullable String name) implements Root {}
+
+    /** An environment variable; null if its name is computed. */
+    record Variable(@Nullable String name) implements Root {}
 }

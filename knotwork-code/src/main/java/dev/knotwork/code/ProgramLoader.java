@@ -1,9 +1,12 @@
 package dev.knotwork.code;
 
+import dev.knotwork.KnotworkException;
 import java.io.ByteArrayInputStream;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
+import java.net.InetAddress;
 import java.net.MalformedURLException;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -82,12 +85,23 @@ final class ProgramLoader extends ClassLoader implements Hooks.Host {
             Library.Entry entry = library.entries().get(file);
             if (entry != null) {
                 // If it is no class, the JVM says what is wrong with it.
-                byte[] bytes = entry.header() == null ? entry.bytes() : weaver.weave(entry.bytes());
+                byte[] bytes = entry.header() == null ? entry.bytes() : weave(name, entry);
                 definePackageOf(file, library);
                 return defineClass(name, bytes, 0, bytes.length);
             }
         }
         return outside(name).loadClass(name);
+    }
+
+    private byte[] weave(String name, Library.Entry entry) {
+        try {
+            return weaver.weave(entry.bytes());
+        } catch (IllegalArgumentException e) {
+            throw new KnotworkException(
+                    "Cannot prepare " + name + " to run on a cluster: " + e.getMessage()
+                            + ". If a method or initializer is close to the JVM's limit of 64 KB, split it.",
+                    e);
+        }
     }
 
     /** Libraries read their own version from their package. */
@@ -123,19 +137,26 @@ final class ProgramLoader extends ClassLoader implements Hooks.Host {
     protected Enumeration<URL> findResources(String name) {
         List<URL> found = new ArrayList<>();
         for (int i = 0; i < bundle.libraries().size(); i++) {
-            Library.Entry entry = bundle.libraries().get(i).entries().get(name);
-            if (entry != null) {
-                found.add(url("/" + i + "/" + name, entry));
+            if (bundle.libraries().get(i).entries().containsKey(name)) {
+                found.add(url(i, name));
             }
         }
         return Collections.enumeration(found);
     }
 
-    private static URL url(String path, Library.Entry entry) {
+    /** Opening looks at the path, because a URL that is resolved against this one keeps its handler. */
+    private URL url(int library, String name) {
+        String path = "/" + name;
         try {
-            return URL.of(new URI("knotwork", null, path, null), new URLStreamHandler() {
+            return URL.of(new URI("knotwork", "library" + library, path, null), new URLStreamHandler() {
                 @Override
-                protected URLConnection openConnection(URL url) {
+                protected URLConnection openConnection(URL url) throws IOException {
+                    String file = URI.create(url.getPath()).getPath().substring(1);
+                    Library.Entry entry =
+                            bundle.libraries().get(library).entries().get(file);
+                    if (entry == null) {
+                        throw new FileNotFoundException(file);
+                    }
                     return new URLConnection(url) {
                         @Override
                         public void connect() {}
@@ -145,6 +166,11 @@ final class ProgramLoader extends ClassLoader implements Hooks.Host {
                             return new ByteArrayInputStream(entry.bytes());
                         }
                     };
+                }
+
+                @Override
+                protected @Nullable InetAddress getHostAddress(URL url) {
+                    return null; // Or else comparing two URLs would look the name up.
                 }
             });
         } catch (URISyntaxException | MalformedURLException e) {

@@ -26,6 +26,10 @@ import java.util.TreeSet;
  * argument. The JDK is not read. It is taken to call every method that overrides one of its own.
  */
 final class Reach {
+    private static final Set<String> LOGGER_FACTORIES =
+            Set.of("org/slf4j/LoggerFactory", "org/apache/logging/log4j/LogManager");
+    private static final Set<String> LOGGERS = Set.of("org/slf4j/Logger", "org/apache/logging/log4j/Logger");
+
     final Map<Member, MethodModel> methods = new LinkedHashMap<>();
     final Set<Member> fields = new HashSet<>();
 
@@ -49,6 +53,7 @@ final class Reach {
 
     private Doubt doubt = Doubt.NONE;
     private boolean namesClassFile;
+    private boolean inLibrary;
 
     Reach(Catalog catalog, List<MethodModel> functions) {
         this.catalog = catalog;
@@ -72,7 +77,8 @@ final class Reach {
     }
 
     void doubt(Doubt more) {
-        doubt = doubt.or(more);
+        // Libraries look at stacks to log and to report errors, which would make every comment count.
+        doubt = doubt.or(inLibrary && more == Doubt.EVERYTHING ? Doubt.CODE : more);
     }
 
     Key digest() {
@@ -113,17 +119,26 @@ final class Reach {
         if (!Facts.isLambda(method)) {
             lines.add("method " + Member.of(method) + " " + facts.digest);
         }
+        inLibrary = !catalog.authored.contains(Member.of(method).owner());
         doubt(facts.doubt);
         namesClassFile |= facts.namesClassFile;
         facts.types.forEach(this::touch);
         facts.made.forEach(this::instantiate);
         facts.fields.forEach(this::access);
-        facts.direct.forEach(this::callDirectly);
+        facts.direct.stream().filter(call -> !getsLogger(call)).forEach(this::callDirectly);
         for (Member handle : facts.handles) {
             callDirectly(handle);
             entries.addAll(targets(handle));
         }
         facts.virtual.forEach(this::callOnObject);
+    }
+
+    /**
+     * A logging library finds its parts by reflection, but changes no answer as long as it is only written to. So it is
+     * not entered, and {@link #link} doubts any call that asks a logger something.
+     */
+    private static boolean getsLogger(Member call) {
+        return call.name().equals("getLogger") && LOGGER_FACTORIES.contains(call.owner());
     }
 
     /** What a call without dispatch can run. A {@code super} call picks among default methods, so all count. */
@@ -145,11 +160,8 @@ final class Reach {
     }
 
     private void callOnObject(Member call) {
-        if (!followed.add(call)) {
-            return;
-        }
         link(call);
-        if (classes.isBundled(call.owner())) {
+        if (classes.isBundled(call.owner()) && followed.add(call)) {
             calledOn.computeIfAbsent(call.owner(), _ -> new ArrayList<>()).add(call);
             for (String type : liveUnder.getOrDefault(call.owner(), List.of())) {
                 classes.declarations(type, call).forEach(this::enter);
@@ -160,6 +172,12 @@ final class Reach {
     /** Notes the doubt in a call that ends outside the bundle, as one of an inherited method can. */
     private void link(Member call) {
         touch(call.owner());
+        if (LOGGERS.contains(call.owner()) && !call.descriptor().endsWith(")V")) {
+            doubt(Doubt.CODE);
+        }
+        if (call.owner().equals(Doubt.RESOURCE_BUNDLE)) {
+            catalog.subtypes(call.owner()).forEach(this::makeByName);
+        }
         MethodModel inherited = classes.isBundled(call.owner()) ? classes.resolve(call) : null;
         Member target = inherited == null ? call : Member.of(inherited);
         if (!classes.isBundled(target.owner())) {
@@ -250,14 +268,22 @@ final class Reach {
                 && !method.methodName().equalsString(INIT_NAME);
     }
 
+    /** The JDK or the runtime can make one by reflection. Returns whether that is news. */
+    private boolean makeByName(String type) {
+        Member constructor = new Member(type, INIT_NAME, "()V");
+        boolean news = classes.isBundled(type) && followed.add(constructor);
+        if (news) {
+            instantiate(type);
+            callDirectly(constructor);
+        }
+        return news;
+    }
+
     /** Its encode and decode override the API's, so they are reached once it has objects. */
     private void useCodec(String codec) {
-        Member constructor = new Member(codec, INIT_NAME, "()V");
-        if (!followed.add(constructor)) {
+        if (!makeByName(codec)) {
             return;
         }
-        instantiate(codec);
-        callDirectly(constructor);
         for (String type : classes.ancestors(codec)) {
             for (MethodModel method : classes.isBundled(type) ? classes.methods(type) : List.<MethodModel>of()) {
                 if (method.methodName().equalsString("decode")

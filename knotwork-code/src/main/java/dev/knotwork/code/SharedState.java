@@ -2,6 +2,7 @@ package dev.knotwork.code;
 
 import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
 
+import dev.knotwork.KnotworkException;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
@@ -11,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -43,16 +43,19 @@ final class SharedState {
         this.summaries = new Summaries(catalog);
     }
 
-    /** Why the function cannot run on a worker, if it cannot. */
-    Optional<String> refusal(MethodModel function, Reach reach) {
+    /** Throws if the function cannot run on a worker. */
+    void check(MethodModel function, Reach reach) {
         List<MethodModel> readers =
                 reach.methods.values().stream().filter(this::mayReadState).toList();
         if (readers.isEmpty()) {
-            return Optional.empty();
+            return;
         }
         survey();
-        Set<Member> late = changes.isEmpty() ? Set.of() : reach.afterInitialization();
-        for (MethodModel reader : changes.isEmpty() ? List.<MethodModel>of() : readers) {
+        if (changes.isEmpty()) {
+            return;
+        }
+        Set<Member> late = reach.afterInitialization();
+        for (MethodModel reader : readers) {
             Member member = Member.of(reader);
             for (Origin.Root root : summaries.of(reader).reads) {
                 // Nothing else can get at a class's fields before its initializer is done.
@@ -63,12 +66,22 @@ final class SharedState {
                 }
                 for (Change change : changesTo(root, catalog.authored.contains(member.owner()))) {
                     if (isMissedBy(reach, late, change)) {
-                        return Optional.of(explain(Member.of(function), member, root, change));
+                        throw new KnotworkException(explain(Member.of(function), member, root, change));
                     }
                 }
             }
         }
-        return Optional.empty();
+    }
+
+    /** The state that the authors' own code reads. */
+    Set<Origin.Root> readByAuthors(Reach reach) {
+        Set<Origin.Root> reads = new LinkedHashSet<>();
+        reach.methods.forEach((member, method) -> {
+            if (catalog.authored.contains(member.owner()) && mayReadState(method)) {
+                reads.addAll(summaries.of(method).reads);
+            }
+        });
+        return reads;
     }
 
     /** A quick test, which spares most programs the survey. */
@@ -77,8 +90,7 @@ final class SharedState {
         return facts.fields.stream().anyMatch(this::mayBeState)
                 || List.of(facts.direct, facts.virtual, facts.handles).stream()
                         .flatMap(Set::stream)
-                        .anyMatch(call -> JdkCalls.settingRead(call, null) != null
-                                || call.name().equals("getProperties"));
+                        .anyMatch(call -> JdkCalls.settingRead(call, null) != null || JdkCalls.readsSurroundings(call));
     }
 
     private boolean mayBeState(Member reference) {
@@ -242,7 +254,7 @@ final class SharedState {
             case Origin.Field(Member field) -> "the field " + field.label();
             case Origin.Setting(String name) -> name;
             case Origin.Property(String name) -> name == null ? "a system property" : "the system property " + name;
-            case Origin.Parameter _ -> throw new IllegalArgumentException();
+            case Origin.Parameter _, Origin.Variable _ -> throw new IllegalArgumentException();
         };
     }
 }

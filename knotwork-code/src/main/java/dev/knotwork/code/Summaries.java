@@ -58,6 +58,7 @@ final class Summaries {
         try {
             effects = new Flow(this, classes, method).run();
         } finally {
+            known.remove(member);
             depth--;
         }
         markFills(member, effects);
@@ -80,6 +81,10 @@ final class Summaries {
                                 : write);
             }
         }
+    }
+
+    boolean entersLibrary(Member caller, Member callee) {
+        return catalog.authored.contains(caller.owner()) && !catalog.authored.contains(callee.owner());
     }
 
     /** The effects of all that a call can run on the caller's machine. */

@@ -89,6 +89,12 @@ class BundleTest {
     @Test
     void aLoadersFoldersAndJarsAreFoundInOrder() throws Exception {
         Files.writeString(Files.createDirectory(folder.resolve("classes")).resolve("first.txt"), "a");
+        for (String unsent : List.of(".git/config", "keys/key.pem", "keys/ca.pem", "d/cluster.json", "d/logs/a")) {
+            Path file = folder.resolve("classes").resolve(unsent);
+            Files.createDirectories(file.getParent());
+            Files.writeString(file, "private");
+        }
+        Files.createSymbolicLink(folder.resolve("classes/loop"), folder.resolve("classes"));
         Path lister = new Sample(Map.of())
                 .with(JarFile.MANIFEST_NAME, "Manifest-Version: 1.0\nClass-Path: classes/ app.jar\n")
                 .writeJar(folder.resolve("lister.jar"), 0);

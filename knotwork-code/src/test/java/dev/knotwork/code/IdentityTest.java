@@ -1,6 +1,7 @@
 package dev.knotwork.code;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.knotwork.values.Key;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,43 @@ class IdentityTest {
         Key first = identity(Sample.of(model.formatted("a", 1)), "f");
         assertThat(identity(Sample.of("\n\n" + model.formatted("b", 1)), "f")).isEqualTo(first);
         assertThat(identity(Sample.of(model.formatted("a", 2)), "f")).isNotEqualTo(first);
+    }
+
+    @Test
+    void aPropertyCountsAndMustBeTheSameOnTheWorker() throws Exception {
+        Sample sample = Sample.of("static final int RATE = Integer.getInteger(\"sample.rate\", 1);"
+                + " @Knot static int f() { return RATE; } static class Other { @Knot static void g() {} }");
+        Key unset = identity(sample, "f");
+        Program worker;
+        try {
+            System.setProperty("sample.rate", "2");
+            assertThat(identity(sample, "f")).isNotEqualTo(unset);
+            MemoryChunks chunks = new MemoryChunks();
+            worker = Program.load(sample.bundle().publish(chunks), chunks, new Recorder());
+        } finally {
+            System.clearProperty("sample.rate");
+        }
+        assertThatThrownBy(worker.routine("Model.f()I")::identity)
+                .hasMessageContaining("Model.f() reads the system property sample.rate");
+        assertThat(worker.routine("Model$Other.g()V").identity()).isNotNull();
+    }
+
+    @Test
+    void aLoggerThatIsOnlyWrittenToDoesNotCount() throws Exception {
+        Sample library = Sample.compile("""
+                package org.slf4j;
+                public interface Logger { void info(String text); boolean isOn(); }
+                public class LoggerFactory { public static Logger getLogger(Class<?> c) { return (Logger) (Object) c.getMethods(); } }
+                """);
+        String model = """
+                static final org.slf4j.Logger LOG = org.slf4j.LoggerFactory.getLogger(Model.class);
+                @Knot static void writes() { LOG.info("a"); }
+                @Knot static boolean asks() { return LOG.isOn(); }
+                int other() { return %d; }""";
+        Sample first = library.linkedTo(model.formatted(1));
+        Sample second = library.linkedTo(model.formatted(2));
+        assertThat(identity(first, "writes")).isEqualTo(identity(second, "writes"));
+        assertThat(identity(first, "asks")).isNotEqualTo(identity(second, "asks"));
     }
 
     @Test

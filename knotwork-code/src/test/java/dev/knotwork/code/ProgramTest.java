@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.knotwork.KnotworkException;
 import java.lang.ref.WeakReference;
+import java.net.URL;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +42,15 @@ class ProgramTest {
                 .with("META-INF/services/java.util.function.IntSupplier", "Model$Plugin")
                 .load(new Recorder());
         assertThat(Sample.test(program.loader())).isEqualTo(List.of(8, true));
+    }
+
+    @Test
+    @SuppressWarnings("deprecation")
+    void aResourcesUrlFindsItsNeighbours() throws Exception {
+        Sample sample = Sample.of("").with("my data/a.txt", "a").with("my data/b.txt", "b");
+        URL first = sample.load(new Recorder()).loader().getResource("my data/a.txt");
+        assertThat(first.openStream()).hasContent("a");
+        assertThat(new URL(first, "b.txt").openStream()).hasContent("b");
     }
 
     @Test

@@ -71,8 +71,17 @@ record Sample(Map<String, byte[]> files) {
         List<String> flags = new ArrayList<>(List.of("-g", "-proc:none", "-cp", API));
         flags.addAll(List.of(options));
         StringWriter errors = new StringWriter();
-        var unit = SimpleJavaFileObject.forSource(
-                URI.create("memory:///Model.java"), source.replaceFirst("^(package .*?;)?", "$0" + IMPORTS));
+        JavaFileObject unit = new SimpleJavaFileObject(URI.create("memory:///Model.java"), JavaFileObject.Kind.SOURCE) {
+            @Override
+            public CharSequence getCharContent(boolean lenient) {
+                return source.replaceFirst("^(package .*?;)?", "$0" + IMPORTS);
+            }
+
+            @Override
+            public boolean isNameCompatible(String className, Kind kind) {
+                return true;
+            }
+        };
         if (!COMPILER.getTask(errors, memory, null, flags, null, List.of(unit)).call()) {
             throw new AssertionError(errors);
         }

@@ -1,0 +1,95 @@
+package dev.knotwork.code;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.values.Key;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.constantpool.MethodRefEntry;
+import java.lang.classfile.constantpool.PoolEntry;
+import java.lang.classfile.constantpool.StringEntry;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The system properties and environment variables that a program's own code names, as they were in the user's process.
+ * Only digests of their values travel, since they may be secrets.
+ */
+record Surroundings(List<Value> values) {
+    record Value(boolean variable, String name, Key digest) {
+        static @Nullable Value here(boolean variable, String name) {
+            String value = variable ? System.getenv(name) : System.getProperty(name);
+            return value == null
+                    ? null
+                    : new Value(variable, name, new Digest().add(name, value).finish());
+        }
+
+        boolean isAmong(Set<Origin.Root> reads) {
+            return variable
+                    ? reads.contains(new Origin.Variable(name)) || reads.contains(new Origin.Variable(null))
+                    : reads.contains(new Origin.Property(name)) || reads.contains(new Origin.Property(null));
+        }
+    }
+
+    static Surroundings capture(Collection<Library.Entry> authored) {
+        SortedSet<String> names = new TreeSet<>();
+        boolean reads = false;
+        for (Library.Entry entry : authored) {
+            for (PoolEntry constant : ClassFile.of().parse(entry.bytes()).constantPool()) {
+                if (constant instanceof StringEntry text && !text.stringValue().isEmpty()) {
+                    names.add(text.stringValue());
+                }
+                reads |= constant instanceof MethodRefEntry call && JdkCalls.readsSurroundings(Member.of(call));
+            }
+        }
+        List<Value> values = new ArrayList<>();
+        for (String name : reads ? names : Set.<String>of()) {
+            for (boolean variable : List.of(false, true)) {
+                Value value = Value.here(variable, name);
+                if (value != null) {
+                    values.add(value);
+                }
+            }
+        }
+        return new Surroundings(values);
+    }
+
+    static Surroundings read(DataInput in) throws IOException {
+        List<Value> values = new ArrayList<>();
+        for (int left = in.readInt(); left > 0; left--) {
+            values.add(new Value(in.readBoolean(), in.readUTF(), new Key(in.readLong(), in.readLong())));
+        }
+        return new Surroundings(values);
+    }
+
+    void write(DataOutput out) throws IOException {
+        out.writeInt(values.size());
+        for (Value value : values) {
+            out.writeBoolean(value.variable);
+            out.writeUTF(value.name);
+            out.writeLong(value.digest.high());
+            out.writeLong(value.digest.low());
+        }
+    }
+
+    /** The ones that a function reads, which are part of its identity. It is refused if one is different here. */
+    List<Value> seenBy(Member function, Set<Origin.Root> reads) {
+        List<Value> seen = values.stream().filter(value -> value.isAmong(reads)).toList();
+        for (Value value : seen) {
+            if (!Objects.equals(value, Value.here(value.variable, value.name))) {
+                throw new KnotworkException(function.label() + " reads the "
+                        + (value.variable ? "environment variable " : "system property ") + value.name
+                        + ", which has another value on the worker than in your process. Read it in main, and pass it"
+                        + " as an argument.");
+            }
+        }
+        return seen;
+    }
+}
