@@ -60,7 +60,7 @@ public final class ResultStore implements Closeable {
      * Opens the folder's last checkpoint, or a new store if it has none.
      *
      * @param memoryBytes the most memory for recent results, at least 1 MiB. It lies outside the heap, and is taken as
-     *     needed. Older results add 1.8 bytes each.
+     *     needed. Older results add 1.7 bytes each.
      */
     public static ResultStore open(Path dir, long memoryBytes) throws IOException {
         return open(dir, Limits.forMemory(memoryBytes));
