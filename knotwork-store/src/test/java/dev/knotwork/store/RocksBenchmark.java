@@ -1,0 +1,165 @@
+package dev.knotwork.store;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.knotwork.values.Key;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+
+/** {@link StoreBenchmark} for a {@link RocksStore}. A copy, so that the experiment can be removed in one piece. */
+public final class RocksBenchmark {
+    private static final int BATCH = 2_000;
+    private static final int CHECKPOINT_EVERY = 2_000_000;
+    private static final int STAGES = 10;
+
+    private final Path dir;
+    private final boolean small;
+    private final long memoryBytes;
+    private final SplittableRandom random = new SplittableRandom();
+    private final long seed = random.nextLong();
+    private RocksStore store;
+    private long saved;
+
+    private RocksBenchmark(Path dir, boolean small, long memoryBytes) throws IOException {
+        this.dir = dir;
+        this.small = small;
+        this.memoryBytes = memoryBytes;
+        store = RocksStore.open(dir, memoryBytes);
+    }
+
+    public static void main(String[] args) throws IOException {
+        if (args.length != 4 || !(args[2].equals("small") || args[2].equals("mixed"))) {
+            System.err.println("Usage: RocksBenchmark PARENT_FOLDER MILLIONS_OF_RESULTS small|mixed MEMORY_MIB");
+            System.exit(2);
+        }
+        Path dir = Files.createTempDirectory(Path.of(args[0]), "store");
+        try {
+            new RocksBenchmark(dir, args[2].equals("small"), Long.parseLong(args[3]) << 20)
+                    .run(Long.parseLong(args[1]) * 1_000_000);
+        } finally {
+            Samples.delete(dir);
+        }
+    }
+
+    private void run(long results) throws IOException {
+        long emptyBytes = residentBytes();
+        System.out.println("Costs are in ns of CPU for each result or read, and the worst pauses in ms.");
+        System.out.println(
+                "millions  M/s  apply  all-CPU  worst-apply  worst-checkpoint  miss  miss-in-100  recent    old  RAM-MiB  disk-MiB");
+        for (int stage = 1; stage <= STAGES; stage++) {
+            load(results * stage / STAGES);
+            System.out.printf(
+                    " %5d %12d %7d %6d %8d %9d%n",
+                    read(saved, Long.MAX_VALUE, 2_000_000),
+                    missInBatches(),
+                    read(Math.max(0, saved - 200_000), saved, 500_000),
+                    read(0, saved / 2, 100_000),
+                    (residentBytes() - emptyBytes) >> 20,
+                    store.diskBytes() >> 20);
+        }
+        long beyond = Math.max(0, residentBytes() - emptyBytes - memoryBytes);
+        System.out.printf("Memory beyond the budget: %.2f bytes a key%n", (double) beyond / saved);
+
+        store.checkpoint(saved);
+        store.close();
+        long start = System.nanoTime();
+        store = RocksStore.open(dir, memoryBytes);
+        System.out.printf("Restart: %d ms%n", NANOSECONDS.toMillis(System.nanoTime() - start));
+        read(0, saved, 100_000);
+        store.close();
+    }
+
+    private void load(long target) throws IOException {
+        Batch batch = new Batch();
+        long count = target - saved;
+        long applyNanos = 0;
+        long worstApply = 0;
+        long worstCheckpoint = 0;
+        long startCpu = cpuNanos();
+        long start = System.nanoTime();
+        while (saved < target) {
+            for (int i = 0; i < BATCH; i++, saved++) {
+                batch.add(key(saved), value(saved));
+            }
+            ByteBuffer entry =
+                    ByteBuffer.wrap(batch.finish(System.currentTimeMillis())).asReadOnlyBuffer();
+            long before = System.nanoTime();
+            applyNanos -= threadCpuNanos();
+            if (!store.apply(saved, entry).isEmpty()) {
+                throw new AssertionError("A new key lost");
+            }
+            applyNanos += threadCpuNanos();
+            long after = System.nanoTime();
+            worstApply = Math.max(worstApply, after - before);
+            if (saved % CHECKPOINT_EVERY == 0) {
+                store.checkpoint(saved);
+                worstCheckpoint = Math.max(worstCheckpoint, System.nanoTime() - after);
+            }
+        }
+        System.out.printf(
+                "%8d %4.2f %6d %8d %12d %17d",
+                saved / 1_000_000,
+                count * 1e3 / (System.nanoTime() - start),
+                applyNanos / count,
+                (cpuNanos() - startCpu) / count,
+                NANOSECONDS.toMillis(worstApply),
+                NANOSECONDS.toMillis(worstCheckpoint));
+    }
+
+    /** Reads and checks random results from a range of numbers, and gives the mean time. */
+    private long read(long from, long to, int count) throws IOException {
+        long start = threadCpuNanos();
+        for (int i = 0; i < count; i++) {
+            long number = random.nextLong(from, to);
+            if (!Arrays.equals(store.get(key(number)), number < saved ? value(number) : null)) {
+                throw new AssertionError("Wrong answer for result " + number);
+            }
+        }
+        return (threadCpuNanos() - start) / count;
+    }
+
+    private long missInBatches() throws IOException {
+        int batches = 20_000;
+        Key[] keys = new Key[100];
+        long start = threadCpuNanos();
+        for (int i = 0; i < batches; i++) {
+            Arrays.setAll(keys, _ -> key(random.nextLong(saved, Long.MAX_VALUE)));
+            for (byte[] value : store.getAll(Arrays.asList(keys))) {
+                if (value != null) {
+                    throw new AssertionError("An absent key has a value");
+                }
+            }
+        }
+        return (threadCpuNanos() - start) / batches / keys.length;
+    }
+
+    private Key key(long number) {
+        return Samples.key(seed + number);
+    }
+
+    private byte[] value(long number) {
+        return small ? ByteBuffer.allocate(4).putInt((int) number).array() : Samples.value(number);
+    }
+
+    private static long threadCpuNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+
+    private static long cpuNanos() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
+    }
+
+    /** The whole process, so run it with a fixed heap that is touched at the start. */
+    private static long residentBytes() throws IOException {
+        return Files.readAllLines(Path.of("/proc/self/status")).stream()
+                .filter(line -> line.startsWith("VmRSS:"))
+                .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
+                .sum();
+    }
+}
