@@ -12,6 +12,11 @@ final class Blocks {
 
     private Blocks() {}
 
+    /** For reading or writing many blocks in a row. */
+    static ByteBuffer buffer() {
+        return ByteBuffer.allocate(32 * BYTES);
+    }
+
     static long count(long entries) {
         return Math.ceilDiv(entries, ENTRIES);
     }

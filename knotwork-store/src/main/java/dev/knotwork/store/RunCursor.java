@@ -10,7 +10,7 @@ final class RunCursor {
 
     private final Run run;
     private final long floor;
-    private final ByteBuffer blocks = ByteBuffer.allocate(32 * Blocks.BYTES).limit(0);
+    private final ByteBuffer blocks = Blocks.buffer().limit(0);
     private long number = -1;
     private int block;
     private int entry;

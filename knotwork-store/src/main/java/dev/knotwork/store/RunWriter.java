@@ -16,7 +16,7 @@ final class RunWriter implements Closeable {
     private final Path file;
     private final FileChannel channel;
     private final Summary summary;
-    private final ByteBuffer blocks = ByteBuffer.allocate(32 * Blocks.BYTES);
+    private final ByteBuffer blocks = Blocks.buffer();
     private long number;
     private int block;
     private int entry;

@@ -31,7 +31,7 @@ final class Verifier {
         for (Run run : runs(index, guard)) {
             // A second opening checks the filter on disk, and outlives a merge.
             try (Run own = Run.open(run.file(), run.info())) {
-                ByteBuffer blocks = ByteBuffer.allocate(32 * Blocks.BYTES);
+                ByteBuffer blocks = Blocks.buffer();
                 for (long next = 0; own.entriesIn(next) > 0; next += blocks.limit() / Blocks.BYTES) {
                     pace(own.read(next, blocks).limit());
                 }
