@@ -15,12 +15,5 @@
       <artifactId>knotwork-values</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>org.rocksdb</groupId>
-      <artifactId>rocksdbjni</artifactId>
-      <version>11.8.1</version>
-      <classifier>linux64</classifier>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>
