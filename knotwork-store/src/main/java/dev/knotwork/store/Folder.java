@@ -29,9 +29,9 @@ final class Folder {
     private final Path dir;
     private long sequence;
 
-    // A crash returns to the last checkpoint, and a peer may still be copying the one before.
+    /** The files of the last checkpoint, which a crash returns to. */
     private Set<Path> inLast = Set.of();
-    private Set<Path> inPrevious = Set.of();
+
     private final Set<Path> retired = new HashSet<>();
 
     Folder(Path dir) {
@@ -106,7 +106,6 @@ final class Folder {
     private List<Part> pin(Manifest manifest) throws IOException {
         List<Part> parts = dataParts(manifest);
         parts.add(new Part(file(MANIFEST, sequence), Files.size(file(MANIFEST, sequence))));
-        inPrevious = inLast;
         inLast = files(parts);
         return parts;
     }
@@ -140,7 +139,7 @@ final class Folder {
         retired.add(file);
     }
 
-    /** Deletes the retired files that no checkpoint needs. That can be slow, so it holds no lock meanwhile. */
+    /** Deletes the retired files that the checkpoint does not need. That can be slow, so it holds no lock meanwhile. */
     void sweep() throws IOException {
         for (Path file : takeUnneeded()) {
             Files.deleteIfExists(file);
@@ -150,7 +149,6 @@ final class Folder {
     private synchronized Set<Path> takeUnneeded() {
         Set<Path> unneeded = new HashSet<>(retired);
         unneeded.removeAll(inLast);
-        unneeded.removeAll(inPrevious);
         retired.removeAll(unneeded);
         return unneeded;
     }

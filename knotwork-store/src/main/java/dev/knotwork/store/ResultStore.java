@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * One shard's write-once map from keys to values, on one coordinator. Replicas that apply the same entries give the
  * same answers. It is durable only as of a {@link #checkpoint}, since the Raft log has whatever came later.
  *
- * <p>One thread calls {@link #apply} and {@link #checkpoint}. Any thread may call the rest meanwhile. Damage is
+ * <p>{@link #apply} and {@link #checkpoint} take turns. Any thread may call the rest meanwhile. Damage is
  * reported as a {@link CorruptStoreException}, never as a value or as absence. After a failed write, all later writes
  * fail. After {@link #close}, calls throw {@link java.nio.channels.ClosedChannelException}. Interrupt a thread in here
  * only in {@link #scan} or {@link #verify}, or to close: elsewhere it closes files that all threads share.
@@ -207,7 +207,7 @@ public final class ResultStore implements Closeable {
      * Makes all that is applied durable, as of this index. Most of the data was synced in the background already.
      *
      * @return what another member must copy into an empty folder to open the same state. The files stay until the
-     *     second checkpoint after this one.
+     *     next checkpoint.
      */
     public List<Part> checkpoint(long entryIndex) throws IOException {
         requireAtLeast(entryIndex, applied);

@@ -1,6 +1,7 @@
 package dev.knotwork.store;
 
 import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -18,7 +19,8 @@ record Run(Info info, Path file, FileChannel channel, Summary summary) implement
     }
 
     static Run open(Path file, Info info) throws IOException {
-        FileChannel channel = Disk.openExisting(file, info.fileBytes(), READ);
+        // Nothing writes to it, but a private mapping asks for the right.
+        FileChannel channel = Disk.openExisting(file, info.fileBytes(), READ, WRITE);
         try {
             return new Run(info, file, channel, Summary.read(file, channel, info));
         } catch (IOException e) {

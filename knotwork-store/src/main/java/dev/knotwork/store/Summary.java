@@ -28,10 +28,14 @@ final class Summary implements AutoCloseable {
     private final long blocks;
     private final MemorySegment memory;
 
-    Summary(long keys) {
+    /**
+     * Takes memory for the summary of the run in this file. A private mapping serves as plain memory once each page
+     * has been written, and returns to the system when closed. What malloc frees after a merge stays with the process.
+     */
+    Summary(FileChannel channel, long keys) throws IOException {
         lines = lines(keys);
         blocks = Blocks.count(keys);
-        memory = arena.allocate(memoryBytes(keys), LINE_BYTES);
+        memory = channel.map(FileChannel.MapMode.PRIVATE, blocks * Blocks.BYTES, memoryBytes(keys), arena);
     }
 
     private static long lines(long keys) {
@@ -113,7 +117,7 @@ final class Summary implements AutoCloseable {
     }
 
     static Summary read(Path file, FileChannel channel, Run.Info run) throws IOException {
-        Summary summary = new Summary(run.count());
+        Summary summary = new Summary(channel, run.count());
         try {
             summary.fill(file, channel, run);
             return summary;

@@ -1,17 +1,25 @@
 package dev.knotwork.store;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class SummaryTest {
     private static final int KEYS = 1_000_000;
 
     @Test
-    void passesAllItsKeysAndFewOthersInUnderTwoBytesEach() {
-        try (Summary summary = new Summary(KEYS)) {
+    void passesAllItsKeysAndFewOthersInUnderTwoBytesEach(@TempDir Path dir) throws IOException {
+        try (FileChannel channel = FileChannel.open(dir.resolve("run"), CREATE, READ, WRITE);
+                Summary summary = new Summary(channel, KEYS)) {
             hashes(1).forEach(summary::add);
 
             assertThat(hashes(1).filter(summary::mayHold).count()).isEqualTo(KEYS);
