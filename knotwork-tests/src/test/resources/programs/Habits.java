@@ -39,6 +39,11 @@ public class Habits {
     }
 
     @Knot
+    static int[] digits(int count) {
+        return new int[count];
+    }
+
+    @Knot
     static int outer(int number) {
         return picky(number + 1);
     }
@@ -99,6 +104,13 @@ public class Habits {
             checked("no");
         } catch (Rejected e) {
             System.out.println(e);
+        }
+        for (int round = 0; round < 100_000; round++) {
+            int[] fresh = digits(3);
+            fresh[0] += round;
+            if (fresh[0] != round) {
+                throw new AssertionError("a repeated call showed an earlier caller's change");
+            }
         }
         Fork<Long> fork = Knotwork.fork(() -> square(12));
         System.out.println(fork.join() + fork.join());

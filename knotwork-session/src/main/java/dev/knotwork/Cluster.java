@@ -153,7 +153,11 @@ public final class Cluster implements AutoCloseable {
         return session.longestStall();
     }
 
-    /** Drops the run's unfinished calls, which fail here at once, as does any later one. Saved results stay. */
+    /**
+     * Drops the run's unfinished calls, which fail here at once, as does any later one. Saved results stay.
+     *
+     * @throws KnotworkException if the cluster does not confirm it
+     */
     public void cancel() {
         session.cancel();
     }

@@ -156,9 +156,7 @@ final class Branches {
         Object outcome;
         try {
             Object value = apply(items[index]);
-            outcome = value instanceof TailCall tail
-                    ? dispatcher.send(tail.function(), tail.arguments())
-                    : new Returned(value);
+            outcome = value instanceof TailCall tail ? dispatcher.send(tail) : new Returned(value);
         } catch (Throwable thrown) {
             end.accumulateAndGet(index + 1, Math::min);
             outcome = new Threw(thrown);

@@ -13,8 +13,10 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(
         name = "call",
@@ -23,6 +25,9 @@ import picocli.CommandLine.Parameters;
         modelTransformer = RunCommand.OptionsFirst.class)
 @SuppressWarnings("NullAway.Init")
 final class CallCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
     @Mixin
     private ClusterOptions cluster;
 
@@ -46,22 +51,26 @@ final class CallCommand implements Callable<Integer> {
         Bundle bundle = Bundle.ofJar(jar);
         try (Target target = Target.open(cluster, ClusterShape.of());
                 Session session = target.session(JarRun.nameOf(jar) + " " + function);
-                var _ = new OnInterrupt(() -> abandon(session))) {
+                var _ = OnInterrupt.cancelling(session.id(), session::cancel)) {
             JarRun run = new JarRun(bundle, session, !noWait, null, (status, _) -> {
                 throw new KnotworkException("The program tried to exit with status " + status + ".");
             });
             Invocation invocation = Invocation.parse(run.program().loader(), function, json);
-            Object result = run.dispatcher()
-                    .call(run.program().routine(Routine.nameOf(invocation.function())), invocation.arguments());
+            Routine routine = run.program().routine(Routine.nameOf(invocation.function()));
+            Object result;
+            try {
+                result = run.dispatcher().call(routine, invocation.arguments());
+            } catch (KnotworkException e) {
+                throw e;
+            } catch (Throwable thrown) {
+                thrown.setStackTrace(MainThread.withoutLauncher(thrown.getStackTrace()));
+                thrown.printStackTrace(spec.commandLine().getErr());
+                return 1;
+            }
             // JSON is UTF-8, whatever the locale.
             new PrintWriter(System.out, true, StandardCharsets.UTF_8)
                     .println(ValueJson.write(result, invocation.function().getGenericReturnType()));
             return 0;
         }
-    }
-
-    private static void abandon(Session session) {
-        session.cancel();
-        session.close();
     }
 }

@@ -6,6 +6,8 @@ import dev.knotwork.client.CallStream;
 import dev.knotwork.client.Session;
 import dev.knotwork.code.Dispatcher;
 import dev.knotwork.code.Routine;
+import dev.knotwork.code.TailCall;
+import dev.knotwork.protocol.RunSummary;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -27,6 +29,7 @@ final class MainDispatcher implements Dispatcher {
     private final CallStream stream;
     private final @Nullable Verifier verifier;
     private final BiConsumer<Integer, Boolean> exit;
+    private final RecentCalls recent = new RecentCalls();
     private final Semaphore mapThreads = new Semaphore(MOST_THREADS);
     private final Semaphore forkThreads = new Semaphore(MOST_THREADS);
 
@@ -62,12 +65,28 @@ final class MainDispatcher implements Dispatcher {
 
     @Override
     public @Nullable Object call(Routine function, @Nullable Object[] arguments) {
-        return receive(send(function, arguments));
+        Call call = encode(function, arguments);
+        Call same = recent.find(function, call);
+        if (same != null) {
+            return same.result();
+        }
+        try {
+            return receive(send(function, call));
+        } finally {
+            recent.keep(function, call);
+        }
     }
 
-    Sent send(Routine function, @Nullable Object[] arguments) {
+    Sent send(TailCall tail) {
+        return send(tail.function(), encode(tail.function(), tail.arguments()));
+    }
+
+    private Call encode(Routine function, @Nullable Object[] arguments) {
         beforeCall.run();
-        Call call = new Call(function.bundle(), function.name(), function.signature(), arguments);
+        return new Call(function.bundle(), function.name(), function.signature(), arguments);
+    }
+
+    private Sent send(Routine function, Call call) {
         stream.send(call);
         return new Sent(call, verifier == null ? null : verifier.sample(function, call));
     }
@@ -103,6 +122,10 @@ final class MainDispatcher implements Dispatcher {
         Branches one = new Branches(this, new Object[1], _ -> branch.get(), forkThreads);
         one.start(mayUseThreads());
         return one.asFork();
+    }
+
+    RunSummary summary() {
+        return recent.addTo(Replies.summary(session, session.id()));
     }
 
     private boolean mayUseThreads() {

@@ -3,6 +3,7 @@ package dev.knotwork.cli;
 import dev.knotwork.client.Blocking;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -11,14 +12,14 @@ final class MainThread {
     private final JarRun run;
     private final List<String> arguments;
     private final IntConsumer ended;
-    private volatile boolean silent;
+    private final AtomicBoolean silent = new AtomicBoolean();
     private volatile boolean threw;
 
     /** The program's threads inherit it, which tells them from Knotwork's own. */
     private final ThreadGroup group = new ThreadGroup("main") {
         @Override
         public void uncaughtException(Thread thread, Throwable thrown) {
-            if (!silent) {
+            if (!silent.get()) {
                 super.uncaughtException(thread, thrown);
             }
         }
@@ -36,9 +37,9 @@ final class MainThread {
         Thread.ofPlatform().name("knotwork-reaper").daemon().start(this::awaitEnd);
     }
 
-    /** From now on calls fail because the run is ending, which is not the program's fault. */
-    void silence() {
-        silent = true;
+    /** From now on calls fail because the run is ending, which is not the program's fault. True the first time. */
+    boolean silence() {
+        return !silent.getAndSet(true);
     }
 
     private void runMain() {
@@ -51,7 +52,7 @@ final class MainThread {
         }
     }
 
-    private static StackTraceElement[] withoutLauncher(StackTraceElement[] trace) {
+    static StackTraceElement[] withoutLauncher(StackTraceElement[] trace) {
         int end = trace.length;
         while (end > 0 && isLauncher(trace[end - 1].getClassName())) {
             end--;
@@ -61,7 +62,8 @@ final class MainThread {
 
     private static boolean isLauncher(String type) {
         return type.equals(Thread.class.getName())
-                || type.equals(MainThread.class.getName())
+                || type.startsWith("picocli.")
+                || type.startsWith("dev.knotwork.cli.")
                 || type.startsWith("dev.knotwork.code.");
     }
 

@@ -1,5 +1,7 @@
 package dev.knotwork.cli;
 
+import dev.knotwork.KnotworkException;
+import dev.knotwork.client.Session;
 import java.util.concurrent.locks.LockSupport;
 
 /** Does something if the process is told to end, as by Ctrl-C, before this is closed. */
@@ -9,6 +11,21 @@ final class OnInterrupt implements AutoCloseable {
     OnInterrupt(Runnable action) {
         hook = new Thread(action, "knotwork-interrupted");
         Runtime.getRuntime().addShutdownHook(hook);
+    }
+
+    /** Cancels a run if the process is told to end. */
+    static OnInterrupt cancelling(String run, Runnable cancel) {
+        return new OnInterrupt(() -> cancel(run, cancel));
+    }
+
+    /** Cancels a run, and says whether that worked. */
+    static void cancel(String run, Runnable cancel) {
+        try {
+            cancel.run();
+            Session.STANDARD_ERROR.accept("Cancelled the unfinished calls of run " + run + ". Results stay saved.");
+        } catch (KnotworkException e) {
+            Session.STANDARD_ERROR.accept(e.getMessage() + " To stop the run later: knotwork cancel " + run);
+        }
     }
 
     /** Never returns once the process is ending, so that the errors which the action causes are not reported. */

@@ -101,15 +101,19 @@ public final class RunCommand implements Callable<Integer> {
             err.flush();
         }
         MainThread main = new MainThread(run, arguments, status -> exit.complete(new Exit(status, false)));
+        System.setProperty(
+                "sun.java.command",
+                String.join(" ", jar.toString(), String.join(" ", arguments)).strip());
         try (var _ = new OnInterrupt(() -> interrupted(main, session, err))) {
             main.start();
             Exit end = exit.join();
-            main.silence();
-            if (!quiet && session.answered() > 0) {
-                summarize(session, err);
-            }
-            if (session.hasUnanswered()) {
-                abandon(session, err);
+            if (main.silence()) {
+                if (!quiet && session.answered() > 0) {
+                    summarize(run, err);
+                }
+                if (session.hasUnanswered()) {
+                    abandon(session, err);
+                }
             }
             return end;
         }
@@ -125,16 +129,15 @@ public final class RunCommand implements Callable<Integer> {
         if (detach) {
             err.println("knotwork: Accepted calls go on. Follow them with `knotwork attach " + session.id()
                     + "`, and run the program again for their results.");
+            err.flush();
         } else {
-            session.cancel();
-            err.println("knotwork: Cancelled the unfinished calls of run " + session.id() + ". Results stay saved.");
+            OnInterrupt.cancel(session.id(), session::cancel);
         }
-        err.flush();
     }
 
-    private static void summarize(Session session, PrintWriter err) {
+    private static void summarize(JarRun run, PrintWriter err) {
         try {
-            FunctionTable.print(Replies.summary(session, session.id()), err);
+            FunctionTable.print(run.dispatcher().summary(), err);
         } catch (KnotworkException e) {
             err.println("knotwork: There is no table of functions. " + e.getMessage());
         }

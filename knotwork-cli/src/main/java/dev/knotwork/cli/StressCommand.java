@@ -105,7 +105,7 @@ public final class StressCommand implements Callable<Integer> {
                     cost,
                     workers.size()));
             try (Cluster client = connect(target, "stress --seed " + seed);
-                    var _ = new OnInterrupt(() -> abandon(client))) {
+                    var _ = OnInterrupt.cancelling(client.runId(), client::cancel)) {
                 run.execute(client);
                 summary = Replies.summary(questions, client.runId());
             }
@@ -125,11 +125,6 @@ public final class StressCommand implements Callable<Integer> {
         return target.client(name).waitWhenBusy(!noWait).connect();
     }
 
-    private static void abandon(Cluster client) {
-        client.cancel();
-        client.close();
-    }
-
     /** Small runs of cheap calls, which give every node's compiler its work before the clock starts. */
     private void warmUp(Target target) {
         if (warmUp == 0) {
@@ -138,7 +133,7 @@ public final class StressCommand implements Callable<Integer> {
         Session.STANDARD_ERROR.accept("Warming up for " + warmUp + " s.");
         long end = System.nanoTime() + TimeUnit.SECONDS.toNanos(warmUp);
         try (Cluster client = connect(target, "stress --warm-up");
-                var _ = new OnInterrupt(() -> abandon(client))) {
+                var _ = OnInterrupt.cancelling(client.runId(), client::cancel)) {
             while (System.nanoTime() - end < 0) {
                 client.map(Request.all(new Model(newSeed(), 500, 1), 8), Request::value);
             }

@@ -4,6 +4,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.Outcomes;
 import dev.knotwork.values.Signature;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -39,6 +40,11 @@ public final class Call {
 
     public boolean isDone() {
         return outcome.isDone();
+    }
+
+    /** Whether it has an answer that the same call will always get. */
+    public boolean isSaved() {
+        return outcome.state() == Future.State.SUCCESS && !Outcomes.isFailure(outcome.resultNow());
     }
 
     public void awaitAcceptance() {
@@ -78,7 +84,7 @@ public final class Call {
     }
 
     /** What it holds in memory, once it is done. */
-    int heldBytes() {
+    public int heldBytes() {
         return bytes() + 100 + (outcome.state() == Future.State.SUCCESS ? outcome.resultNow().length : 0);
     }
 

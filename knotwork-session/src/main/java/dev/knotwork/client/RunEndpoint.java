@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class RunEndpoint implements Endpoint {
     static final String CLOSED = "The connection to the cluster has been closed.";
 
+    private static final String SILENT = "The cluster does not answer, so a majority of its coordinators may be down.";
     private static final long SECOND = 1_000_000_000;
 
     /** How long a request waits when the control leader says nothing at all. It covers several elections. */
@@ -150,11 +151,18 @@ public final class RunEndpoint implements Endpoint {
         questions.ask(verb, arguments, reply, loop.now());
     }
 
-    void cancel() {
-        if (announced) {
-            uplink.send(new RunMessage.Cancel(open.run()), 0);
-        }
+    void cancel(CompletableFuture<String> reply) {
         end(cancelled());
+        if (announced) {
+            ask("cancel", List.of(id()), reply);
+        } else {
+            reply.complete("");
+        }
+    }
+
+    /** Any thread. */
+    String id() {
+        return HexFormat.of().toHexDigits(open.run());
     }
 
     /** The loop has stopped, so nobody may be left waiting for it. */
@@ -179,6 +187,7 @@ public final class RunEndpoint implements Endpoint {
     @Override
     public void opened(Link opened) {
         uplink.opened();
+        outage = outage == null ? null : SILENT;
         chunks.repeat();
         connected.complete(null);
         repeat();
@@ -187,7 +196,7 @@ public final class RunEndpoint implements Endpoint {
     @Override
     public void closed(Link closed, String reason) {
         uplink.closed();
-        beginOutage("no hub can be reached (" + reason + ")");
+        beginOutage("The cluster cannot be reached (" + reason + ").");
         boolean hopeless = reason.startsWith(SocketLoop.REFUSED) || loop.now() - startedAt >= CONNECT_NANOS;
         if (++failedLinks >= seeds.size() && hopeless) {
             connected.completeExceptionally(new KnotworkException(reason));
@@ -299,8 +308,7 @@ public final class RunEndpoint implements Endpoint {
     }
 
     private String unavailable() {
-        String why = outage != null ? outage : "it has not answered, so a majority of its coordinators may be down";
-        return "The cluster is unavailable: " + why + (why.endsWith(".") ? "" : ".");
+        return outage != null ? outage : SILENT;
     }
 
     private void beginOutage(String why) {
@@ -334,7 +342,7 @@ public final class RunEndpoint implements Endpoint {
     }
 
     private KnotworkException cancelled() {
-        return new KnotworkException("Run " + HexFormat.of().toHexDigits(open.run()) + " was cancelled.");
+        return new KnotworkException("Run " + id() + " was cancelled.");
     }
 
     private void end(KnotworkException why) {

@@ -8,7 +8,6 @@ import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.values.ChunkStore;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -23,15 +22,12 @@ public final class Session implements AutoCloseable {
     /** Writes a notice to standard error. */
     public static final Consumer<String> STANDARD_ERROR = line -> System.err.println("knotwork: " + line);
 
-    private static final int MOST_NAME_CHARS = 200;
-
-    private final long run = new SecureRandom().nextLong();
     private final SocketLoop loop;
     private final RunEndpoint endpoint;
 
     private Session(List<Address> addresses, Credentials credentials, String name, Consumer<String> notices) {
-        RunMessage.Open open = new RunMessage.Open(
-                run, name.substring(0, Math.min(name.length(), MOST_NAME_CHARS)), System.getProperty("user.name"));
+        RunMessage.Open open =
+                new RunMessage.Open(new SecureRandom().nextLong(), name, System.getProperty("user.name"));
         // A notice may block on a full pipe, or be the user's own code, so it stays off the loop's thread.
         Executor printer = new ThreadPoolExecutor(
                 0,
@@ -73,16 +69,16 @@ public final class Session implements AutoCloseable {
             return session;
         } catch (KnotworkException e) {
             session.close();
+            String why = String.valueOf(e.getMessage());
             throw new KnotworkException("Cannot connect to the cluster at "
-                    + addresses.stream().map(Address::toString).collect(Collectors.joining(","))
-                    + " with the credentials in " + credentials.path() + ": " + e.getMessage()
-                    + "\nCheck that it is up, and that " + Credentials.VARIABLE + " names its credentials.");
+                    + addresses.stream().map(Address::toString).collect(Collectors.joining(",")) + ": " + why
+                    + (why.startsWith(SocketLoop.REFUSED) ? "" : ". Check the address, and that the cluster is up."));
         }
     }
 
     /** The run's id, as queries and commands take it. */
     public String id() {
-        return HexFormat.of().toHexDigits(run);
+        return endpoint.id();
     }
 
     public ChunkStore chunks() {
@@ -121,17 +117,21 @@ public final class Session implements AutoCloseable {
 
     /** Asks the control leader, and returns its JSON. */
     public String query(String verb, String... arguments) {
+        return ask(reply -> endpoint.ask(verb, List.of(arguments), reply));
+    }
+
+    private String ask(Consumer<CompletableFuture<String>> question) {
         CompletableFuture<String> reply = new CompletableFuture<>();
-        loop.execute(() -> endpoint.ask(verb, List.of(arguments), reply));
+        loop.execute(() -> question.accept(reply));
         // A loop that has stopped drops its tasks.
         CompletableFuture.anyOf(reply, endpoint.left()).exceptionally(_ -> null).join();
         reply.completeExceptionally(new KnotworkException(RunEndpoint.CLOSED));
         return Blocking.get(reply);
     }
 
-    /** Tells the cluster to drop the run's calls, which all fail at once. */
+    /** Fails the run's calls at once, and returns when the cluster has dropped them for good. */
     public void cancel() {
-        loop.execute(endpoint::cancel);
+        ask(endpoint::cancel);
     }
 
     /** Fails the calls that are still waiting. The cluster finishes those that it has accepted. */

@@ -135,7 +135,7 @@ class RunEndpointTest {
         Call other = bench.submit("other", bench.endpoint.stream(true)::send);
         bench.pass(600);
         assertThat(second.isDone()).isFalse();
-        assertThatThrownBy(other::result).hasMessageContaining("unavailable");
+        assertThatThrownBy(other::result).hasMessageContaining("majority");
     }
 
     @Test

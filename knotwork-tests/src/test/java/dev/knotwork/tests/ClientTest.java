@@ -136,7 +136,7 @@ class ClientTest {
         Command.Result result =
                 cluster.knotwork("run", habits.jar(), "branches").await();
         assertThat(result.output()).isEqualTo(habits.plainOutput("branches"));
-        assertThat(result.err()).contains("DUPLICATES", "Habits.square(long)");
+        assertThat(result.err()).containsPattern("Habits.digits\\(int\\) +100,000 +1 +100.0%");
     }
 
     @Test

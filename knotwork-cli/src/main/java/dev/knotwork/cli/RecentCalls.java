@@ -1,0 +1,55 @@
+package dev.knotwork.cli;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.knotwork.client.Call;
+import dev.knotwork.code.Routine;
+import dev.knotwork.protocol.RunSummary;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** Saved answers that {@code main} has had, so that a loop which repeats a call does not wait for the cluster. */
+final class RecentCalls {
+    private static final long MOST_BYTES = 32 << 20;
+
+    private record Name(Routine function, ByteBuffer arguments) {}
+
+    private final Cache<Name, Call> saved = Caffeine.newBuilder()
+            .maximumWeight(MOST_BYTES)
+            .weigher((Name _, Call call) -> call.heldBytes())
+            .executor(Runnable::run)
+            .build();
+    private final Map<String, LongAdder> hits = new ConcurrentHashMap<>();
+
+    /** An answered call that is identical to this one, if there is any. */
+    @Nullable
+    Call find(Routine function, Call call) {
+        Call same = saved.getIfPresent(new Name(function, ByteBuffer.wrap(call.arguments())));
+        if (same != null) {
+            hits.computeIfAbsent(function.label(), _ -> new LongAdder()).increment();
+        }
+        return same;
+    }
+
+    void keep(Routine function, Call call) {
+        if (call.isSaved()) {
+            saved.put(new Name(function, ByteBuffer.wrap(call.arguments())), call);
+        }
+    }
+
+    /** Adds the requests that the cluster never saw. */
+    RunSummary addTo(RunSummary summary) {
+        return new RunSummary(
+                summary.run(), summary.functions().stream().map(this::addTo).toList(), summary.workers());
+    }
+
+    private RunSummary.Totals addTo(RunSummary.Totals function) {
+        long requests = function.requests()
+                + hits.getOrDefault(function.name(), new LongAdder()).sum();
+        return new RunSummary.Totals(
+                function.name(), requests, function.executions(), function.cpuNanos(), function.resultBytes());
+    }
+}
