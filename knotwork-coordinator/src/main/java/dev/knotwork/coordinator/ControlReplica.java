@@ -29,9 +29,6 @@ final class ControlReplica implements Replica {
     private static final String PREFIX = "ledger-";
     private static final int END = 0x454E4421;
 
-    /** An older one may still be on its way to another member. */
-    private static final int KEPT = 2;
-
     private final Path dir;
     private final Group group;
     private final Loop loop;
@@ -75,7 +72,7 @@ final class ControlReplica implements Replica {
         sync(draft);
         Path file = Files.move(draft, file(index), StandardCopyOption.ATOMIC_MOVE);
         sync(dir);
-        for (long old : checkpoints().stream().skip(KEPT).toList()) {
+        for (long old : checkpoints().stream().skip(1).toList()) {
             Files.delete(file(old));
         }
         return List.of(new Part(file, Files.size(file)));

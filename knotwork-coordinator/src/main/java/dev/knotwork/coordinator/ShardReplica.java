@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +28,7 @@ final class ShardReplica implements Replica, Results {
     private final Group group;
     private final Loop loop;
     private final Shard shard;
+    private final AtomicLong losses = new AtomicLong();
     private final CountDownLatch closed = new CountDownLatch(1);
 
     ShardReplica(ResultStore store, Group group, Loop loop, Shard shard) {
@@ -55,13 +57,18 @@ final class ShardReplica implements Replica, Results {
     }
 
     @Override
+    public long losses() {
+        return losses.get();
+    }
+
+    @Override
     public long openedAt() {
         return store.openedAt();
     }
 
     @Override
     public void apply(long index, ByteBuffer entry) throws IOException {
-        store.apply(index, entry);
+        losses.addAndGet(store.apply(index, entry).size());
     }
 
     @Override

@@ -68,6 +68,7 @@ public final class Hub implements Endpoint {
     private final Relays relays;
     private @Nullable Directory directory;
     private long nextReport;
+    private boolean stranded;
     private int moves;
 
     public Hub(Loop loop, HubConfig config) {
@@ -147,7 +148,8 @@ public final class Hub implements Endpoint {
             next = Math.min(next, shard.dialer.tick(now));
             outage = Math.max(outage, shard.outage(now));
         }
-        if (outage >= STRANDED_NANOS) {
+        stranded = outage >= STRANDED_NANOS;
+        if (stranded) {
             evacuate(now);
         }
         if (now >= nextReport) {
@@ -286,13 +288,13 @@ public final class Hub implements Endpoint {
                 config.name(),
                 config.address().toString(),
                 config.separate(),
-                workers.staying().size(),
+                workers.count(),
                 clients.size(),
                 claims.requests(),
                 claims.forwarded());
         List<Long> incarnations = workers.reports().map(Report::incarnation).toList();
         int slots = workers.reports().mapToInt(Report::slots).sum();
-        control.send(new HubReport(hub, incarnations, slots, claims.hotKeys()), 0);
+        control.send(new HubReport(hub, incarnations, slots, stranded, claims.hotKeys()), 0);
     }
 
     private Upstream upstream(Hello hello) {

@@ -87,7 +87,12 @@ final class HubClaims extends Claims<HubClaims.Merged> {
                 answerAsker(merged);
             }
             case Wait unused when merged != null -> answerAsker(merged);
-            case Failed failed when merged != null -> deliver(merged, failed);
+            case Failed failed
+            when merged != null -> {
+                if (deliver(merged, failed)) {
+                    sendUp(new Release(failed.key(), false), 0);
+                }
+            }
             default -> {}
         }
     }

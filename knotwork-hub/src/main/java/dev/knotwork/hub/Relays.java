@@ -47,7 +47,14 @@ final class Relays {
     void fromWorker(Link worker, WorkMessage message, long now) {
         switch (message) {
             case Answer answer -> with(answer.run(), relay -> relay.answer(worker, answer));
-            case Demand demand -> with(demand.run(), relay -> relay.demand(worker, demand, now));
+            case Demand demand
+            when workers.isStaying(worker) -> {
+                if (runs == null) {
+                    // The worker knows this run from its last hub, and will not say again what it wants.
+                    relays.put(demand.run(), relayOf(demand.run()));
+                }
+                with(demand.run(), relay -> relay.demand(worker, demand, now));
+            }
             case Tasks tasks -> with(tasks.run(), relay -> relay.fromWorker(worker, tasks.tasks()));
             case Stalled stalled -> control.send(stalled, Patience.LAZY);
             default -> {}
@@ -76,10 +83,7 @@ final class Relays {
     private void open(Runs open) {
         Map<Long, RunRelay> kept = new LinkedHashMap<>();
         for (OpenRun run : open.runs()) {
-            RunRelay relay = relays.get(run.run());
-            if (relay == null) {
-                relay = new RunRelay(run.run(), control, workers::isStaying);
-            }
+            RunRelay relay = relayOf(run.run());
             relay.listed(run.backlog());
             kept.put(run.run(), relay);
         }
@@ -88,6 +92,11 @@ final class Relays {
             runs = open;
             workers.tellAll(open);
         }
+    }
+
+    private RunRelay relayOf(long run) {
+        RunRelay relay = relays.get(run);
+        return relay != null ? relay : new RunRelay(run, control, workers::takesWork);
     }
 
     private void with(long run, Consumer<RunRelay> action) {

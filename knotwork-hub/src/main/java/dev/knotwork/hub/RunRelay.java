@@ -17,7 +17,7 @@ final class RunRelay {
 
     private final long run;
     private final Upstream control;
-    private final Predicate<Link> staying;
+    private final Predicate<Link> takesWork;
     private final Market market;
     private boolean backlog;
 
@@ -40,11 +40,11 @@ final class RunRelay {
         DEMAND
     }
 
-    /** @param staying whether a worker is not about to leave for another hub */
-    RunRelay(long run, Upstream control, Predicate<Link> staying) {
+    /** @param takesWork whether a worker may be given more than it wants */
+    RunRelay(long run, Upstream control, Predicate<Link> takesWork) {
         this.run = run;
         this.control = control;
-        this.staying = staying;
+        this.takesWork = takesWork;
         this.market = new Market(run);
         this.reported = new Demand(run, 0, 0, false, 0);
     }
@@ -86,7 +86,7 @@ final class RunRelay {
         reported = new Demand(run, Math.max(0, reported.want() - tasks.size()), reported.spare(), false, received);
         // A new control leader deals again what the workers here are still running.
         List<Task> fresh = tasks.stream().filter(task -> !market.isDealt(task)).toList();
-        sendUp(market.force(market.deal(fresh, null), staying));
+        sendUp(market.force(market.deal(fresh, null), takesWork));
         due = 0;
     }
 
@@ -102,7 +102,7 @@ final class RunRelay {
         }
         rest = market.deal(rest, worker);
         // A worker that gives unasked is shedding work, which is better queued above than forced on its neighbours.
-        sendUp(asked ? market.force(rest, staying) : rest);
+        sendUp(asked ? market.force(rest, takesWork) : rest);
         due = 0;
     }
 

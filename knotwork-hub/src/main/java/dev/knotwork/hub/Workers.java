@@ -39,6 +39,11 @@ final class Workers {
         Member(long since) {
             this.since = since;
         }
+
+        /** A worker without slots is another's child process, which tries suspect calls and takes no other work. */
+        boolean takesWork() {
+            return !leaving && (report == null || report.slots() > 0);
+        }
     }
 
     void opened(Link link, long now) {
@@ -68,13 +73,22 @@ final class Workers {
         return member != null && !member.leaving;
     }
 
+    boolean takesWork(Link link) {
+        Member member = members.get(link);
+        return member != null && member.takesWork();
+    }
+
+    /** How many take work. */
+    int count() {
+        return (int) members.values().stream().filter(Member::takesWork).count();
+    }
+
     List<Link> staying() {
         return members.keySet().stream().filter(this::isStaying).toList();
     }
 
     Stream<Report> reports() {
-        return members.values().stream()
-                .flatMap(member -> member.leaving ? Stream.empty() : Stream.ofNullable(member.report));
+        return members.values().stream().filter(Member::takesWork).flatMap(member -> Stream.ofNullable(member.report));
     }
 
     void tellAll(Message message) {
@@ -84,7 +98,7 @@ final class Workers {
     /** Sends a worker to another hub, unless it has just come back from such a trip. Returns whether it did. */
     boolean move(Link link, Address hub, long now) {
         movedAt.values().removeIf(time -> now - time > SETTLE_NANOS);
-        boolean free = isStaying(link) && movedAt.putIfAbsent(link.hello().name(), now) == null;
+        boolean free = takesWork(link) && movedAt.putIfAbsent(link.hello().name(), now) == null;
         if (free) {
             dismiss(link, hub);
         }

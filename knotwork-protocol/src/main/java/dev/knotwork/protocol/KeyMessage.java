@@ -46,6 +46,9 @@ public sealed interface KeyMessage extends Message {
     /** Down: it is not saved yet, and it is not yours. */
     record Wait(Key key) implements KeyMessage {}
 
-    /** Down: its holder failed by circumstance. One who has sent a Commit is not told, and waits on for Saved. */
+    /**
+     * Down: its holder failed by circumstance. One who has sent a Commit is not told, and waits on for Saved. One who
+     * gives up the key answers with Release, in case something it sent has crossed this and made it a waiter again.
+     */
     record Failed(Key key, byte[] failure) implements KeyMessage {}
 }

@@ -53,8 +53,10 @@ public sealed interface NodeMessage extends Message {
      *
      * @param incarnations those of its workers that have reported
      * @param slots the sum over those workers
+     * @param stranded it cannot reach some shard's leader, so it is no place for workers
      */
-    record HubReport(Status.Hub hub, List<Long> incarnations, int slots, List<Heat> hot) implements NodeMessage {}
+    record HubReport(Status.Hub hub, List<Long> incarnations, int slots, boolean stranded, List<Heat> hot)
+            implements NodeMessage {}
 
     /**
      * From each member of each shard to the control leader, in answer to a Poll.

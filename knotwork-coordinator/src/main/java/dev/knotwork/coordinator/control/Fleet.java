@@ -124,7 +124,7 @@ final class Fleet {
         nextCheck = now + CHECK_NANOS;
         workers.values().removeIf(seen -> now - seen.at() > FORGET_NANOS);
         List<Address> separate = hubs.values().stream()
-                .filter(report -> report.hub().separate())
+                .filter(report -> report.hub().separate() && !report.stranded())
                 .map(report -> report.hub().address())
                 .sorted()
                 .distinct()
@@ -147,7 +147,7 @@ final class Fleet {
         Map<Link, Integer> counts = new LinkedHashMap<>();
         List<Link> misplaced = new ArrayList<>();
         hubs.forEach((link, report) -> {
-            if (report.hub().separate() == separate) {
+            if (report.hub().separate() == separate && !report.stranded()) {
                 counts.put(link, report.hub().workers());
             } else {
                 misplaced.addAll(Collections.nCopies(report.hub().workers(), link));

@@ -3,9 +3,12 @@ package dev.knotwork.coordinator.shard;
 import dev.knotwork.coordinator.member.Appends;
 import dev.knotwork.protocol.KeyMessage.Commit;
 import dev.knotwork.protocol.relay.Patience;
+import dev.knotwork.protocol.KeyMessage.Saved;
 import dev.knotwork.replication.Group;
 import dev.knotwork.store.Batch;
 import dev.knotwork.values.Key;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,7 +33,8 @@ final class Committer {
 
     private final Appends appends;
     private final InstantSource calendar;
-    private final Consumer<Key> applied;
+    private final Results results;
+    private final Consumer<Saved> onSaved;
     private final ArrayDeque<Commit> queue = new ArrayDeque<>();
     private final Batch batch = new Batch();
     private long queuedBytes;
@@ -41,10 +45,11 @@ final class Committer {
 
     private long due = Long.MAX_VALUE;
 
-    Committer(Appends appends, InstantSource calendar, Consumer<Key> applied) {
+    Committer(Appends appends, InstantSource calendar, Results results, Consumer<Saved> onSaved) {
         this.appends = appends;
         this.calendar = calendar;
-        this.applied = applied;
+        this.results = results;
+        this.onSaved = onSaved;
     }
 
     void add(Commit commit, long patience) {
@@ -82,20 +87,33 @@ final class Committer {
     }
 
     private void send() {
-        List<Key> keys = new ArrayList<>(Math.min(queue.size(), FULL_BYTES / HEAD_BYTES));
+        List<Commit> commits = new ArrayList<>(Math.min(queue.size(), FULL_BYTES / HEAD_BYTES));
         long before = queuedBytes;
         while (!queue.isEmpty() && before - queuedBytes < FULL_BYTES) {
             Commit commit = queue.removeFirst();
             batch.add(commit.key(), commit.value());
-            keys.add(commit.key());
+            commits.add(commit);
             queuedBytes -= size(commit);
         }
         long bytes = before - queuedBytes;
         sentBytes += bytes;
+        long losses = results.losses();
         appends.append(batch.finish(calendar.millis()), () -> {
             sentBytes -= bytes;
-            keys.forEach(applied);
+            // Nearly always no value lost, and then these are the stored ones without reading them back.
+            boolean allWon = results.losses() == losses;
+            for (Commit commit : commits) {
+                onSaved.accept(new Saved(commit.key(), allWon ? commit.value() : winner(commit.key())));
+            }
         });
+    }
+
+    private byte[] winner(Key key) {
+        byte[] value = results.get(key);
+        if (value == null) {
+            throw new UncheckedIOException(new IOException("the result " + key + " was applied, but is not there"));
+        }
+        return value;
     }
 
     private static int size(Commit commit) {

@@ -12,5 +12,9 @@ public interface Results {
      */
     byte @Nullable [] get(Key key);
 
+    /** How many results it holds. */
     long count();
+
+    /** How many applied values have lost to an earlier one for the same key. It counts them as they are applied. */
+    long losses();
 }

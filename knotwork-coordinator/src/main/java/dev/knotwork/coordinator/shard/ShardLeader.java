@@ -7,7 +7,6 @@ import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.KeyMessage.Commit;
 import dev.knotwork.protocol.KeyMessage.Release;
-import dev.knotwork.protocol.KeyMessage.Saved;
 import dev.knotwork.protocol.KeyMessage.Wait;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
@@ -16,8 +15,6 @@ import dev.knotwork.protocol.relay.Claims;
 import dev.knotwork.protocol.relay.Pending;
 import dev.knotwork.replication.Group;
 import dev.knotwork.values.Key;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.InstantSource;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -53,7 +50,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     ShardLeader(Loop loop, Group group, Results results, InstantSource calendar) {
         this.loop = loop;
         this.results = results;
-        this.committer = new Committer(new Appends(loop, group), calendar, this::applied);
+        this.committer = new Committer(new Appends(loop, group), calendar, results, this::deliver);
         this.hearingEnd = loop.now() + HEARING_NANOS;
     }
 
@@ -140,15 +137,6 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
         } else {
             ungranted.add(pending);
         }
-    }
-
-    /** Answers with what the store holds, which is an earlier value if this one came second. */
-    private void applied(Key key) {
-        byte[] value = results.get(key);
-        if (value == null) {
-            throw new UncheckedIOException(new IOException("the result " + key + " was applied, but is not there"));
-        }
-        deliver(new Saved(key, value));
     }
 
     private boolean mayGrant() {

@@ -1,0 +1,65 @@
+package dev.knotwork.coordinator;
+
+import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Loop;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.Poll;
+import dev.knotwork.protocol.NodeMessage.Polled;
+import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.WorkMessage.Tasks;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A worker or a client that says what its test tells it to, and keeps what it hears. */
+final class Probe implements Endpoint {
+    private final List<Message> heard = new ArrayList<>();
+    final Link link;
+    boolean closed;
+
+    Probe(Loop loop, Address hub, Hello hello) {
+        link = loop.connect(hub, hello);
+    }
+
+    void send(Message... messages) {
+        for (Message message : messages) {
+            link.send(message, 0);
+        }
+    }
+
+    /** Removes and returns the messages of one kind. */
+    <M> List<M> take(Class<M> kind) {
+        List<M> taken = heard.stream().filter(kind::isInstance).map(kind::cast).toList();
+        heard.removeIf(kind::isInstance);
+        return taken;
+    }
+
+    List<Task> takeTasks() {
+        return take(Tasks.class).stream()
+                .flatMap(tasks -> tasks.tasks().stream())
+                .toList();
+    }
+
+    @Override
+    public void opened(Link link) {}
+
+    @Override
+    public void received(Link link, Message message) {
+        heard.add(message);
+        if (message instanceof Poll poll) {
+            send(new Polled(poll.id()));
+        }
+    }
+
+    @Override
+    public void closed(Link link, String reason) {
+        closed = true;
+    }
+
+    @Override
+    public long tick(long now) {
+        return Long.MAX_VALUE;
+    }
+}
