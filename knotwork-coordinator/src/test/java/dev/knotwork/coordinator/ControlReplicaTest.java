@@ -1,21 +1,22 @@
 package dev.knotwork.coordinator;
 
-import java.nio.file.Files;
-import dev.knotwork.protocol.RunMessage.Close;
-import java.util.Arrays;
-import java.util.List;
-import java.nio.file.Path;
-import java.nio.ByteBuffer;
-import dev.knotwork.protocol.RunMessage.Cancel;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.io.IOException;
-import org.junit.jupiter.api.BeforeEach;
-import dev.knotwork.protocol.RunMessage.Open;
-import java.util.ArrayList;
-import dev.knotwork.protocol.Status;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.knotwork.protocol.RunMessage.Cancel;
+import dev.knotwork.protocol.RunMessage.Close;
+import dev.knotwork.protocol.RunMessage.Open;
+import dev.knotwork.protocol.Status;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The ledger's entries and checkpoints, written by a real leader. */
 class ControlReplicaTest extends Scenario {

@@ -1,38 +1,36 @@
 package dev.knotwork.coordinator;
 
-import dev.knotwork.protocol.NodeMessage.Polled;
-import dev.knotwork.protocol.NodeMessage.Poll;
-
-import java.util.stream.Stream;
-import dev.knotwork.protocol.KeyMessage.Commit;
-import dev.knotwork.protocol.KeyMessage.Granted;
-import dev.knotwork.protocol.Hello;
-import java.util.List;
-import dev.knotwork.protocol.KeyMessage.Failed;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.HashSet;
-import dev.knotwork.protocol.Link;
-import dev.knotwork.protocol.KeyMessage.Hold;
-import java.util.LinkedHashMap;
-import dev.knotwork.protocol.KeyMessage.Saved;
-import dev.knotwork.protocol.KeyMessage.Fail;
-import dev.knotwork.protocol.Loop;
-import dev.knotwork.protocol.KeyMessage.Watch;
-import dev.knotwork.protocol.KeyMessage.Release;
-import dev.knotwork.protocol.KeyMessage;
-import java.util.Random;
-import java.util.Set;
-import dev.knotwork.protocol.Endpoint;
-import dev.knotwork.protocol.KeyMessage.Claim;
-import java.io.IOException;
-import dev.knotwork.protocol.Message;
-import dev.knotwork.values.Key;
-import dev.knotwork.protocol.Status;
+import static dev.knotwork.coordinator.Network.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static dev.knotwork.coordinator.Network.MILLI;
-
+import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.KeyMessage.Claim;
+import dev.knotwork.protocol.KeyMessage.Commit;
+import dev.knotwork.protocol.KeyMessage.Fail;
+import dev.knotwork.protocol.KeyMessage.Failed;
+import dev.knotwork.protocol.KeyMessage.Granted;
+import dev.knotwork.protocol.KeyMessage.Hold;
+import dev.knotwork.protocol.KeyMessage.Release;
+import dev.knotwork.protocol.KeyMessage.Saved;
+import dev.knotwork.protocol.KeyMessage.Watch;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Loop;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.Poll;
+import dev.knotwork.protocol.NodeMessage.Polled;
+import dev.knotwork.protocol.Status;
+import dev.knotwork.values.Key;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 
@@ -94,7 +92,8 @@ class KeyChaosTest extends Scenario {
                 }
                 case Granted granted when last == null -> tell(new Release(granted.key(), false));
                 case Granted granted when last instanceof Claim || last instanceof Watch -> compute(granted.key());
-                case Failed failed when last instanceof Claim || last instanceof Watch -> tell(new Release(failed.key(), false));
+                case Failed failed
+                when last instanceof Claim || last instanceof Watch -> tell(new Release(failed.key(), false));
                 default -> {}
             }
         }

@@ -1,7 +1,5 @@
 package dev.knotwork.coordinator;
 
-import java.util.function.Predicate;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.protocol.Address;
@@ -20,6 +18,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Endpoints on one thread and a made-up clock. Every message takes the same time, whatever its patience. */
 final class Network {

@@ -1,17 +1,18 @@
 package dev.knotwork.coordinator;
 
-import dev.knotwork.protocol.Message;
-import java.util.Random;
-import dev.knotwork.protocol.KeyMessage.Commit;
-import java.util.List;
-import dev.knotwork.values.Key;
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.KeyMessage.Claim;
+import dev.knotwork.protocol.KeyMessage.Commit;
+import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.WorkMessage.Answer;
-import java.util.stream.Stream;
 import dev.knotwork.protocol.WorkMessage.Demand;
-import static org.assertj.core.api.Assertions.assertThat;
+import dev.knotwork.values.Key;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /**
  * The CPU that each role's loop spends on a key and on a top-level call, without sockets or Raft. Run it with {@code
@@ -33,7 +34,9 @@ class RoleBenchmark extends Scenario {
                         .limit(BATCH)
                         .toList();
                 say(worker, keys.stream().map(Claim::new).toArray(Message[]::new));
-                say(worker, keys.stream().map(key -> new Commit(key, new byte[9])).toArray(Message[]::new));
+                say(
+                        worker,
+                        keys.stream().map(key -> new Commit(key, new byte[9])).toArray(Message[]::new));
                 assertThat(worker.take(KeyMessage.class)).hasSize(2 * BATCH);
             }
             System.out.printf("ns a key: hub %d, shard %d%n", spent(hubs.getFirst()), spent(shards.getFirst()));

@@ -1,12 +1,11 @@
 package dev.knotwork.coordinator;
 
-import dev.knotwork.hub.HubConfig;
-import dev.knotwork.protocol.Hello;
-import dev.knotwork.hub.Hub;
-
 import static dev.knotwork.coordinator.Network.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.knotwork.hub.Hub;
+import dev.knotwork.hub.HubConfig;
+import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.NodeMessage.Move;
 import dev.knotwork.protocol.NodeMessage.Query;
 import dev.knotwork.protocol.NodeMessage.Reply;

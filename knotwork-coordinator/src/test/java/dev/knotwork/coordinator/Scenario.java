@@ -1,7 +1,5 @@
 package dev.knotwork.coordinator;
 
-import dev.knotwork.replication.GroupStatus;
-
 import static dev.knotwork.coordinator.Network.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,6 +22,7 @@ import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.replication.Group;
+import dev.knotwork.replication.GroupStatus;
 import dev.knotwork.store.ResultStore;
 import dev.knotwork.values.Key;
 import java.io.IOException;

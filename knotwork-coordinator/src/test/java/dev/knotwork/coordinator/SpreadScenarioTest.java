@@ -31,22 +31,20 @@ class SpreadScenarioTest extends Scenario {
     @Test
     void oneRootFills800WorkersAndThenAllFallQuiet() {
         start(10, 800, 2, 10 * MILLI);
-        var moved = count(
                 message -> message instanceof Tasks tasks && !tasks.tasks().isEmpty());
+        var moved = count(message -> message instanceof Tasks tasks && !tasks.tasks().isEmpty());
         submitRoot(16);
         int millis = 0;
         while (workers.stream().filter(TreeWorker::isBusy).count() < 790 && millis < 5000) {
             network.run(5);
             millis += 5;
         }
-        System.out.println("fill " + millis);
         assertThat(millis).isLessThan(1000);
         while (workers.stream().anyMatch(TreeWorker::isBusy)) {
             network.run(5);
-            millis += 5;
         }
-        System.out.println("done " + millis + " moved " + moved + " " + executions());
         assertThat(executions().getSum()).isEqualTo((1 << 17) - 1);
+        assertThat(moved.get()).isLessThan(1 << 17);
         assertThat(executions().getMin())
                 .isGreaterThan((int) (0.85 * executions().getAverage()));
         network.run(100);
