@@ -65,6 +65,15 @@ class KeyScenarioTest extends Scenario {
     }
 
     @Test
+    void aCallThatPassesBetweenThievesIsNotHot() throws IOException {
+        for (Probe thief : List.of(neighbour, stranger, holder, neighbour)) {
+            say(thief, new Claim(key(2)));
+            say(thief, new Release(key(2), false), new Watch(key(2)));
+        }
+        assertThat(query(Status.class, "status").hotKeys()).isEmpty();
+    }
+
+    @Test
     void nobodyGetsAValueBeforeItIsApplied() {
         shardLog.delay = 500 * MILLI;
         say(holder, new Commit(KEY, ONE));

@@ -31,8 +31,8 @@ class SpreadScenarioTest extends Scenario {
     @Test
     void oneRootFills800WorkersAndThenAllFallQuiet() {
         start(10, 800, 2, 10 * MILLI);
+        var moved = count(
                 message -> message instanceof Tasks tasks && !tasks.tasks().isEmpty());
-        var moved = count(message -> message instanceof Tasks tasks && !tasks.tasks().isEmpty());
         submitRoot(16);
         int millis = 0;
         while (workers.stream().filter(TreeWorker::isBusy).count() < 790 && millis < 5000) {

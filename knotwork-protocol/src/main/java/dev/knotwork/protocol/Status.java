@@ -84,8 +84,8 @@ public record Status(
     }
 
     /**
-     * @param requests how many requests for the key reached hubs, counted at each hub where several met
-     * @param shardRequests how many reached its shard, counted from when two met there. It is 0 if none did.
+     * @param requests how many requests for the key reached hubs, counted at each hub where two claims met
+     * @param shardRequests how many reached its shard, or 0 if no two claims met there
      */
     public record HotKey(String key, long requests, long shardRequests) {}
 

@@ -96,12 +96,14 @@ final class Stalls {
         return edges > 0 ? nextSearch : Long.MAX_VALUE;
     }
 
-    /** The longest waits of the runs that pass a test. */
+    /** The longest waits of the runs that pass a test, one for each call that is waited for. */
     List<Status.Stall> longest(Predicate<Long> active) {
+        Set<Key> listed = new HashSet<>();
         return graph.values().stream()
                 .flatMap(waits -> waits.values().stream())
                 .filter(stall -> active.test(stall.edge.run()))
                 .sorted(Comparator.comparingLong(stall -> stall.since))
+                .filter(stall -> listed.add(stall.edge.child()))
                 .limit(LISTED)
                 .map(stall -> new Status.Stall(
                         HexFormat.of().toHexDigits(stall.edge.run()),

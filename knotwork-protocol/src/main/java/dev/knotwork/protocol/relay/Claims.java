@@ -178,7 +178,8 @@ public abstract class Claims<P extends Pending> {
             return;
         }
         if (++pending.requests > 1) {
-            hot.count(key, pending.requests);
+            // A call that passes from thief to thief gathers requests too, but has one claimant at a time.
+            hot.count(key, pending.claimants() > 1 ? pending.requests : 0);
         }
         if (pending.holder == from && stance == Stance.CLAIM && pending.commit == null) {
             sendDown(from, new Granted(key, pending.suspect));

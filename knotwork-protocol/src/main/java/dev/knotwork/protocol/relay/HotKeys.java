@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The few keys with the most requests, this minute and the last. A key gets in by having many waiters at once. */
+/** The few keys with the most requests, this minute and the last. A key gets in by having several claimants at once. */
 final class HotKeys {
     private static final int SIZE = 16;
     private static final long WINDOW_NANOS = 60_000_000_000L;
@@ -17,7 +17,7 @@ final class HotKeys {
     private long floor = 1;
     private long windowEnd;
 
-    /** Notes a request, the {@code nth} that met at the key, or 0 if it was saved already. */
+    /** Notes a request, the {@code nth} that met at the key, or 0 if it cannot get the key in. */
     void count(Key key, int nth) {
         if (current.computeIfPresent(key, (unused, requests) -> requests + 1) != null || nth <= floor) {
             return;

@@ -57,6 +57,15 @@ public class Pending {
         return null;
     }
 
+    /** How many waiters are more than watchers. */
+    final int claimants() {
+        int claimants = 0;
+        for (int i = 0; i < size; i++) {
+            claimants += stance(i).isAbove(Stance.WATCH) ? 1 : 0;
+        }
+        return claimants;
+    }
+
     final Link waiter(int i) {
         return i == 0 ? Objects.requireNonNull(first) : others[i - 1];
     }
