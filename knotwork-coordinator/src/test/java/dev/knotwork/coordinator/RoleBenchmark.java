@@ -49,7 +49,7 @@ class RoleBenchmark extends Scenario {
         Probe worker = worker(0);
         Probe client = client(0, RUN);
         for (int round = 0; round < ROUNDS; round++) {
-            for (long job = round * BATCHES; job < (round + 1) * BATCHES; job++) {
+            for (long job = (long) round * BATCHES; job < (round + 1L) * BATCHES; job++) {
                 say(worker, new Demand(RUN, BATCH, 0, true, job * BATCH));
                 say(client, job(RUN, job, BATCH, false));
                 Stream<Message> answers =

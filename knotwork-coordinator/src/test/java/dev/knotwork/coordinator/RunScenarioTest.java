@@ -13,6 +13,7 @@ import dev.knotwork.protocol.NodeMessage.Report;
 import dev.knotwork.protocol.NodeMessage.Usage;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.RunMessage.Accepted;
+import dev.knotwork.protocol.RunMessage.Allowance;
 import dev.knotwork.protocol.RunMessage.Cancel;
 import dev.knotwork.protocol.RunMessage.Printed;
 import dev.knotwork.protocol.RunMessage.Refused;
@@ -190,7 +191,7 @@ class RunScenarioTest extends Scenario {
         say(large, job(20, 0, 1000, false));
         say(small, job(21, 0, 3, false));
         assertThat(large.take(RunMessage.class)).hasExactlyElementsOfTypes(Refused.class);
-        assertThat(small.take(RunMessage.class)).hasExactlyElementsOfTypes(Accepted.class);
+        assertThat(small.take(RunMessage.class)).hasExactlyElementsOfTypes(Allowance.class, Accepted.class);
     }
 
     @Test
@@ -229,7 +230,8 @@ class RunScenarioTest extends Scenario {
         elect(1);
         network.run(10);
         say(client, job(RUN, 0, 1, false));
-        assertThat(client.take(RunMessage.class)).hasExactlyElementsOfTypes(Resync.class, Accepted.class);
+        assertThat(client.take(RunMessage.class))
+                .hasExactlyElementsOfTypes(Resync.class, Allowance.class, Accepted.class);
     }
 
     @Test

@@ -2,8 +2,8 @@ package dev.knotwork.coordinator.shard;
 
 import dev.knotwork.coordinator.member.Appends;
 import dev.knotwork.protocol.KeyMessage.Commit;
-import dev.knotwork.protocol.relay.Patience;
 import dev.knotwork.protocol.KeyMessage.Saved;
+import dev.knotwork.protocol.relay.Patience;
 import dev.knotwork.replication.Group;
 import dev.knotwork.store.Batch;
 import dev.knotwork.values.Key;
