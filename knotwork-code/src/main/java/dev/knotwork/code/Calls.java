@@ -41,27 +41,59 @@ final class Calls {
         return value;
     }
 
-    /** Something in this object changes: in the given field of it, if that is known. */
-    void change(Set<Origin> object, @Nullable Member field, @Nullable Member filler) {
+    /** Something in this object changes: a field is assigned, or what is in it changes, if the field is known. */
+    void change(Set<Origin> object, @Nullable Member field, boolean assigned, @Nullable Member filler) {
         for (Origin origin : object) {
-            if (origin instanceof Origin.Part part && part.root().equals(LATER.root())) {
+            Origin.Part target = null;
+            if (origin instanceof Origin.Part part) {
+                target = field == null ? part : new Origin.Part(part.root(), field);
+            } else if (origin instanceof Origin.Holder holder && field != null) {
+                if (isWithin(field, holder.in())) {
+                    target = new Origin.Part(holder.root(), field);
+                } else if (!assigned && field.equals(holder.in())) {
+                    target = new Origin.Part(holder.root(), null);
+                }
+            }
+            if (target != null && target.root().equals(LATER.root())) {
                 changedLater = true;
-            } else if (origin instanceof Origin.Part part) {
-                effects.writes.add(new Effects.Write(narrowed(part, field), false, filler));
+            } else if (target != null) {
+                effects.writes.add(new Effects.Write(target, assigned && target.via() != null, filler));
             }
         }
     }
 
-    private static Origin.Part narrowed(Origin.Part part, @Nullable Member field) {
-        return field == null ? part : new Origin.Part(part.root(), field);
+    void change(Set<Origin> object) {
+        change(object, null, false, null);
     }
 
-    static Set<Origin> holding(List<Set<Origin>> values) {
+    /** Whether a change in this field, made somewhere under a holder, is made in the state that it keeps. */
+    private boolean isWithin(Member field, @Nullable Member kept) {
+        return kept != null
+                && Classes.namedIn(kept.descriptor()).stream()
+                        .anyMatch(type -> classes.ancestors(type).contains(field.owner()));
+    }
+
+    /** The origins of what is in a field of an object. */
+    static Set<Origin> follow(Set<Origin> object, @Nullable Member field) {
+        Set<Origin> value = new LinkedHashSet<>();
+        for (Origin origin : object) {
+            if (field == null) {
+                value.add(origin);
+            } else if (origin instanceof Origin.Part part) {
+                value.add(new Origin.Part(part.root(), field));
+            } else if (origin instanceof Origin.Holder holder && field.equals(holder.in())) {
+                value.add(new Origin.Part(holder.root(), null));
+            }
+        }
+        return value;
+    }
+
+    static Set<Origin> holding(List<Set<Origin>> values, @Nullable Member in) {
         Set<Origin> holders = new LinkedHashSet<>();
         for (Set<Origin> value : values) {
             for (Origin origin : value) {
                 if (origin instanceof Origin.Part part) {
-                    holders.add(new Origin.Holder(part.root()));
+                    holders.add(new Origin.Holder(part.root(), in));
                 } else if (origin instanceof Origin.Holder) {
                     holders.add(origin);
                 }
@@ -84,7 +116,7 @@ final class Calls {
         arguments.addAll(Collections.nCopies(lambda.instantiated().parameterCount(), Set.of(LATER)));
         changedLater = false;
         call(lambda.target(), lambda.isStatic() ? Opcode.INVOKESTATIC : Opcode.INVOKEVIRTUAL, arguments, false);
-        Set<Origin> result = holding(captured);
+        Set<Origin> result = holding(captured, null);
         if (changedLater) {
             result.add(new Origin.Changer());
         }
@@ -101,24 +133,22 @@ final class Calls {
         arguments.forEach(this::read);
         // A library's interface can have too many implementations to follow, but its names are like the JDK's.
         if (declared != null && declared.code().isEmpty() && discarded && summaries.entersLibrary(caller, target)) {
-            change(argument(arguments, JdkCalls.changed(target, false)), null, null);
+            change(argument(arguments, JdkCalls.changed(target, false)));
         }
         Set<Origin> result = new LinkedHashSet<>();
         for (Effects callee : summaries.ofCall(caller, method, opcode)) {
             for (Effects.Write write : callee.writes) {
                 if (write.target().root() instanceof Origin.Parameter(int index)) {
-                    change(argument(arguments, index), write.target().via(), write.filler());
+                    change(argument(arguments, index), write.target().via(), write.assigns(), write.filler());
                 } else {
                     effects.writes.add(write);
                 }
             }
             for (Origin returned : callee.returned) {
                 if (returned instanceof Origin.Part(Origin.Parameter(int index), Member via)) {
-                    for (Origin origin : argument(arguments, index)) {
-                        result.add(origin instanceof Origin.Part part ? narrowed(part, via) : origin);
-                    }
-                } else if (returned instanceof Origin.Holder(Origin.Parameter(int index))) {
-                    result.addAll(holding(List.of(argument(arguments, index))));
+                    result.addAll(follow(argument(arguments, index), via));
+                } else if (returned instanceof Origin.Holder(Origin.Parameter(int index), Member in)) {
+                    result.addAll(holding(List.of(argument(arguments, index)), in));
                 } else {
                     result.add(returned);
                 }
@@ -138,10 +168,10 @@ final class Calls {
                 read(arguments.get(i));
             }
         }
-        change(argument(arguments, changed), null, null);
+        change(argument(arguments, changed));
         Set<Origin> first = argument(arguments, 0);
         if (method.name().startsWith("forEach") && argument(arguments, 1).contains(new Origin.Changer())) {
-            change(first, null, null);
+            change(first);
         }
         String key = first.size() == 1 && first.iterator().next() instanceof Origin.Text(String text) ? text : null;
         Origin.Root read = JdkCalls.settingRead(method, key);

@@ -9,11 +9,16 @@ final class Effects {
     /**
      * A change of state.
      *
-     * @param assigns whether the root itself is given a new value, and not something in it
+     * @param assigns whether the target's last field is given a new value, as opposed to a change in what it holds
      * @param filler the innermost method that both reads the state and makes this change, as a lazy cache does
      */
     record Write(
-            Origin.Part target, boolean assigns, @Nullable Member filler) {}
+            Origin.Part target, boolean assigns, @Nullable Member filler) {
+        /** Whatever else shares the root's old value does not see such a change. */
+        boolean replacesRoot() {
+            return assigns && target.via() == null;
+        }
+    }
 
     /** A static field that is given a value from elsewhere. */
     record Alias(Origin.Root field, Origin value) {}
@@ -24,6 +29,8 @@ final class Effects {
     /** What its own code can learn something from. Adding to a counter or a log tells it nothing. */
     final Set<Origin.Root> reads = new LinkedHashSet<>();
 
+    /** For a constructor, what the new object holds. */
     final Set<Origin> returned = new LinkedHashSet<>();
+
     final Set<Alias> aliases = new LinkedHashSet<>();
 }

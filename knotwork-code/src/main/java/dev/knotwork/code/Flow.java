@@ -35,7 +35,6 @@ import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -143,7 +142,7 @@ final class Flow {
             }
             case ArrayStoreInstruction store -> {
                 calls.read(frame.pop(store.typeKind().slotSize()));
-                calls.change(frame.pop(2), null, null);
+                calls.change(frame.pop(2));
             }
             case FieldInstruction field -> access(at, field, frame);
             case InvokeInstruction call -> invoke(at, call, frame);
@@ -194,12 +193,8 @@ final class Flow {
         Origin.Part root = new Origin.Part(new Origin.Field(field), null);
         int size = size(instruction.typeSymbol());
         if (opcode == Opcode.GETSTATIC || opcode == Opcode.GETFIELD) {
-            Set<Origin> value = new LinkedHashSet<>();
-            for (Origin object : calls.read(frame.pop(isStatic ? 0 : 1))) {
-                if (object instanceof Origin.Part part && !Summaries.isLogging(field)) {
-                    value.add(new Origin.Part(part.root(), field));
-                }
-            }
+            Set<Origin> object = calls.read(frame.pop(isStatic ? 0 : 1));
+            Set<Origin> value = Summaries.isLogging(field) ? NONE : Calls.follow(object, field);
             if (isRoot) {
                 value = Set.of(root);
             } else if (named.owner().equals("java/util/Locale")) {
@@ -219,7 +214,10 @@ final class Flow {
             effects.writes.add(new Effects.Write(root, true, null));
             value.forEach(origin -> effects.aliases.add(new Effects.Alias(root.root(), origin)));
         } else {
-            calls.change(object, field, null);
+            calls.change(object, field, true, null);
+            if (method.methodName().equalsString(ConstantDescs.INIT_NAME)) {
+                effects.returned.addAll(Calls.holding(List.of(value), field));
+            }
         }
     }
 
@@ -253,7 +251,9 @@ final class Flow {
                 && classes.isBundled(target.owner())
                 && frame.size() > locals) {
             frame.pop(1); // The copy of the new object that `new` left.
-            frame.push(Calls.holding(arguments), 1);
+            Set<Origin> made = Calls.holding(arguments, null);
+            made.addAll(result);
+            frame.push(made, 1);
         }
     }
 

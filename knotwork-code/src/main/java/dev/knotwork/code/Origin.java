@@ -7,8 +7,8 @@ sealed interface Origin {
     /** Some state that outlives the method, and the instance field that was last followed from its root, if any. */
     record Part(Root root, @Nullable Member via) implements Origin {}
 
-    /** A new object or lambda that keeps some state. Changing it is not changing the state. */
-    record Holder(Root root) implements Origin {}
+    /** A new object or lambda that may keep some state, and the field in which it does, if that is known. */
+    record Holder(Root root, @Nullable Member in) implements Origin {}
 
     /** A string constant, which may name a system property. */
     record Text(String text) implements Origin {}

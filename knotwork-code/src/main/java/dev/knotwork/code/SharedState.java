@@ -190,7 +190,7 @@ final class SharedState {
         same.remove(root);
         for (Origin.Root other : same) {
             changes.getOrDefault(other, List.of()).stream()
-                    .filter(change -> !change.write().assigns())
+                    .filter(change -> !change.write().replacesRoot())
                     .forEach(found::add);
         }
         return found;

@@ -12,11 +12,11 @@ import java.util.regex.Pattern;
 
 /**
  * The {@link Effects} of a bundle's methods. The authors' calls are all followed. A library's own calls are followed
- * only where their names speak of settings, since its other writes are caches and pools that change no answer.
+ * only to static methods of the same class and where their names speak of settings, since its other writes are caches and pools that change no answer.
  */
 final class Summaries {
     private static final Pattern ABOUT_SETTINGS = Pattern.compile(
-            "(get|instance|set|put|add|register|configure|enable|disable|init|install|use|define|remove|clear|access\\$)"
+            "(get|instance|set|put|add|register|configure|enable|disable|init|install|load|use|define|remove|clear|access\\$)"
                     + "([A-Z0-9].*|ialize)?");
 
     private static final Pattern LOGGING =
@@ -90,6 +90,7 @@ final class Summaries {
     /** The effects of all that a call can run on the caller's machine. */
     List<Effects> ofCall(Member caller, Member method, Opcode opcode) {
         if (!catalog.authored.contains(caller.owner())
+                && !(opcode == Opcode.INVOKESTATIC && method.owner().equals(caller.owner()))
                 && !ABOUT_SETTINGS.matcher(method.name()).matches()) {
             return List.of();
         }

@@ -33,6 +33,8 @@ class SharedStateTest {
             Model.MAP | static final Map<String, String> MAP = new HashMap<>(), VIEW = Collections.unmodifiableMap(MAP); | MAP.clear(); | return VIEW.get("a");
             Model.MAP | static final Map<String, String> MAP = new HashMap<>(); static final Function<String, String> G = MAP::get; | MAP.clear(); | return G.apply("a");
             Model.MAP | static final Map<String, String> MAP = new HashMap<>(); static class Plugin { static { MAP.put("a", "b"); } } | new Plugin(); | return MAP.get("a");
+            Model.MAP | static final Map<String, String> MAP = new HashMap<>(); record Loader(Map<String, String> into) { void run() { into.put("a", "b"); } } | new Loader(MAP).run(); | return MAP.get("a");
+            Model.ONE | static class C { int n; } static final C ONE = new C(); record Loader(C into) { void run() { into.n = 1; } } | new Loader(ONE).run(); | return ONE.n;
             Model.X | static final double[] X = new double[2]; | X[0] = 1; | return X[0];
             Model.X | static final double[][] X = new double[2][2]; | for (double[] row : X) Arrays.fill(row, 1); | return X[0][0];
             Model.X | static final double[] X = new double[2]; | System.arraycopy(new double[2], 0, X, 0, 2); | return X.clone();
@@ -66,6 +68,8 @@ class SharedStateTest {
             static final java.util.logging.Logger LOG = java.util.logging.Logger.getLogger("m"); | LOG.setLevel(null); | LOG.info("f"); return 1;
             static final double[] X = {1}; | for (double x : X) {} double[] mine = X.clone(); mine[0] = 2; Arrays.sort(mine); | return X[0];
             static final List<String> X = List.of("a"); | var mine = new ArrayList<>(X); mine.add("b"); X.get(0).replace('a', 'b'); | return X;
+            static final List<String> X = List.of("a"); static class Book { List<String> all; Book(List<String> l) { all = new ArrayList<>(l); } void add() { all.add("b"); } } | new Book(X).add(); | return X;
+            static final List<String> X = List.of("a"); static class Book { List<String> all; Book(List<String> l) { all = l; } void reset() { all = null; } } | new Book(X).reset(); | return X;
             static final java.math.BigDecimal X = java.math.BigDecimal.ONE; | X.add(X); | return X;
             static final Map<String, String> MAP = new HashMap<>(); static void defaults() { MAP.put("a", "b"); } static { defaults(); } | '' | return MAP.get("a");
             static final List<String> SEEN = new ArrayList<>(); static final int N = SEEN.size(); | SEEN.add("a"); | return N;
@@ -92,8 +96,8 @@ class SharedStateTest {
         Sample library = Sample.compile("""
                 package org.other; public class Model {
                     static int scale = 1;
-                    public static void precision(int digits) { setScale(digits); }
-                    static void setScale(int digits) { scale = digits; }
+                    public static void precision(int digits) { store(digits); }
+                    static void store(int digits) { scale = digits; }
                     public static int round(int n) { return n / scale; }
                 }""");
         String program = "@Knot static int f() { return org.other.Model.round(5); } static void main() { %s }";

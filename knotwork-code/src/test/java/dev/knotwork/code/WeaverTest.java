@@ -30,6 +30,8 @@ class WeaverTest {
             static int widening(int i) { return small(i); }
             static int looping(int i) { return i > 0 ? looping(i - 1) : f(i); }
             static synchronized int guarded(int i) { return f(i); }
+            sealed interface Held {} record One(int n) implements Held {} record Two() implements Held {}
+            static Held held(int i) { return i == 1 ? new One(i) : new Two(); }
             int offset = 3;
             Object instance(List<Integer> xs) { return Knotwork.map(xs, i -> f(i + offset)); }
             """;
@@ -77,6 +79,7 @@ class WeaverTest {
             Knotwork.map(xs, i -> switch (i) { case 1 -> f(i); default -> g(f(i)); })            | tail call tail
             Knotwork.map(xs, i -> { if (i == 1) return f(i); return 1 + g(i); })                 | tail call
             Knotwork.map(xs, i -> wide(i, xs.size(), "c"))                                       | tail tail
+            Knotwork.map(xs, i -> switch (held(i)) { case One(int n) -> f(n); case Two t -> g(i); }) | tail tail
             Knotwork.map(xs, i -> same(i))                                                       | tail tail
             Knotwork.map(xs, i -> boxed(i))                                                      | tail tail
             Knotwork.<Integer, Object>map(xs, i -> i == 1 ? new int[0] : array(i)).size()        | tail
