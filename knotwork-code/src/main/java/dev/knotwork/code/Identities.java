@@ -26,7 +26,7 @@ final class Identities {
     private final Catalog catalog;
     private final SharedState state;
     private final Map<Doubt, Key> beyond = new EnumMap<>(Doubt.class);
-    private final Map<Member, KnotworkException> refusals = new HashMap<>();
+    private final Map<Member, String> refusals = new HashMap<>();
 
     Identities(Bundle bundle, Classes classes) {
         this.bundle = bundle;
@@ -35,9 +35,9 @@ final class Identities {
     }
 
     synchronized Key of(Member function) {
-        KnotworkException refusal = refusals.get(function);
+        String refusal = refusals.get(function);
         if (refusal != null) {
-            throw new KnotworkException(String.valueOf(refusal.getMessage()));
+            throw new KnotworkException(refusal);
         }
         MethodModel method = Objects.requireNonNull(catalog.classes.resolve(function));
         Reach reach = new Reach(catalog, List.of(method));
@@ -50,7 +50,8 @@ final class Identities {
                     .add(beyond.computeIfAbsent(reach.doubt(), this::digestBeyond))
                     .finish();
         } catch (KnotworkException refused) {
-            refusals.put(function, refused); // A million calls must not each repeat the analysis.
+            // A million calls must not each repeat the analysis.
+            refusals.put(function, String.valueOf(refused.getMessage()));
             throw refused;
         }
     }
