@@ -24,6 +24,7 @@
     <module>knotwork-cli</module>
     <module>knotwork-bench</module>
     <module>knotwork-tests</module>
+    <module>knotwork-faults</module>
   </modules>
 
   <properties>

@@ -1,0 +1,141 @@
+package dev.knotwork.faults;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.cli.ClusterShape;
+import dev.knotwork.faults.inject.Disks;
+import dev.knotwork.faults.inject.Fault;
+import dev.knotwork.faults.inject.Injector;
+import dev.knotwork.faults.inject.Nodes;
+import dev.knotwork.faults.load.Load;
+import dev.knotwork.faults.load.Reread;
+import dev.knotwork.faults.record.Recorder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "faults",
+        header = "Checks the promises on a cluster of real processes, while its nodes fail under load.",
+        description =
+                "Starts five coordinators, two hubs and three workers, records a load while it injects faults,"
+                        + " reads everything again before and after a restart of all nodes, and gives a verdict on each promise."
+                        + " It exits 0 only if all five held. The subcommands do the same for a cluster that is already running.",
+        subcommands = {LoadCommand.class, RereadCommand.class, NoteCommand.class, CheckCommand.class})
+public final class Faults implements Callable<Integer> {
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = CommandLine.ScopeType.INHERIT,
+            description = "Shows this.")
+    boolean help;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Decides the faults and the calls. Default: a new one.")
+    long seed = new Random().nextInt(1_000_000);
+
+    @Option(
+            names = "--seconds",
+            paramLabel = "N",
+            description = "How long to go on. Default: until each fault has come once.")
+    @Nullable
+    Integer seconds;
+
+    @Option(
+            names = "--faults",
+            paramLabel = "NAME",
+            split = ",",
+            description =
+                    "Any of: ${COMPLETION-CANDIDATES}. Default: all but old-disk-trimmed, which writes about 20 GB.")
+    List<Fault> faults = new ArrayList<>(EnumSet.complementOf(EnumSet.of(Fault.OLD_DISK_TRIMMED)));
+
+    @Option(
+            names = "--dir",
+            paramLabel = "D",
+            description =
+                    "A new folder for the cluster and the record. Default: a temporary one, kept only on failure.")
+    @Nullable
+    Path dir;
+
+    @Option(names = "--base-port", paramLabel = "P", description = "The first of 14 ports. Default: free ones.")
+    @Nullable
+    Integer basePort;
+
+    public static void main(String[] arguments) {
+        System.exit(commandLine().execute(arguments));
+    }
+
+    static CommandLine commandLine() {
+        return new CommandLine(new Faults()).setExecutionExceptionHandler((error, command, _) -> {
+            if (!(error instanceof KnotworkException || error instanceof IOException)) {
+                throw error;
+            }
+            command.getErr().println("faults: " + error.getMessage());
+            return 1;
+        });
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (dir != null && Files.exists(dir)) {
+            throw new KnotworkException(dir + " exists. Name a new folder, since the harness damages what is in it.");
+        }
+        Path home = dir != null ? dir : Files.createTempDirectory("knotwork-faults-");
+        Path record = home.resolve("record");
+        System.out.println("Seed " + seed + ". The nodes' logs and the record are in " + home);
+        try (Nodes nodes = Nodes.start(home.resolve("cluster"), shape())) {
+            try (Load load = Load.start(nodes.target(), record, seed)) {
+                inject(nodes, load, new Recorder(record));
+            }
+            nodes.requireRunning();
+            System.out.println("Reading everything again, and once more after a restart of all nodes.");
+            Reread.all(nodes.target(), record);
+            nodes.killAll();
+            nodes.restart();
+            Reread.all(nodes.target(), record);
+        }
+        int status = CheckCommand.report(record);
+        if (status == 0 && dir == null) {
+            Disks.delete(home);
+        }
+        return status;
+    }
+
+    private ClusterShape shape() {
+        List<String> options = new ArrayList<>(List.of("--hubs=2", "--workers=3", "--slots=4", "--worker-heap=1g"));
+        if (basePort != null) {
+            options.add("--base-port=" + basePort);
+        }
+        return ClusterShape.of(options.toArray(String[]::new));
+    }
+
+    private void inject(Nodes nodes, Load load, Recorder recorder) throws IOException, InterruptedException {
+        Instant began = Instant.now();
+        Random random = new Random(seed);
+        Injector injector = new Injector(nodes, load, random, (type, text) -> {
+            recorder.note(type, text);
+            System.out.printf(
+                    "%4d s  %-6s  %s%n", Duration.between(began, Instant.now()).toSeconds(), type, text);
+        });
+        Instant end = began.plusSeconds(requireNonNullElse(seconds, 0));
+        List<Fault> round = new ArrayList<>(faults);
+        for (int i = 0; seconds == null ? i < round.size() : Instant.now().isBefore(end); i++) {
+            if (i % round.size() == 0) {
+                Collections.shuffle(round, random);
+            }
+            injector.inject(round.get(i % round.size()));
+        }
+    }
+}

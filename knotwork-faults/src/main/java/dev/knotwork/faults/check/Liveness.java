@@ -1,0 +1,165 @@
+package dev.knotwork.faults.check;
+
+import static dev.knotwork.faults.check.Timeline.seconds;
+import static dev.knotwork.faults.record.Event.Type.ABANDONED;
+import static dev.knotwork.faults.record.Event.Type.ACCEPTED;
+import static dev.knotwork.faults.record.Event.Type.FAILED;
+import static dev.knotwork.faults.record.Event.Type.MADE;
+import static dev.knotwork.faults.record.Event.Type.RECEIVED;
+import static dev.knotwork.faults.record.Event.Type.REFUSED;
+import static dev.knotwork.faults.record.Event.Type.REREAD;
+import static dev.knotwork.faults.record.Event.Type.STARTED;
+import static dev.knotwork.faults.record.Event.Type.TOLD;
+
+import dev.knotwork.faults.record.Event;
+import dev.knotwork.faults.record.History;
+import dev.knotwork.faults.workload.Call;
+import dev.knotwork.faults.workload.Call.Kind;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** P4 and P5. */
+final class Liveness {
+    private static final long REASSIGN_MILLIS = 10_000;
+
+    /** In an outage of this length, callers must have been told. */
+    private static final long TELL_MILLIS = 15_000;
+
+    private final History history;
+    private final Timeline timeline;
+
+    /** The calls that some body finished before any re-read could have asked for them. */
+    private final Set<String> made = new HashSet<>();
+
+    /** A time in which a call that holds its slot only briefly was neither started, started again nor answered. */
+    private record Wait(String call, long until, long millis) {}
+
+    Liveness(History history) {
+        this.history = history;
+        this.timeline = new Timeline(history);
+        long reread = history.of(REREAD).stream().mapToLong(Event::since).min().orElse(Long.MAX_VALUE);
+        history.of(MADE).stream().filter(event -> event.at() <= reread).forEach(event -> made.add(event.call()));
+    }
+
+    /** P4: every accepted call finishes, and no work stays long with a worker that is lost. */
+    Verdict finish() {
+        List<String> violations = new ArrayList<>();
+        history.requests().stream().filter(this::isUnfinished).forEach(it -> violations.add(ending(it)));
+        List<Wait> waits = waits();
+        waits.stream()
+                .filter(wait -> wait.millis() > REASSIGN_MILLIS)
+                .forEach(wait -> violations.add(wait.call() + " stood still for " + seconds(wait.millis()) + ", ending "
+                        + timeline.when(wait.until())));
+        List<Event> told = Stream.concat(history.of(TOLD).stream(), history.of(FAILED).stream())
+                .toList();
+        for (Timeline.Outage outage : timeline.outages()) {
+            if (outage.to() - outage.from() >= TELL_MILLIS
+                    && told.stream().noneMatch(event -> event.at() >= outage.from() && event.at() <= outage.to())) {
+                violations.add("no caller was told of the outage " + timeline.when(outage.from()));
+            }
+        }
+        String longest = waits.stream()
+                .max(Comparator.comparingLong(Wait::millis))
+                .map(wait -> seconds(wait.millis()) + ", ending " + timeline.when(wait.until()))
+                .orElse("unknown");
+        String evidence = "%,d calls accepted, %,d of them left by their client; %d outages; longest reassignment %s"
+                .formatted(
+                        history.of(ACCEPTED).size(),
+                        history.of(ABANDONED).size(),
+                        timeline.outages().size(),
+                        longest);
+        return new Verdict("P4", !waits.isEmpty(), evidence, violations);
+    }
+
+    /** P5: overload refuses new calls, which then never run, and costs no accepted call. */
+    Verdict overload() {
+        List<String> violations = new ArrayList<>();
+        Set<String> started = new HashSet<>();
+        history.of(STARTED).forEach(event -> started.add(event.call()));
+        long accepted = 0;
+        for (List<Event> request : history.requests()) {
+            String call = request.getFirst().call();
+            boolean flood = Call.parse(call).kind() == Kind.FLOOD;
+            accepted += flood && has(request, ACCEPTED) ? 1 : 0;
+            if (has(request, ACCEPTED) && has(request, REFUSED)) {
+                violations.add(call + " was accepted, and then it or a nested call was refused");
+            } else if (flood && has(request, REFUSED) && started.contains(call)) {
+                violations.add(call + " was refused, but ran");
+            } else if (flood && isUnfinished(request)) {
+                violations.add(ending(request));
+            }
+        }
+        long[] delays = history.of(REFUSED).stream()
+                .mapToLong(it -> it.at() - it.since())
+                .sorted()
+                .toArray();
+        String evidence = delays.length == 0
+                ? "no call was refused"
+                : "%,d calls refused, in %d ms (median) and %d ms (p99); %,d accepted beside them"
+                        .formatted(
+                                delays.length,
+                                delays[delays.length / 2],
+                                delays[(int) (delays.length * 0.99)],
+                                accepted);
+        return new Verdict("P5", delays.length > 0, evidence, violations);
+    }
+
+    /** A sound call that ends in an error has not finished, and neither has one that is never accepted or turned down. */
+    private boolean isUnfinished(List<Event> request) {
+        if (has(request, ABANDONED)) {
+            return !made.contains(request.getFirst().call());
+        }
+        return !has(request, RECEIVED) && (has(request, ACCEPTED) || !(has(request, REFUSED) || has(request, FAILED)));
+    }
+
+    private String ending(List<Event> request) {
+        Event last = request.getLast();
+        return "%s did not finish: it was last %s %s %s"
+                .formatted(last.call(), last.type(), timeline.when(last.at()), last.text())
+                .strip();
+    }
+
+    /**
+     * Follows each probe from acceptance through each start to its answer. A step includes the time that the call ran
+     * before its worker was lost, so the longest is an upper bound on reassignment, whatever the fault and whenever it was.
+     */
+    private List<Wait> waits() {
+        Map<Long, List<Event>> probes = new HashMap<>();
+        for (List<Event> events : history.calls()) {
+            Call call = Call.parse(events.getFirst().call());
+            if (call.kind() == Kind.HOLD || call.kind() == Kind.RELAY) {
+                events.stream()
+                        .filter(it -> it.type() == ACCEPTED || it.type() == STARTED || it.type() == RECEIVED)
+                        .forEach(probes.computeIfAbsent(call.id(), _ -> new ArrayList<>())::add);
+            }
+        }
+        List<Wait> waits = new ArrayList<>();
+        for (List<Event> steps : probes.values()) {
+            steps.sort(Comparator.comparingLong(Event::at));
+            int answer = steps.size() - 1;
+            while (answer > 0
+                    && (steps.get(answer).type() != RECEIVED
+                            || steps.get(answer).request().isEmpty())) {
+                answer--;
+            }
+            for (int i = 1; i <= answer; i++) {
+                Event step = steps.get(i);
+                waits.add(new Wait(
+                        step.call(),
+                        step.at(),
+                        timeline.longestUnexcused(steps.get(i - 1).at(), step.at())));
+            }
+        }
+        return waits;
+    }
+
+    private static boolean has(List<Event> events, Event.Type type) {
+        return events.stream().anyMatch(event -> event.type() == type);
+    }
+}

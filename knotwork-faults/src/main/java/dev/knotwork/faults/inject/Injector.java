@@ -1,0 +1,178 @@
+package dev.knotwork.faults.inject;
+
+import static dev.knotwork.faults.record.Event.Type.FAULT;
+import static dev.knotwork.faults.record.Event.Type.HEALED;
+import static dev.knotwork.faults.record.Event.Type.OUTAGE;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.cli.LocalNode;
+import dev.knotwork.faults.load.Load;
+import dev.knotwork.faults.record.Event;
+import dev.knotwork.protocol.Status;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+
+/** Injects one fault at a time, and undoes it. */
+public final class Injector {
+    /** Longer than P4 allows, so that neither a thaw nor a restart can stand in for reassignment. */
+    private static final Duration LOST = Duration.ofSeconds(11);
+
+    private static final Duration LONG_OUTAGE = Duration.ofSeconds(16);
+    private static final Duration BRIEF = Duration.ofSeconds(3);
+    private static final long BALLAST_STEP = 256 << 20;
+    private static final long MOST_BALLAST = 4L << 30;
+
+    private final Nodes nodes;
+    private final Load load;
+    private final Random random;
+    private final BiConsumer<Event.Type, String> notes;
+
+    public Injector(Nodes nodes, Load load, Random random, BiConsumer<Event.Type, String> notes) {
+        this.nodes = nodes;
+        this.load = load;
+        this.random = random;
+        this.notes = notes;
+    }
+
+    public void inject(Fault fault) throws IOException, InterruptedException {
+        Thread.sleep(1000 + random.nextInt(2000));
+        nodes.requireRunning();
+        Status status = nodes.target().status();
+        List<LocalNode> coordinators = leaderFirst(status);
+        List<LocalNode> workers = shuffled("worker");
+        LocalNode leader = coordinators.getFirst();
+        LocalNode worker = workers.getFirst();
+        LocalNode hub = hubOf(worker, status);
+        switch (fault) {
+            case KILL_WORKER -> kill(fault, List.of(worker), LOST);
+            case FREEZE_WORKER -> freeze(fault, List.of(worker), LOST);
+            case KILL_HUB -> kill(fault, List.of(hub), LOST);
+            case FREEZE_HUB -> freeze(fault, List.of(hub), LOST);
+            case KILL_LEADER -> kill(fault, List.of(leader), LOST);
+            case FREEZE_LEADER -> freeze(fault, List.of(leader), LOST);
+            case KILL_CHAIN -> kill(fault, List.of(worker, hub, leader), LOST);
+            case FREEZE_CHAIN -> freeze(fault, List.of(worker, hub, leader), LOST);
+            case STOP_GENTLY -> {
+                note(FAULT, fault, List.of(hub, leader));
+                nodes.end("TERM", List.of(hub, leader));
+            }
+            case LEAVE_MINIMUM ->
+                kill(
+                        fault,
+                        Stream.of(coordinators.subList(0, 2), shuffled("hub"), workers.subList(1, workers.size()))
+                                .flatMap(List::stream)
+                                .toList(),
+                        LOST);
+            case LOSE_DISKS, CORRUPT_FILES, TEAR_FILES -> damage(fault, coordinators.subList(0, 2));
+            case OLD_DISK, OLD_DISK_TRIMMED -> turnBack(fault, leader, coordinators.getLast());
+            case KILL_ALL -> {
+                note(OUTAGE, fault, List.of());
+                nodes.end("KILL", nodes.all());
+                nodes.restart();
+                note(HEALED, fault, List.of());
+            }
+            case NO_MAJORITY -> removeMajority(fault, coordinators.subList(0, 3));
+        }
+        nodes.restart();
+    }
+
+    private void kill(Fault fault, List<LocalNode> victims, Duration time) throws IOException, InterruptedException {
+        note(FAULT, fault, victims);
+        nodes.end("KILL", victims);
+        Thread.sleep(time);
+    }
+
+    private void freeze(Fault fault, List<LocalNode> victims, Duration time) throws IOException, InterruptedException {
+        note(FAULT, fault, victims);
+        nodes.signal("STOP", victims);
+        Thread.sleep(time);
+        nodes.signal("CONT", victims);
+    }
+
+    private void damage(Fault fault, List<LocalNode> victims) throws IOException, InterruptedException {
+        kill(fault, victims, BRIEF);
+        for (LocalNode victim : victims) {
+            switch (fault) {
+                case CORRUPT_FILES -> notes.accept(FAULT, victim.name() + ": " + Disks.corrupt(victim, random));
+                case TEAR_FILES -> notes.accept(FAULT, victim.name() + ": " + Disks.tear(victim, random));
+                default -> Disks.wipe(victim);
+            }
+        }
+    }
+
+    /** The copy is taken while the node is frozen, as a snapshot of its disk would be. */
+    private void turnBack(Fault fault, LocalNode victim, LocalNode peer) throws IOException, InterruptedException {
+        nodes.signal("STOP", List.of(victim));
+        Path copy = Disks.copy(victim);
+        nodes.signal("CONT", List.of(victim));
+        Thread.sleep(BRIEF);
+        if (fault == Fault.OLD_DISK_TRIMMED) {
+            fillUntilTrimmed(peer);
+        }
+        kill(fault, List.of(victim), Duration.ZERO);
+        Disks.restore(victim, copy);
+    }
+
+    private void fillUntilTrimmed(LocalNode peer) throws IOException {
+        List<String> old = Disks.logSegments(peer);
+        for (long saved = 0; !Collections.disjoint(old, Disks.logSegments(peer)); saved += BALLAST_STEP) {
+            if (saved > MOST_BALLAST) {
+                throw new KnotworkException(peer.name() + " has not trimmed its logs after " + saved + " bytes.");
+            }
+            load.saveBallast(BALLAST_STEP);
+        }
+    }
+
+    /** Frozen nodes are back the moment that they thaw, whereas killed ones must start first. */
+    private void removeMajority(Fault fault, List<LocalNode> victims) throws IOException, InterruptedException {
+        note(OUTAGE, fault, List.of());
+        if (random.nextBoolean()) {
+            freeze(fault, victims, LONG_OUTAGE);
+        } else {
+            kill(fault, victims, LONG_OUTAGE);
+            nodes.restart();
+        }
+        note(HEALED, fault, List.of());
+    }
+
+    /** The coordinators in a random order, but for the first, which leads control or a shard. */
+    private List<LocalNode> leaderFirst(Status status) {
+        Status.Shard shard = status.shards().get(random.nextInt(status.shards().size()));
+        String leader = random.nextBoolean() ? status.controlLeader() : shard.leader();
+        List<LocalNode> coordinators = shuffled("coordinator");
+        coordinators.sort(
+                (a, b) -> Boolean.compare(b.name().equals(leader), a.name().equals(leader)));
+        return coordinators;
+    }
+
+    private LocalNode hubOf(LocalNode worker, Status status) {
+        List<LocalNode> hubs = shuffled("hub");
+        return hubs.stream()
+                .filter(hub -> status.workers().stream()
+                        .anyMatch(it ->
+                                it.name().equals(worker.name()) && it.hub().equals(hub.name())))
+                .findFirst()
+                .orElse(hubs.getFirst());
+    }
+
+    private List<LocalNode> shuffled(String role) {
+        List<LocalNode> some = new ArrayList<>(nodes.all());
+        some.removeIf(node -> !node.name().startsWith(role));
+        Collections.shuffle(some, random);
+        return some;
+    }
+
+    private void note(Event.Type type, Fault fault, List<LocalNode> victims) {
+        notes.accept(
+                type,
+                fault + " "
+                        + String.join(" ", victims.stream().map(LocalNode::name).toList()));
+    }
+}

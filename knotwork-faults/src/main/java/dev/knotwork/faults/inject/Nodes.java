@@ -1,0 +1,90 @@
+package dev.knotwork.faults.inject;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.cli.ClusterShape;
+import dev.knotwork.cli.LocalCluster;
+import dev.knotwork.cli.LocalNode;
+import dev.knotwork.faults.load.Target;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The processes of a cluster that the harness has started. None outlives it. */
+public final class Nodes implements AutoCloseable {
+    private final LocalCluster cluster;
+    private final Thread onExit = new Thread(this::killAll);
+
+    private Nodes(LocalCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    public static Nodes start(Path dir, ClusterShape shape) throws IOException {
+        Nodes nodes = new Nodes(LocalCluster.in(dir));
+        nodes.cluster.up(shape);
+        Runtime.getRuntime().addShutdownHook(nodes.onExit);
+        return nodes;
+    }
+
+    public Target target() {
+        return new Target(cluster.address(), cluster.credentials());
+    }
+
+    List<LocalNode> all() {
+        return cluster.nodes();
+    }
+
+    /** Starts those that are down, and returns when all have joined and caught up. */
+    public void restart() throws IOException {
+        cluster.up(ClusterShape.of());
+    }
+
+    /** Sends a signal to all at once. A worker's child processes are on its machine, so they get it too. */
+    void signal(String signal, List<LocalNode> nodes) throws IOException, InterruptedException {
+        List<String> command = new ArrayList<>(List.of("sh", "-c", "kill -s \"$0\" -- \"$@\"", signal));
+        // Each node leads a process group of its own.
+        processes(nodes).forEach(process -> command.add("-" + process.pid()));
+        run(command.toArray(String[]::new));
+    }
+
+    /** Returns when they have gone. */
+    void end(String signal, List<LocalNode> nodes) throws IOException, InterruptedException {
+        List<ProcessHandle> processes = processes(nodes);
+        signal(signal, nodes);
+        processes.forEach(process -> process.onExit().join());
+    }
+
+    public void killAll() {
+        List<ProcessHandle> processes = processes(all());
+        processes.forEach(process -> process.descendants().forEach(ProcessHandle::destroyForcibly));
+        processes.forEach(ProcessHandle::destroyForcibly);
+        processes.forEach(process -> process.onExit().join());
+    }
+
+    /** A node that ends when nothing was done to it is a finding, which a restart would hide. */
+    public void requireRunning() {
+        for (LocalNode node : all()) {
+            if (node.process().isEmpty()) {
+                throw new KnotworkException(node.name() + " has stopped by itself. See " + node.log());
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        killAll();
+        Runtime.getRuntime().removeShutdownHook(onExit);
+    }
+
+    private static List<ProcessHandle> processes(List<LocalNode> nodes) {
+        return nodes.stream().flatMap(node -> node.process().stream()).toList();
+    }
+
+    static void run(String... command) throws IOException, InterruptedException {
+        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        List<String> output = process.inputReader().lines().toList();
+        if (process.waitFor() != 0) {
+            throw new IOException(String.join(" ", command) + " failed: " + output);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package dev.knotwork.faults.load;
+
+import static dev.knotwork.faults.record.Event.Type.ABANDONED;
+import static dev.knotwork.faults.record.Event.Type.ACCEPTED;
+import static dev.knotwork.faults.record.Event.Type.FAILED;
+import static dev.knotwork.faults.record.Event.Type.RECEIVED;
+import static dev.knotwork.faults.record.Event.Type.REFUSED;
+import static dev.knotwork.faults.record.Event.Type.SENT;
+import static dev.knotwork.faults.record.Event.Type.TOLD;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.knotwork.BusyException;
+import dev.knotwork.Cluster;
+import dev.knotwork.KnotworkException;
+import dev.knotwork.Ref;
+import dev.knotwork.faults.record.Event;
+import dev.knotwork.faults.record.Recorder;
+import dev.knotwork.faults.workload.Call;
+import dev.knotwork.faults.workload.Functions;
+import dev.knotwork.faults.workload.World;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** One connection to the cluster, which records all that goes through it. */
+final class Client implements AutoCloseable {
+    private final Cluster cluster;
+    private final World world;
+    private final Recorder recorder;
+    private final AtomicLong requests = new AtomicLong();
+
+    Client(Target target, World world, Recorder recorder) {
+        this.cluster = target.connect(line -> recorder.note(TOLD, line));
+        this.world = world;
+        this.recorder = recorder;
+    }
+
+    /** Returns once the call has been accepted, or else with nothing. */
+    Optional<Request> send(Call call) {
+        Request request = new Request(call);
+        request.record(SENT, "");
+        try {
+            request.answer = submit(world, call);
+            request.record(ACCEPTED, "");
+            return Optional.of(request);
+        } catch (KnotworkException e) {
+            request.recordError(e);
+            return Optional.empty();
+        }
+    }
+
+    private CompletableFuture<Object> submit(World in, Call call) {
+        if (call.kind() == Call.Kind.INPUT) {
+            Ref<long[]> input = Functions.input(in, call);
+            return cluster.submit(() -> Functions.checksum(input));
+        }
+        return cluster.submit(() -> Functions.call(in, call));
+    }
+
+    @Override
+    public void close() {
+        cluster.close();
+    }
+
+    final class Request {
+        private final String name = cluster.runId() + "#" + requests.incrementAndGet();
+        private final long since = System.currentTimeMillis();
+        private final Call call;
+        private CompletableFuture<Object> answer = new CompletableFuture<>();
+
+        private Request(Call call) {
+            this.call = call;
+        }
+
+        /** Waits for the answer, and records it. If the wait is interrupted, the record shows that none came. */
+        void await() throws InterruptedException {
+            Object outcome;
+            try {
+                outcome = answer.get();
+            } catch (ExecutionException e) {
+                outcome = requireNonNullElse(e.getCause(), e);
+            }
+            if (outcome instanceof KnotworkException error) {
+                recordError(error);
+            } else {
+                record(RECEIVED, describe(outcome));
+            }
+        }
+
+        void abandon() {
+            record(ABANDONED, "");
+        }
+
+        /** Reading a {@code Ref} is a request of its own, which an outage may turn down. */
+        private String describe(Object outcome) throws InterruptedException {
+            while (true) {
+                try {
+                    return Functions.describe(outcome);
+                } catch (KnotworkException e) {
+                    recorder.note(TOLD, e.toString());
+                    Thread.sleep(1000);
+                }
+            }
+        }
+
+        private void recordError(KnotworkException error) {
+            record(error instanceof BusyException ? REFUSED : FAILED, error.toString());
+        }
+
+        private void record(Event.Type type, String text) {
+            recorder.add(type, since, name, call.name(), text);
+        }
+    }
+}

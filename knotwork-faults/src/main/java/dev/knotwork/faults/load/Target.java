@@ -1,0 +1,30 @@
+package dev.knotwork.faults.load;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.knotwork.Cluster;
+import dev.knotwork.client.Session;
+import dev.knotwork.net.Credentials;
+import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Status;
+import java.io.IOException;
+import java.util.function.Consumer;
+
+/** The cluster under test. */
+public record Target(String addresses, Credentials credentials) {
+    /** The name of each of the harness's runs. */
+    static final String RUN = "faults";
+
+    Cluster connect(Consumer<String> notices) {
+        return Cluster.at(addresses)
+                .credentials(credentials.path())
+                .name(RUN)
+                .notices(notices)
+                .connect();
+    }
+
+    public Status status() throws IOException {
+        try (Session session = Session.connect(Address.parseAll(addresses), credentials)) {
+            return new ObjectMapper().readValue(session.query("status"), Status.class);
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package dev.knotwork.faults.workload;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** A function of the workload and its argument. */
+public record Call(Kind kind, long id) {
+    public enum Kind {
+        /** A random number. */
+        DRAW,
+        /** An exception with a random number in its message. */
+        THROW,
+        /** A random array of several chunks. */
+        BLOB,
+        /** A {@code Ref} to such an array. */
+        REF,
+        /** Calls all of the above, sharing them with its neighbours, and records what it gets. */
+        PARENT,
+        /** A pure function, with shared subcalls six deep. */
+        TREE,
+        /** A pure function of a {@code Ref} that its caller made. */
+        INPUT,
+        /** Holds its slot for a while, so that a lost worker is likely to be in one. */
+        HOLD,
+        /** A parent that waits for a {@link #HOLD}. */
+        RELAY,
+        /** Holds its slot briefly, and makes a nested call. Each is asked for once. */
+        FLOOD
+    }
+
+    /** Large values are rare, to keep the disks small. */
+    public static final int IDS_PER_LARGE_VALUE = 256;
+
+    public static Call parse(String name) {
+        int colon = name.indexOf(':');
+        return new Call(Kind.valueOf(name.substring(0, colon)), Long.parseLong(name.substring(colon + 1)));
+    }
+
+    /** How a record names it. */
+    public String name() {
+        return kind.name() + ":" + id;
+    }
+
+    /** The recorded calls that its body makes. */
+    public List<Call> children() {
+        return switch (kind) {
+            case PARENT -> {
+                List<Call> children = new ArrayList<>();
+                for (int i = 0; i < 8; i++) {
+                    children.add(new Call(Kind.DRAW, 4 * id + i));
+                }
+                children.add(new Call(Kind.THROW, id / 2));
+                if (id % 4 != 0) {
+                    children.add(new Call(Kind.PARENT, id - 1));
+                } else if (id % 32 == 0) {
+                    children.add(new Call(id % 64 == 0 ? Kind.BLOB : Kind.REF, id / IDS_PER_LARGE_VALUE));
+                }
+                yield children;
+            }
+            case RELAY -> List.of(new Call(Kind.HOLD, id));
+            case FLOOD -> List.of(new Call(Kind.DRAW, -1 - id));
+            default -> List.of();
+        };
+    }
+}
