@@ -77,7 +77,9 @@ final class Readiness implements AutoCloseable {
         boolean isHub = status.hubs().stream().anyMatch(hub -> hub.name().equals(name));
         return switch (node.role()) {
             case COORDINATOR ->
-                isHub && status.coordinators().stream().anyMatch(it -> it.name().equals(name) && it.up());
+                isHub
+                        && status.coordinators().stream()
+                                .anyMatch(it -> it.name().equals(name) && it.up() && !it.catchingUp());
             case HUB -> isHub;
             case WORKER -> status.workers().stream().anyMatch(it -> it.name().equals(name) && isSettled(it, status));
         };

@@ -39,7 +39,7 @@ public final class Coordinator implements AutoCloseable {
     private final Map<Integer, SocketLoop> loops = new HashMap<>();
     private final SequencedMap<String, Replica.Factory> groups = new LinkedHashMap<>();
     private @Nullable Listener listener;
-    private @Nullable Replication replication;
+    private volatile @Nullable Replication replication;
 
     private Coordinator(CoordinatorConfig config) throws IOException {
         this.config = config;
@@ -119,11 +119,16 @@ public final class Coordinator implements AutoCloseable {
 
     private Status.Coordinator status() {
         String address = config.advertised().toString();
+        Replication started = replication;
+        boolean catchingUp = started == null
+                || groups.keySet().stream()
+                        .anyMatch(name -> started.group(name).status().catchingUp());
         try {
-            return new Status.Coordinator(config.name(), address, true, disk.getUsableSpace(), disk.getTotalSpace());
+            return new Status.Coordinator(
+                    config.name(), address, true, catchingUp, disk.getUsableSpace(), disk.getTotalSpace());
         } catch (IOException e) {
             LOG.warn("Cannot tell how much disk is free: {}", e.toString());
-            return new Status.Coordinator(config.name(), address, true, 0, 0);
+            return new Status.Coordinator(config.name(), address, true, catchingUp, 0, 0);
         }
     }
 }

@@ -119,7 +119,7 @@ abstract class Scenario {
         store = ResultStore.open(dir, 32 << 20);
         for (Address address : COORDINATORS) {
             Supplier<Status.Coordinator> host =
-                    () -> new Status.Coordinator(address.host(), address.toString(), true, freeDisk, 100L << 30);
+                    () -> new Status.Coordinator(address.host(), address.toString(), true, false, freeDisk, 100L << 30);
             ControlConfig config = new ControlConfig(address.host(), COORDINATORS, 1, 256 << 20);
             shards.add(
                     network.listen(address, 0, loop -> new Shard(loop, 0, host, InstantSource.fixed(Instant.EPOCH))));

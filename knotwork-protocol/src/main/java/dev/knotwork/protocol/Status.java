@@ -21,8 +21,13 @@ public record Status(
         List<HotKey> hotKeys,
         List<Stall> stalled) {
 
-    /** The name is empty, and the sizes are 0, if it has not been heard from. */
-    public record Coordinator(String name, String address, boolean up, long freeDiskBytes, long totalDiskBytes) {}
+    /**
+     * The name is empty, and the sizes are 0, if it has not been heard from.
+     *
+     * @param catchingUp some group cannot count on it yet, as after the loss of its disk
+     */
+    public record Coordinator(
+            String name, String address, boolean up, boolean catchingUp, long freeDiskBytes, long totalDiskBytes) {}
 
     /**
      * @param leader the name of the coordinator that leads it, or empty if none is known to

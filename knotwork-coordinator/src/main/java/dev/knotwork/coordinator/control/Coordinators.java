@@ -101,7 +101,9 @@ final class Coordinators implements Endpoint {
     List<Status.Coordinator> coordinators() {
         Map<Address, Status.Coordinator> all = new LinkedHashMap<>();
         for (Address address : addresses) {
-            all.put(address, new Status.Coordinator(names.getOrDefault(address, ""), address.toString(), false, 0, 0));
+            all.put(
+                    address,
+                    new Status.Coordinator(names.getOrDefault(address, ""), address.toString(), false, false, 0, 0));
         }
         reports.forEach((link, report) -> all.replace(dialer(link).addressOf(link), report.coordinator()));
         return List.copyOf(all.values());
