@@ -13,16 +13,29 @@ import java.util.stream.Stream;
  * @param end the log position after the last batch
  * @param clock the time of the last batch
  * @param indexedTo the runs cover the log up to this position. Opening indexes the rest again.
+ * @param nextRunId no name that a checkpoint had is used again, since a peer may hold part of that file
  * @param segments oldest first
  * @param runs oldest first within each partition
  */
-record Manifest(long index, long end, long clock, long indexedTo, List<Segment.Info> segments, List<Run.Info> runs) {
-    static final Manifest EMPTY = new Manifest(-1, 0, 0, 0, List.of(), List.of());
+record Manifest(
+        long index,
+        long end,
+        long clock,
+        long indexedTo,
+        long nextRunId,
+        List<Segment.Info> segments,
+        List<Run.Info> runs) {
+    static final Manifest EMPTY = new Manifest(-1, 0, 0, 0, 0, List.of(), List.of());
 
     byte[] encode() {
-        int longs = 4 * (1 + segments.size() + runs.size());
+        int longs = 5 + 4 * (segments.size() + runs.size());
         ByteBuffer out = ByteBuffer.allocate(1 + longs * Long.BYTES + 3 * Integer.BYTES);
-        out.put(Format.VERSION).putLong(index).putLong(end).putLong(clock).putLong(indexedTo);
+        out.put(Format.VERSION)
+                .putLong(index)
+                .putLong(end)
+                .putLong(clock)
+                .putLong(indexedTo)
+                .putLong(nextRunId);
         out.putInt(segments.size());
         for (Segment.Info segment : segments) {
             out.putLong(segment.start()).putLong(segment.length());
@@ -43,6 +56,7 @@ record Manifest(long index, long end, long clock, long indexedTo, List<Segment.I
         }
         Format.requireVersion(in.get(), file);
         return new Manifest(
+                in.getLong(),
                 in.getLong(),
                 in.getLong(),
                 in.getLong(),

@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -21,7 +22,7 @@ final class Merger implements Closeable {
     private final Guard guard;
     private final Log log;
     private final Index index;
-    private long nextId;
+    private final AtomicLong nextId;
 
     /** Runs that are written but not yet in the index. */
     private final List<Run> made = new ArrayList<>();
@@ -31,7 +32,11 @@ final class Merger implements Closeable {
         this.guard = guard;
         this.log = log;
         this.index = index;
-        nextId = manifest.runs().stream().mapToLong(Run.Info::id).max().orElse(0) + 1;
+        nextId = new AtomicLong(manifest.nextRunId());
+    }
+
+    long nextRunId() {
+        return nextId.get();
     }
 
     /** Works until nothing is left to do. */
@@ -91,7 +96,7 @@ final class Merger implements Closeable {
     }
 
     private Run write(RecentTable.Entries entries) throws IOException {
-        try (RunWriter writer = new RunWriter(folder, nextId++, entries.length() / 2)) {
+        try (RunWriter writer = new RunWriter(folder, nextId.getAndIncrement(), entries.length() / 2)) {
             for (int i = 0; i < entries.length(); i += 2) {
                 writer.add(entries.pairs()[i], entries.pairs()[i + 1]);
             }
@@ -131,7 +136,7 @@ final class Merger implements Closeable {
         for (int i = 0; i < cursors.length; i++) {
             cursors[i] = new RunCursor(runs.get(i), floor);
         }
-        try (RunWriter writer = new RunWriter(folder, nextId++, count)) {
+        try (RunWriter writer = new RunWriter(folder, nextId.getAndIncrement(), count)) {
             for (long left = count; left > 0; left--) {
                 RunCursor least = cursors[0];
                 for (RunCursor cursor : cursors) {

@@ -215,8 +215,8 @@ public final class ResultStore implements Closeable {
             applied = entryIndex;
             log.sync();
             List<Run.Info> runs = index.runs().stream().map(Run::info).toList();
-            List<Part> parts = folder.commit(
-                    new Manifest(entryIndex, log.end(), log.clock(), index.indexedTo(), log.infos(), runs));
+            List<Part> parts = folder.commit(new Manifest(
+                    entryIndex, log.end(), log.clock(), index.indexedTo(), merger.nextRunId(), log.infos(), runs));
             merging.request();
             return parts;
         });

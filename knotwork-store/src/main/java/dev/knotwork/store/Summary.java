@@ -15,7 +15,7 @@ import java.util.zip.CRC32C;
  * block. A hash has one bit in each word of one cache line, so asking costs one cache miss.
  */
 final class Summary implements AutoCloseable {
-    /** About one absent key in 350 passes the filter. */
+    /** About one absent key in 360 passes the filter. */
     private static final int BITS_PER_KEY = 13;
 
     private static final int LINE_BYTES = 64;

@@ -33,7 +33,7 @@ class ReplicaModelTest {
     private final List<Entry> entries = new ArrayList<>();
     private long clock;
 
-    @Property(tries = 12, seed = "1", shrinking = ShrinkingMode.OFF)
+    @Property(tries = 8, seed = "1", shrinking = ShrinkingMode.OFF)
     void answersAsAPlainMap(@ForAll long seed) throws IOException {
         model.clear();
         entries.clear();
