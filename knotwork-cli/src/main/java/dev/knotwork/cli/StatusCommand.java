@@ -49,7 +49,9 @@ final class StatusCommand implements Runnable {
     private static Table coordinators(Status status) {
         Table table = new Table("COORDINATOR", "ADDRESS", "STATE", ">FREE DISK");
         for (Status.Coordinator node : status.coordinators()) {
-            String state = node.name().equals(status.controlLeader()) ? "up, leads control" : "up";
+            String state = node.name().equals(status.controlLeader())
+                    ? "up, leads control"
+                    : node.catchingUp() ? "up, catching up" : "up";
             table.add(
                     node.name(),
                     node.address(),

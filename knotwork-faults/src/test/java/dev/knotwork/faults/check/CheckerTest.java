@@ -1,0 +1,255 @@
+package dev.knotwork.faults.check;
+
+import static dev.knotwork.faults.record.Event.Type.ABANDONED;
+import static dev.knotwork.faults.record.Event.Type.ACCEPTED;
+import static dev.knotwork.faults.record.Event.Type.BEGAN;
+import static dev.knotwork.faults.record.Event.Type.FAILED;
+import static dev.knotwork.faults.record.Event.Type.HEALED;
+import static dev.knotwork.faults.record.Event.Type.MADE;
+import static dev.knotwork.faults.record.Event.Type.OUTAGE;
+import static dev.knotwork.faults.record.Event.Type.RECEIVED;
+import static dev.knotwork.faults.record.Event.Type.REFUSED;
+import static dev.knotwork.faults.record.Event.Type.REREAD;
+import static dev.knotwork.faults.record.Event.Type.SENT;
+import static dev.knotwork.faults.record.Event.Type.STARTED;
+import static dev.knotwork.faults.record.Event.Type.TOLD;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.knotwork.faults.record.Event;
+import dev.knotwork.faults.record.History;
+import dev.knotwork.faults.workload.Call;
+import dev.knotwork.faults.workload.Functions;
+import dev.knotwork.faults.workload.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Each test adds to a small record in which every promise holds. */
+class CheckerTest {
+    private static final World WORLD = new World(7, "unused");
+    private static final long END = 100_000;
+
+    private final List<Event> events = new ArrayList<>();
+
+    @BeforeEach
+    void aSoundRecord() {
+        add(0, BEGAN, "", WORLD.text());
+        run(20, "HOLD:1", "a");
+        ask(10, "HOLD:1", 400, "a");
+        parentGets(15, "HOLD:1", 410, "a");
+        reread("HOLD:1", "a");
+        request(500, "FLOOD:1", SENT, REFUSED);
+    }
+
+    @Test
+    void passesASoundRecord() {
+        assertThat(verdicts()).extracting(Verdict::result).containsOnly(Verdict.Result.HELD);
+    }
+
+    @Test
+    void passesNothingOnNoEvidence() {
+        events.removeIf(event -> event.type() != BEGAN);
+
+        assertThat(verdicts()).extracting(Verdict::result).containsOnly(Verdict.Result.UNTESTED);
+    }
+
+    @Test
+    void allowsARerunThatNobodySees() {
+        run(300, "HOLD:1", "b");
+
+        assertThat(broken()).isEmpty();
+    }
+
+    @Test
+    void rejectsTheValueOfAnotherCall() {
+        run(20, "DRAW:1", "b");
+        ask(10, "DRAW:1", 30, "a");
+        reread("DRAW:1", "a");
+
+        assertThat(broken()).containsExactly("P1");
+    }
+
+    @Test
+    void comparesPureCallsWithPlainJava() {
+        String right = Functions.outcome(WORLD, Call.parse("TREE:1"));
+        ask(10, "TREE:1", 30, right);
+        reread("TREE:1", right);
+        assertThat(broken()).isEmpty();
+
+        ask(10, "TREE:2", 30, right);
+        reread("TREE:2", right);
+        assertThat(broken()).containsExactly("P1");
+    }
+
+    @Test
+    void rejectsTheLossOfAResultThatOnlyAParentHad() {
+        run(20, "DRAW:1", "a");
+        parentGets(10, "DRAW:1", 30, "a");
+        run(END, "DRAW:1", "b");
+        reread("DRAW:1", "b");
+
+        assertThat(broken()).containsExactly("P2");
+    }
+
+    @Test
+    void rejectsAResultThatWasNotReadAgain() {
+        events.removeIf(event -> event.type() == REREAD);
+
+        assertThat(broken()).containsExactly("P2");
+    }
+
+    @Test
+    void rejectsTwoAnswersToConcurrentCallers() {
+        run(25, "HOLD:1", "b");
+        parentGets(12, "HOLD:1", 420, "b");
+
+        assertThat(broken()).containsExactly("P3");
+    }
+
+    @Test
+    void rejectsAnAcceptedCallWithNoAnswer() {
+        request(10, "DRAW:1", SENT, ACCEPTED);
+
+        assertThat(broken()).containsExactly("P4");
+    }
+
+    @Test
+    void rejectsARequestThatHangsUnaccepted() {
+        request(10, "DRAW:1", SENT);
+
+        assertThat(broken()).containsExactly("P4");
+    }
+
+    @Test
+    void allowsAnErrorOnlyBeforeAcceptance() {
+        request(10, "DRAW:1", SENT, FAILED);
+        assertThat(broken()).isEmpty();
+
+        request(20, "DRAW:2", SENT, ACCEPTED, FAILED);
+        assertThat(broken()).containsExactly("P4");
+    }
+
+    @Test
+    void rejectsACallThatWasDroppedWithItsClient() {
+        request(10, "DRAW:1", SENT, ACCEPTED, ABANDONED);
+        run(END + 1, "DRAW:1", "made for the re-read");
+        assertThat(broken()).containsExactly("P4");
+
+        run(50, "DRAW:1", "made in time");
+        assertThat(broken()).isEmpty();
+    }
+
+    @Test
+    void allowsTenSecondsForReassignment() {
+        reassignAfter(10_000);
+
+        assertThat(broken()).isEmpty();
+        assertThat(verdicts().get(3).evidence()).contains("10.00 s");
+    }
+
+    @Test
+    void rejectsSlowerReassignment() {
+        reassignAfter(10_001);
+
+        assertThat(broken()).containsExactly("P4");
+    }
+
+    @Test
+    void excusesAnOutageButNotWhatFollowsIt() {
+        reassignAfter(20_000);
+        add(2000, OUTAGE, "", "");
+        add(12_000, HEALED, "", "");
+        assertThat(broken()).isEmpty();
+
+        add(10_000, HEALED, "", "");
+        assertThat(broken()).containsExactly("P4");
+    }
+
+    @Test
+    void rejectsALongOutageOfWhichNobodyWasTold() {
+        add(2000, OUTAGE, "", "");
+        add(22_000, HEALED, "", "");
+        assertThat(broken()).containsExactly("P4");
+
+        add(6000, TOLD, "", "unavailable");
+        assertThat(broken()).isEmpty();
+    }
+
+    @Test
+    void refusesAnOutageThatWouldExcuseEverything() {
+        add(2000, OUTAGE, "", "");
+
+        assertThatThrownBy(this::verdicts).hasMessageContaining("never ends");
+    }
+
+    @Test
+    void rejectsARefusedCallThatRan() {
+        run(600, "FLOOD:1", "a");
+
+        assertThat(broken()).containsExactly("P5");
+    }
+
+    @Test
+    void rejectsARefusalAfterAcceptance() {
+        request(10, "PARENT:1", SENT, ACCEPTED, REFUSED);
+
+        assertThat(broken()).containsExactly("P4", "P5");
+    }
+
+    @Test
+    void rejectsACallDroppedUnderOverload() {
+        request(10, "FLOOD:2", SENT, ACCEPTED);
+
+        assertThat(broken()).containsExactly("P4", "P5");
+    }
+
+    private void reassignAfter(long millis) {
+        add(1010, STARTED, "HOLD:2", "");
+        run(1010 + millis, "HOLD:2", "a");
+        ask(1000, "HOLD:2", 1400 + millis, "a");
+        reread("HOLD:2", "a");
+    }
+
+    private void run(long at, String call, String value) {
+        add(at, STARTED, call, "");
+        add(at, MADE, call, value);
+    }
+
+    private void ask(long at, String call, long answeredAt, String value) {
+        String request = request(at, call, SENT, ACCEPTED);
+        events.add(new Event(answeredAt, RECEIVED, at, request, call, value));
+    }
+
+    private String request(long at, String call, Event.Type... steps) {
+        String request = "client#" + events.size();
+        for (Event.Type step : steps) {
+            events.add(new Event(at, step, at, request, call, ""));
+        }
+        return request;
+    }
+
+    private void parentGets(long since, String call, long at, String value) {
+        events.add(new Event(at, RECEIVED, since, "", call, value));
+    }
+
+    private void reread(String call, String value) {
+        events.add(new Event(END + 10, REREAD, END, "", call, value));
+    }
+
+    private void add(long at, Event.Type type, String call, String text) {
+        events.add(new Event(at, type, 0, "", call, text));
+    }
+
+    private List<Verdict> verdicts() {
+        return Checker.check(new History(events));
+    }
+
+    private List<String> broken() {
+        return verdicts().stream()
+                .filter(verdict -> verdict.result() == Verdict.Result.BROKEN)
+                .map(Verdict::promise)
+                .toList();
+    }
+}
