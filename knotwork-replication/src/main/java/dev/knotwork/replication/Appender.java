@@ -21,45 +21,50 @@ import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Sends a leader's log to one follower, one batch at a time, on its own thread and link. Ratis's own appender can miss
  * a wake-up and sleep until the next heartbeat, and never lets a follower go back before what it once acknowledged.
+ *
+ * <p>A batch costs much the same CPU whatever its size, and a commit waits only for the fastest majority. So a follower
+ * whose answer came too late to count gets its next batch after a pause. Those that counted are never held back, and
+ * if one of them stalls, the others count again within that pause.
  */
 final class Appender extends LogAppenderBase {
     private static final Logger LOGGER = LoggerFactory.getLogger(Appender.class);
     private static final int BATCH_BYTES = 1 << 20;
     private static final int BATCH_ENTRIES = 4096;
+    private static final int LINGER_MILLIS = 20;
     private static final int RETRY_MILLIS = 100;
     private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(Settings.HEARTBEAT_MILLIS);
 
     private final MemberContext context;
+    private final Followers followers;
     private final int seat;
     private volatile @Nullable Thread thread;
     private volatile @Nullable Connection link;
 
     /** Whether the follower's log is known to end where the next batch begins. Until then, batches are empty. */
-    private volatile boolean inStep;
+    private boolean inStep;
 
-    Appender(RaftServer.Division division, LeaderState leader, FollowerInfo follower, MemberContext context) {
+    /** Whether the thread is parked for want of entries. */
+    private volatile boolean hungry;
+
+    Appender(
+            RaftServer.Division division,
+            LeaderState leader,
+            FollowerInfo follower,
+            Followers followers,
+            MemberContext context) {
         super(division, leader, follower);
+        this.followers = followers;
         this.context = context;
         seat = Seats.seat(follower.getId());
     }
 
-    int seat() {
-        return seat;
-    }
-
     boolean heardWithin(long millis) {
         return getFollower().getLastRpcResponseTime().elapsedTimeMs() < millis;
-    }
-
-    /** Whether the follower is answering, and has the log up to this index. */
-    boolean holds(long index) {
-        return inStep
-                && heardWithin(2L * Settings.HEARTBEAT_MILLIS)
-                && getFollower().getMatchIndex() >= index;
     }
 
     @Override
@@ -69,8 +74,10 @@ final class Appender extends LogAppenderBase {
             try (Connection opened = context.transport().connect(seat)) {
                 link = opened;
                 stream(opened);
-            } catch (IOException e) {
-                LOGGER.debug("{} failed", this, e);
+            } catch (IOException | RuntimeException e) {
+                // Ratis throws unchecked exceptions once the lead is lost.
+                LOGGER.atLevel(e instanceof RuntimeException && isRunning() ? Level.WARN : Level.DEBUG)
+                        .log("{} failed", this, e);
             } catch (Error e) {
                 // Ratis would log it and go on.
                 context.threads().uncaughtException(Thread.currentThread(), e);
@@ -89,9 +96,11 @@ final class Appender extends LogAppenderBase {
                 Thread.sleep(RETRY_MILLIS);
             }
             long due = System.nanoTime() + HEARTBEAT_NANOS;
+            hungry = true;
             while (inStep && isRunning() && !hasAppendEntries() && due - System.nanoTime() > 0) {
                 LockSupport.parkNanos(due - System.nanoTime());
             }
+            hungry = false;
         }
     }
 
@@ -114,7 +123,8 @@ final class Appender extends LogAppenderBase {
             Thread.sleep(RETRY_MILLIS);
             return;
         }
-        List<LogEntryProto> entries = inStep ? batchFrom(next) : List.of();
+        long end = getRaftLog().getNextIndex();
+        List<LogEntryProto> entries = inStep ? batch(next, end) : List.of();
         context.request(to, Op.APPEND);
         to.write(getLeaderState().newAppendEntriesRequestProto(follower, entries, previous, 0));
         to.awaitReply(follower::updateLastRpcResponseTime);
@@ -124,9 +134,14 @@ final class Appender extends LogAppenderBase {
         switch (reply.getResult()) {
             case SUCCESS -> {
                 inStep = true;
-                follower.setNextIndex(next + entries.size());
-                if (follower.updateMatchIndex(next + entries.size() - 1)) {
+                long last = next + entries.size() - 1;
+                boolean needed = !followers.majorityHas(last);
+                follower.setNextIndex(last + 1);
+                if (follower.updateMatchIndex(last)) {
                     getLeaderState().onFollowerSuccessAppendEntries(follower);
+                }
+                if (!needed && !entries.isEmpty() && last + 1 == end) {
+                    Thread.sleep(LINGER_MILLIS);
                 }
             }
             case INCONSISTENCY -> {
@@ -141,11 +156,10 @@ final class Appender extends LogAppenderBase {
         }
     }
 
-    private List<LogEntryProto> batchFrom(long first) throws RaftLogIOException {
+    private List<LogEntryProto> batch(long first, long end) throws RaftLogIOException {
         List<LogEntryProto> entries = new ArrayList<>();
-        long end = Math.min(getRaftLog().getNextIndex(), first + BATCH_ENTRIES);
         int bytes = 0;
-        for (long index = first; index < end && bytes < BATCH_BYTES; index++) {
+        for (long index = first; index < end && bytes < BATCH_BYTES && entries.size() < BATCH_ENTRIES; index++) {
             LogEntryProto entry = read(index);
             if (entry == null) {
                 break;
@@ -170,7 +184,7 @@ final class Appender extends LogAppenderBase {
 
     @Override
     public void notifyLogAppender() {
-        if (hasAppendEntries()) {
+        if (hungry && hasAppendEntries()) {
             LockSupport.unpark(thread);
         }
     }

@@ -40,7 +40,7 @@ final class CheckpointCopy {
     /** For each file here, which of the peers' files it is the beginning of. */
     private final Map<Path, String> origins = new HashMap<>();
 
-    private long roundBytes;
+    private long received;
 
     private record File(String name, String identity, long length) {}
 
@@ -52,15 +52,20 @@ final class CheckpointCopy {
 
     /** Runs rounds until the folder holds a recent checkpoint, and returns where that is in the log. */
     TermIndex fetch(Connection link, int seat) throws IOException {
-        TermIndex at;
-        do {
-            at = round(link, seat);
-        } while (roundBytes > context.settings().checkpointBytes());
-        return at;
+        while (true) {
+            long before = received;
+            TermIndex at = round(link, seat);
+            if (received - before <= context.settings().checkpointBytes()) {
+                return at;
+            }
+        }
+    }
+
+    long receivedBytes() {
+        return received;
     }
 
     private TermIndex round(Connection link, int seat) throws IOException {
-        roundBytes = 0;
         context.request(link, Op.CHECKPOINT);
         link.awaitReply();
         TermIndex at = TermIndex.valueOf(link.in.readLong(), link.in.readLong());
@@ -76,10 +81,24 @@ final class CheckpointCopy {
                 origins.remove(old);
             }
         }
+        checkRoom(files);
         for (var file : files.entrySet()) {
             receive(link, file.getKey(), file.getValue());
         }
         return at;
+    }
+
+    /** A copy that filled the disk would stop the other groups too. */
+    private void checkRoom(Map<Path, File> files) throws IOException {
+        long needed = files.entrySet().stream()
+                .mapToLong(
+                        file -> file.getValue().length - file.getKey().toFile().length())
+                .sum();
+        if (needed + context.settings().keptBytes()
+                > context.folder().path().toFile().getUsableSpace()) {
+            throw new IOException("It needs " + (needed >> 20) + " MB, and the disk is too full."
+                    + " Free some space, or start this coordinator on an empty folder.");
+        }
     }
 
     private void receive(Connection link, Path path, File file) throws IOException {
@@ -88,7 +107,7 @@ final class CheckpointCopy {
         try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
             long at = channel.truncate(file.length).size();
             link.out.writeLong(at);
-            link.out.flush();
+            link.flush();
             while (at < file.length) {
                 int size = (int) Math.min(BLOCK_BYTES, file.length - at);
                 link.in.readFully(block, 0, size);
@@ -98,7 +117,7 @@ final class CheckpointCopy {
                 for (ByteBuffer bytes = ByteBuffer.wrap(block, 0, size); bytes.hasRemaining(); ) {
                     at += channel.write(bytes, at);
                 }
-                roundBytes += size;
+                received += size;
                 if (at % SYNC_BYTES < size || at == file.length) {
                     channel.force(false);
                 }
@@ -133,6 +152,9 @@ final class CheckpointCopy {
                 for (Replica.Part part : parts) {
                     Path path = inside(dir, part.file());
                     channels.add(FileChannel.open(path));
+                    if (Files.size(path) < part.length()) {
+                        throw new EOFException(path + " is shorter than its checkpoint says");
+                    }
                     files.add(new File(dir.relativize(path).toString(), Disk.identity(path), part.length()));
                 }
             } catch (IOException e) {
@@ -153,13 +175,14 @@ final class CheckpointCopy {
             }
             byte[] block = new byte[BLOCK_BYTES];
             for (int i = 0; i < files.size(); i++) {
-                link.out.flush();
+                link.flush();
+                link.hold();
                 File file = files.get(i);
                 for (long from = Math.max(0, link.in.readLong()); from < file.length; from += BLOCK_BYTES) {
                     ByteBuffer bytes = ByteBuffer.wrap(block, 0, (int) Math.min(BLOCK_BYTES, file.length - from));
                     while (bytes.hasRemaining()) {
                         if (channels.get(i).read(bytes, from + bytes.position()) < 0) {
-                            throw new EOFException(file.name + " is shorter than its checkpoint says");
+                            throw new EOFException(file.name);
                         }
                     }
                     link.out.write(block, 0, bytes.limit());

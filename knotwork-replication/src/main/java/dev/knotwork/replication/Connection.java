@@ -5,7 +5,6 @@ import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.net.Socket;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLSocket;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
@@ -51,11 +50,11 @@ final class Connection implements Closeable {
 
     final DataInputStream in;
     final DataOutputStream out;
-    private final Socket plain;
+    private final BatchingSocket plain;
     private volatile long activeNanos = System.nanoTime();
     private volatile boolean idle;
 
-    Connection(Socket plain, SSLSocket tls) throws IOException {
+    Connection(BatchingSocket plain, SSLSocket tls) throws IOException {
         this.plain = plain;
         in = new DataInputStream(tls.getInputStream());
         out = new DataOutputStream(new BufferedOutputStream(tls.getOutputStream(), TLS_RECORD_BYTES));
@@ -90,7 +89,7 @@ final class Connection implements Closeable {
 
     /** Sends the request, and returns when the body of its reply is next. */
     void awaitReply(Runnable onWorking) throws IOException {
-        out.flush();
+        flush();
         int status;
         while ((status = in.readByte()) == WORKING) {
             touch();
@@ -113,7 +112,17 @@ final class Connection implements Closeable {
     void sayWorking() throws IOException {
         touch();
         out.writeByte(WORKING);
+        flush();
+    }
+
+    void flush() throws IOException {
         out.flush();
+        plain.release();
+    }
+
+    /** Sends bulk data with few system calls, up to the next flush. Not for the handshake, which must not wait. */
+    void hold() {
+        plain.hold();
     }
 
     void refuse(String why) throws IOException {
@@ -123,6 +132,7 @@ final class Connection implements Closeable {
 
     void write(MessageLite message) throws IOException {
         int size = message.getSerializedSize();
+        hold();
         out.writeInt(size);
         CodedOutputStream coded = CodedOutputStream.newInstance(out, Math.min(size, 1024));
         message.writeTo(coded);

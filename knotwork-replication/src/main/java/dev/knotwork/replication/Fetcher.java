@@ -15,7 +15,7 @@ final class Fetcher {
     /** A leader repeats its word several times a second, for as long as the member is behind. */
     private static final long WANTED_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    /** Failures after which the copy starts again from the present leader. A change of leader alone is no reason. */
+    /** After so many tries that bring nothing, start again from the present leader. A new leader alone is no reason. */
     private static final int PATIENCE = 10;
 
     private static final int RETRY_MILLIS = 500;
@@ -43,6 +43,14 @@ final class Fetcher {
         leader = seat;
     }
 
+    /** A leader's log does continue the member's, after all. */
+    void unwant() {
+        if (isBusy()) {
+            leader = -1;
+            interrupt();
+        }
+    }
+
     boolean isBusy() {
         return leader >= 0;
     }
@@ -53,11 +61,7 @@ final class Fetcher {
         Thread running = thread;
         if (running == null && leader >= 0) {
             cancelled = false;
-            thread = Thread.ofPlatform()
-                    .group(context.threads())
-                    .name("fetch-" + context.name())
-                    .daemon()
-                    .start(this::run);
+            thread = context.spawn("fetch", this::run);
         } else if (running != null && !running.isAlive() && fetched == null) {
             cancel();
         }
@@ -66,11 +70,7 @@ final class Fetcher {
 
     /** Stops the copy, and removes whatever of it was not installed. */
     void cancel() throws InterruptedException {
-        cancelled = true;
-        Connection current = link;
-        if (current != null) {
-            current.close();
-        }
+        interrupt();
         Thread running = thread;
         if (running != null) {
             running.join();
@@ -85,12 +85,20 @@ final class Fetcher {
         }
     }
 
+    private void interrupt() {
+        cancelled = true;
+        Connection current = link;
+        if (current != null) {
+            current.close();
+        }
+    }
+
     private void run() {
         try {
-            while (isWanted()) {
+            for (int seat; (seat = leader) >= 0 && isWanted(); ) {
                 if (copying.tryAcquire(RETRY_MILLIS, TimeUnit.MILLISECONDS)) {
                     try {
-                        copyFrom(leader);
+                        copyFrom(seat);
                     } finally {
                         copying.release();
                     }
@@ -108,14 +116,16 @@ final class Fetcher {
                 context.name(),
                 context.seats().address(seat));
         CheckpointCopy copy = new CheckpointCopy(context);
-        for (int failures = 0; failures < PATIENCE && isWanted(); failures++) {
+        for (int failures = 0; failures < PATIENCE && isWanted(); ) {
+            long before = copy.receivedBytes();
             try (Connection opened = context.transport().connect(seat)) {
                 link = opened;
                 if (!cancelled) {
                     fetched = copy.fetch(opened, seat);
                 }
             } catch (IOException e) {
-                LOG.info("The copy of {} broke off: {}", context.name(), e.toString());
+                failures = copy.receivedBytes() > before ? 0 : failures + 1;
+                LOG.warn("The copy of {} broke off: {}", context.name(), e.toString());
                 Thread.sleep(RETRY_MILLIS);
             }
         }

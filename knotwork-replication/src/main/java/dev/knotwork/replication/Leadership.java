@@ -11,12 +11,17 @@ final class Leadership {
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
     private static final long SETTLE_NANOS = TimeUnit.MILLISECONDS.toNanos(Settings.ELECTION_MAX_MILLIS);
 
+    /** Ratis commits nothing that the leader itself has not synced. */
+    private static final long HUNG_DISK_NANOS = TimeUnit.SECONDS.toNanos(8);
+
     private final MemberContext context;
     private final AtomicLong failedTerm = new AtomicLong(-1);
     private long ledTerm = -1;
     private long ledSinceNanos;
     private long preferredReadyNanos;
     private long appliedBefore;
+    private long syncingAfterBefore;
+    private long syncedNanos;
 
     Leadership(MemberContext context) {
         this.context = context;
@@ -38,7 +43,7 @@ final class Leadership {
         }
     }
 
-    /** Has a leader step down if it is cut off, and hand over once the preferred member has kept up for a while. */
+    /** Has a leader step down if it is cut off or stuck, and hand over once the preferred member has kept up for a while. */
     void review(RaftNode node) throws IOException {
         long now = System.nanoTime();
         long term = node.info().getCurrentTerm();
@@ -49,14 +54,24 @@ final class Leadership {
             LOG.info("Leading {} in term {}", context.name(), term);
             ledTerm = term;
             ledSinceNanos = now;
+            syncedNanos = now;
             preferredReadyNanos = now;
         }
-        if (!node.followerHolds(context.preferred(), appliedBefore)) {
+        if (!node.followers().keepsUp(context.preferred(), appliedBefore)) {
             preferredReadyNanos = now;
         }
         appliedBefore = node.applied().getIndex();
-        if (failedTerm.getAndSet(-1) == term || (now - ledSinceNanos > SETTLE_NANOS && !node.hearsMajority())) {
-            LOG.warn("Giving up the lead of {}: an append failed, or no majority answers", context.name());
+        long syncingAfter = node.syncingAfter();
+        if (syncingAfter < 0 || syncingAfter != syncingAfterBefore) {
+            syncingAfterBefore = syncingAfter;
+            syncedNanos = now;
+        }
+        if (failedTerm.getAndSet(-1) == term
+                || now - syncedNanos > HUNG_DISK_NANOS
+                || (now - ledSinceNanos > SETTLE_NANOS && !node.followers().majorityAnswers())) {
+            LOG.warn(
+                    "Giving up the lead of {}: an append failed, its disk hangs, or no majority answers",
+                    context.name());
             node.handOver(null);
         } else if (now - preferredReadyNanos > SETTLE_NANOS) {
             preferredReadyNanos = now;

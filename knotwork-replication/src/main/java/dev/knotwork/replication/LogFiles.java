@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class LogFiles {
     private static final Pattern SEGMENT = Pattern.compile("log_(inprogress_)?(\\d+)(-\\d+)?");
     private static final int SECTOR_BYTES = 512;
+    private static final int HEAD_BYTES = 32;
 
     private final Path root;
     private final Path storage;
@@ -150,16 +151,15 @@ final class LogFiles {
         try {
             long entryEnd = (long) in.readRawVarint32() + in.getTotalBytesRead();
             // The entry's last field has a length too. If the two disagree, a length is corrupt.
-            for (int tag; WireFormat.getTagWireType(tag = in.readRawVarint32()) == WireFormat.WIRETYPE_VARINT; ) {
-                if (tag == 0 || !in.skipField(tag)) {
-                    return false;
-                }
+            while (WireFormat.getTagWireType(in.readRawVarint32()) == WireFormat.WIRETYPE_VARINT) {
+                in.readRawVarint64();
             }
             long fieldEnd = (long) in.readRawVarint32() + in.getTotalBytesRead();
             int stopped = Math.min(bytes.length, Math.ceilDiv(written, SECTOR_BYTES) * SECTOR_BYTES);
             return fieldEnd == entryEnd && stopped < start + entryEnd + 4;
         } catch (InvalidProtocolBufferException e) {
-            return in.isAtEnd();
+            // What was written ends within the lengths.
+            return written - start < HEAD_BYTES;
         }
     }
 

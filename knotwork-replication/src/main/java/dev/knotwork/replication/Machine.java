@@ -2,10 +2,11 @@ package dev.knotwork.replication;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
@@ -25,6 +26,13 @@ import org.apache.ratis.util.function.CheckedRunnable;
 final class Machine extends BaseStateMachine {
     private static final CompletableFuture<Message> APPLIED = CompletableFuture.completedFuture(Message.EMPTY);
     private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
+    private static final long STALE_NANOS = TimeUnit.SECONDS.toNanos(20);
+    private static final int IDLE_CHECKPOINTS = 3;
+
+    /** For so long after giving out a checkpoint, more log is kept, since its taker needs time to open it. */
+    private static final long COPY_GRACE_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+    private static final int COPY_FACTOR = 3;
 
     private final MemberContext context;
     private final MemberFolder folder;
@@ -37,6 +45,10 @@ final class Machine extends BaseStateMachine {
     private final Object applying = new Object();
 
     private long bytesSinceCheckpoint;
+    private long bytesSinceTrim;
+    private long copyDeadlineNanos = System.nanoTime();
+    private volatile long checkpointNanos = System.nanoTime();
+    private final AtomicInteger idleCheckpointsDue = new AtomicInteger(IDLE_CHECKPOINTS);
     private volatile boolean stopped;
 
     /** Guarded by the division's monitor, under which Ratis changes roles. */
@@ -75,9 +87,14 @@ final class Machine extends BaseStateMachine {
             }
             updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
             bytesSinceCheckpoint += data.size();
-            if (entry.getIndex() >= openedAt && isCheckpointDue(entry.getIndex())) {
+            idleCheckpointsDue.set(IDLE_CHECKPOINTS);
+            if (hasReplayed() && isCheckpointDue(entry.getIndex())) {
                 checkpoint();
-                trim();
+            }
+            bytesSinceTrim += data.size();
+            if (bytesSinceTrim >= context.settings().segmentBytes() || bytesSinceCheckpoint == 0) {
+                // Trimming as the log grows frees one segment at a time. Many at once stall every sync on the disk.
+                trim(context.settings().checkpointBytes());
             }
         });
         return applied ? APPLIED : CompletableFuture.failedFuture(new IOException("The replica has stopped"));
@@ -91,27 +108,48 @@ final class Machine extends BaseStateMachine {
     /** Takes a checkpoint for a peer, and opens its files before a later one can remove them. */
     CheckpointCopy.Offer offerCheckpoint() throws IOException {
         synchronized (applying) {
-            if (stopped || getLastAppliedTermIndex().getIndex() < openedAt) {
+            if (stopped || !hasReplayed()) {
                 throw new Connection.RefusedException("The replica is not ready");
             }
-            List<Replica.Part> parts = new ArrayList<>();
-            if (!guard(() -> parts.addAll(checkpoint()))) {
+            try {
+                List<Replica.Part> parts = checkpoint();
+                copyDeadlineNanos = System.nanoTime() + COPY_GRACE_NANOS;
+                return new CheckpointCopy.Offer(folder.checkpoint(), folder.state(), parts);
+            } catch (IOException | UncheckedIOException e) {
+                stopped = true;
+                context.onFailure().accept(e);
                 throw new Connection.RefusedException("The checkpoint failed");
             }
-            return new CheckpointCopy.Offer(folder.checkpoint(), folder.state(), parts);
+        }
+    }
+
+    /** A replica may free space only some checkpoints after an entry told it to, so a few follow the last entry. */
+    void checkpointIfStale() {
+        if (idleCheckpointsDue.get() > 0 && System.nanoTime() - checkpointNanos > STALE_NANOS && hasReplayed()) {
+            idleCheckpointsDue.decrementAndGet();
+            checkpointNanos = System.nanoTime();
+            context.spawn(
+                    "checkpoint",
+                    () -> guard(() -> {
+                        checkpoint();
+                        trim(0);
+                    }));
         }
     }
 
     /** Applies nothing more. A last checkpoint spares the next start from applying the log again. */
     void stop(boolean checkpoint) {
         synchronized (applying) {
-            if (checkpoint
-                    && bytesSinceCheckpoint > 0
-                    && getLastAppliedTermIndex().getIndex() >= openedAt) {
+            if (checkpoint && bytesSinceCheckpoint > 0 && hasReplayed()) {
                 guard(this::checkpoint);
             }
             stopped = true;
         }
+    }
+
+    /** The replica may have opened at a later entry than the last checkpoint that was recorded here. */
+    private boolean hasReplayed() {
+        return getLastAppliedTermIndex().getIndex() >= openedAt;
     }
 
     private boolean isCheckpointDue(long index) {
@@ -124,11 +162,13 @@ final class Machine extends BaseStateMachine {
         List<Replica.Part> parts = replica.checkpoint(at.getIndex());
         folder.checkpointed(at);
         bytesSinceCheckpoint = 0;
+        checkpointNanos = System.nanoTime();
         return parts;
     }
 
     /** Drops what every member has, and for a member that lags keeps only so much. */
-    private void trim() throws IOException {
+    private void trim(long spareBytes) throws IOException {
+        bytesSinceTrim = 0;
         Collection<CommitInfoProto> members = division.join().getCommitInfos();
         long everyoneHas = members.size() < context.seats().count()
                 ? 0
@@ -136,11 +176,12 @@ final class Machine extends BaseStateMachine {
                         .mapToLong(CommitInfoProto::getCommitIndex)
                         .min()
                         .orElse(0);
+        long unwanted = Math.min(everyoneHas, logFiles.startOfLast(spareBytes));
         long checkpoint = folder.checkpoint().getIndex();
-        long budget =
-                Math.max(logFiles.startOfLast(context.settings().keptBytes()), checkpoint - Settings.KEPT_ENTRIES);
+        long kept = context.settings().keptBytes() * (copyDeadlineNanos - System.nanoTime() > 0 ? COPY_FACTOR : 1);
+        long budget = Math.max(logFiles.startOfLast(kept), checkpoint - Settings.KEPT_ENTRIES);
         // The entry at the bound stays: its term is needed to send the one after it.
-        var unused = division.join().getRaftLog().purge(Math.min(checkpoint, Math.max(everyoneHas, budget)) - 1);
+        var unused = division.join().getRaftLog().purge(Math.min(checkpoint, Math.max(unwanted, budget)) - 1);
     }
 
     /** Runs a step on the replica, unless an earlier one failed. Ratis would skip a failed entry and go on. */

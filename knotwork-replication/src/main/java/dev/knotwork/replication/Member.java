@@ -11,6 +11,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -35,7 +36,6 @@ final class Member implements Group {
     private final Census census;
     private final Leadership leadership;
     private final Fetcher fetcher;
-    private final Thread thread;
     private final Semaphore wake = new Semaphore(0);
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private volatile Admission admission;
@@ -61,24 +61,16 @@ final class Member implements Group {
         admission = new Admission(folder);
         leadership = new Leadership(context);
         fetcher = new Fetcher(context, shared.copying(), wake::release);
-        thread = Thread.ofPlatform()
-                .group(shared.threads())
-                .name("member-" + name)
-                .daemon()
-                .unstarted(this::run);
     }
 
-    void start() {
-        thread.start();
+    /** Returns the thread, which ends after {@link #stop}. */
+    Thread start() {
+        return context.spawn("member", this::run);
     }
 
     void stop() {
         closing = true;
         wake.release();
-    }
-
-    void awaitStop() throws InterruptedException {
-        thread.join();
     }
 
     @Override
@@ -148,7 +140,11 @@ final class Member implements Group {
             case APPEND -> {
                 AppendEntriesRequestProto request = link.read(AppendEntriesRequestProto.parser());
                 leaderLink.set(link);
-                reply(link, responderFor(cluster).append(request, link));
+                AppendEntriesReplyProto reply = responderFor(cluster).append(request, link);
+                if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+                    fetcher.unwant();
+                }
+                reply(link, reply);
             }
             case BEHIND -> {
                 responderFor(cluster);
@@ -215,6 +211,7 @@ final class Member implements Group {
         TermIndex last;
         try {
             node = current;
+            context.folder().discardOutgoing();
             while (!closing && fetched == null) {
                 boolean settled = tick(current);
                 wake.tryAcquire(settled ? Settings.HEARTBEAT_MILLIS : BUSY_TICK_MILLIS, TimeUnit.MILLISECONDS);
@@ -270,6 +267,7 @@ final class Member implements Group {
         }
         admission.applied(current.applied());
         leadership.review(current);
+        current.checkpointIfStale();
         return led && admission.isCaughtUp();
     }
 

@@ -20,6 +20,14 @@ record MemberContext(
         MemberFolder folder,
         Consumer<Throwable> onFailure) {
 
+    Thread spawn(String job, Runnable body) {
+        return Thread.ofPlatform()
+                .group(threads)
+                .name(job + "-" + name)
+                .daemon()
+                .start(body);
+    }
+
     /** Begins a request to a peer's member of this group. */
     void request(Connection link, Op op) throws IOException {
         link.request(op, name, folder.cluster());

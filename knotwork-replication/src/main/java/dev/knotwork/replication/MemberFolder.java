@@ -60,7 +60,6 @@ final class MemberFolder {
         if (!Files.exists(dir) && Files.exists(outgoing) && Files.exists(incoming)) {
             Disk.rename(incoming, dir);
         }
-        Disk.deleteTree(outgoing);
         if (!Files.exists(dir)) {
             discardIncoming();
             finishIncoming(Facts.BLANK, RaftStorageMetadata.valueOf(FOUNDING.getTerm(), null));
@@ -141,6 +140,11 @@ final class MemberFolder {
 
     void discardIncoming() throws IOException {
         Disk.deleteTree(incoming);
+    }
+
+    /** Removes what {@link #install} replaced. That can take a while, so it waits until the member runs again. */
+    void discardOutgoing() throws IOException {
+        Disk.deleteTree(outgoing);
     }
 
     /** Replaces the state with the gathered checkpoint and drops the log. The term and the vote stay. */

@@ -2,9 +2,7 @@ package dev.knotwork.replication;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -43,7 +41,7 @@ final class RaftNode {
     private final RaftGroupId group;
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
-    private final Map<Integer, Appender> appenders = new ConcurrentHashMap<>();
+    private final Followers followers;
 
     /** Starts on a loaded folder. If that fails, the replica is the caller's to close. */
     RaftNode(MemberContext context, Admission admission, Replica replica) throws IOException {
@@ -52,18 +50,19 @@ final class RaftNode {
         this.replica = replica;
         id = Seats.id(context.seats().own());
         group = context.folder().group();
+        followers = new Followers(context.seats());
         machine = new Machine(context, replica);
         List<RaftPeer> peers = IntStream.range(0, context.seats().count())
                 .mapToObj(seat -> RaftPeer.newBuilder().setId(Seats.id(seat)).build())
                 .toList();
+        RaftRpc rpc = new RaftRpc(context, admission, followers);
         server = RaftServer.newBuilder()
                 .setServerId(id)
                 .setGroup(RaftGroup.valueOf(group, peers))
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setProperties(
                         context.settings().forRatis(context.folder().log().root()))
-                .setParameters(
-                        new RaftRpc(context, admission, added -> appenders.put(added.seat(), added)).asParameters())
+                .setParameters(rpc.asParameters())
                 .setStateMachine(machine)
                 .setThreadGroup(context.threads())
                 .build();
@@ -71,13 +70,15 @@ final class RaftNode {
             server.start();
             division = server.getDivision(group);
             checkLogMeetsCheckpoint();
+            responder = new Responder(context, admission, rpc, division, machine);
+            // A peer's checkpoint can be from a term that this member never saw.
+            abstainUpTo(last().getTerm());
         } catch (IOException | RuntimeException e) {
             // Ratis reports a bad log with unchecked exceptions too.
             machine.stop(false);
             server.close();
             throw IOUtils.asIOException(e);
         }
-        responder = new Responder(context, admission, server, division, machine);
     }
 
     private void checkLogMeetsCheckpoint() throws IOException {
@@ -104,6 +105,16 @@ final class RaftNode {
 
     TermIndex applied() {
         return machine.getLastAppliedTermIndex();
+    }
+
+    /** The last index that is synced here, or -1 if nothing is waiting to be. */
+    long syncingAfter() throws IOException {
+        long synced = division.getRaftLog().getFlushIndex();
+        return synced < last().getIndex() ? synced : -1;
+    }
+
+    void checkpointIfStale() {
+        machine.checkpointIfStale();
     }
 
     TermIndex last() throws IOException {
@@ -166,17 +177,8 @@ final class RaftNode {
         }
     }
 
-    /** Whether a majority has answered this leader lately. Ratis checks only while no appends arrive. */
-    boolean hearsMajority() {
-        long heard = appenders.values().stream()
-                .filter(appender -> appender.heardWithin(Settings.ELECTION_MAX_MILLIS))
-                .count();
-        return heard + 1 >= context.seats().majority();
-    }
-
-    boolean followerHolds(int seat, long index) {
-        Appender appender = appenders.get(seat);
-        return appender != null && appender.holds(index);
+    Followers followers() {
+        return followers;
     }
 
     /** Starts to pass the lead to a seat, or with null to give it up. */

@@ -3,7 +3,7 @@ package dev.knotwork.replication;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -27,6 +27,7 @@ import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
+import org.apache.ratis.util.IOUtils;
 
 /** Plugs {@link Transport} and {@link Appender} into one Ratis server. */
 final class RaftRpc implements ServerFactory, RaftServerRpc {
@@ -45,12 +46,13 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
 
     private final MemberContext context;
     private final Admission admission;
-    private final Consumer<Appender> onAppender;
+    private final Followers followers;
+    private volatile CompletableFuture<RequestVoteReplyProto> abandoned = new CompletableFuture<>();
 
-    RaftRpc(MemberContext context, Admission admission, Consumer<Appender> onAppender) {
+    RaftRpc(MemberContext context, Admission admission, Followers followers) {
         this.context = context;
         this.admission = admission;
-        this.onAppender = onAppender;
+        this.followers = followers;
     }
 
     Parameters asParameters() {
@@ -65,7 +67,23 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
         if (!request.getPreVote()) {
             context.folder().log().syncNames();
         }
-        return call(request.getServerRequest(), Connection.Op.VOTE, request, RequestVoteReplyProto.parser());
+        CompletableFuture<RequestVoteReplyProto> vote = new CompletableFuture<>();
+        CompletableFuture<RequestVoteReplyProto> outcome = vote.applyToEither(abandoned, reply -> reply);
+        context.spawn("vote", () -> {
+            try {
+                vote.complete(
+                        call(request.getServerRequest(), Connection.Op.VOTE, request, RequestVoteReplyProto.parser()));
+            } catch (IOException e) {
+                vote.completeExceptionally(e);
+            }
+        });
+        return IOUtils.getFromFuture(outcome, context::name);
+    }
+
+    /** Ends this member's election round now. */
+    synchronized void abandonVotes() {
+        abandoned.completeExceptionally(new IOException("Another member is ahead"));
+        abandoned = new CompletableFuture<>();
     }
 
     @Override
@@ -86,8 +104,8 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
 
     @Override
     public LogAppender newLogAppender(RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
-        Appender appender = new Appender(division, leader, follower, context);
-        onAppender.accept(appender);
+        Appender appender = new Appender(division, leader, follower, followers, context);
+        followers.put(Seats.seat(follower.getId()), appender);
         return appender;
     }
 

@@ -21,6 +21,7 @@ public final class Replication implements Closeable {
     private final DataFolder folder;
     private final Transport transport;
     private final Map<String, Member> members = new LinkedHashMap<>();
+    private final List<Thread> running;
 
     /** What all the members of one coordinator use. */
     record Shared(
@@ -82,7 +83,7 @@ public final class Replication implements Closeable {
         groups.forEach((name, factory) ->
                 members.put(name, new Member(name, members.size() % seats.count(), factory, root, shared)));
         transport.serve(new Dispatch());
-        members.values().forEach(Member::start);
+        running = members.values().stream().map(Member::start).toList();
     }
 
     public Group group(String name) {
@@ -95,8 +96,8 @@ public final class Replication implements Closeable {
         members.values().forEach(Member::stop);
         try (folder) {
             transport.close();
-            for (Member member : members.values()) {
-                member.awaitStop();
+            for (Thread thread : running) {
+                thread.join();
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

@@ -8,7 +8,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -16,6 +15,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.function.CheckedSupplier;
@@ -26,34 +26,28 @@ final class Responder {
 
     private final MemberContext context;
     private final Admission admission;
+    private final RaftRpc rpc;
     private final RaftServer server;
     private final RaftServer.Division division;
     private final Machine machine;
 
-    /**
-     * One request at a time. Ratis checks an append under its own lock but writes it outside, and a vote in between
-     * would be given on a log that lacks entries which are then acknowledged.
-     */
-    private final ReentrantLock turn = new ReentrantLock();
-
     private volatile boolean closed;
     private long syncedTerm;
 
-    Responder(
-            MemberContext context,
-            Admission admission,
-            RaftServer server,
-            RaftServer.Division division,
-            Machine machine) {
+    Responder(MemberContext context, Admission admission, RaftRpc rpc, RaftServer.Division division, Machine machine) {
         this.context = context;
         this.admission = admission;
-        this.server = server;
+        this.rpc = rpc;
+        server = division.getRaftServer();
         this.division = division;
         this.machine = machine;
     }
 
     RequestVoteReplyProto answerVote(RequestVoteRequestProto request) throws IOException {
         admission.checkCandidate(TermIndex.valueOf(request.getCandidateLastEntry()));
+        if (!request.getPreVote()) {
+            yieldTo(request.getCandidateTerm() - 1);
+        }
         return vote(request);
     }
 
@@ -74,6 +68,7 @@ final class Responder {
 
     AppendEntriesReplyProto append(AppendEntriesRequestProto request, Connection link) throws IOException {
         admission.checkAdmitted();
+        yieldTo(request.getLeaderTerm());
         return inTurn(() -> {
             AppendEntriesReplyProto reply = await(server.appendEntriesAsync(request), link);
             if (reply.getResult() == AppendResult.SUCCESS) {
@@ -102,9 +97,10 @@ final class Responder {
     /** Waits for the request in hand, and refuses later ones. */
     void close() {
         closed = true;
-        turn.lock();
-        turn.unlock();
+        awaitTurn();
     }
+
+    private synchronized void awaitTurn() {}
 
     /** Keeps the leader informed meanwhile, so that it does not take a slow disk for a lost follower. */
     private <T> T await(CompletableFuture<T> reply, Connection link) throws IOException {
@@ -113,7 +109,7 @@ final class Responder {
                 return reply.get(Settings.HEARTBEAT_MILLIS, TimeUnit.MILLISECONDS);
             } catch (TimeoutException e) {
                 checkOpen();
-                link.sayWorking();
+                sayWorking(link);
             } catch (ExecutionException e) {
                 throw new RefusedException(String.valueOf(e.getCause()));
             } catch (InterruptedException e) {
@@ -123,16 +119,34 @@ final class Responder {
         }
     }
 
-    private <T> T inTurn(CheckedSupplier<T, IOException> request) throws IOException {
-        turn.lock();
+    /** A broken link must not end the wait: the next request would find the entries in the log but not on disk. */
+    private static void sayWorking(Connection link) {
+        try {
+            link.sayWorking();
+        } catch (IOException e) {
+            link.close();
+        }
+    }
+
+    /** A candidate that is overtaken would otherwise keep the winner waiting, while it waits for dead peers' votes. */
+    private void yieldTo(long term) {
+        DivisionInfo info = division.getInfo();
+        if (info.isCandidate() && info.getCurrentTerm() <= term) {
+            rpc.abandonVotes();
+        }
+    }
+
+    /**
+     * One request at a time. Ratis checks an append under its own lock but writes it outside, and a vote in between
+     * would be given on a log that lacks entries which are then acknowledged.
+     */
+    private synchronized <T> T inTurn(CheckedSupplier<T, IOException> request) throws IOException {
         try {
             checkOpen();
             return request.get();
         } catch (RuntimeException e) {
             // Ratis throws these when it is closing, and for a request that makes no sense.
             throw new IOException(e);
-        } finally {
-            turn.unlock();
         }
     }
 

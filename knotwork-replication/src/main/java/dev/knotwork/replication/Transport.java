@@ -8,8 +8,6 @@ import dev.knotwork.replication.Connection.RefusedException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.Queue;
@@ -56,7 +54,7 @@ final class Transport implements Closeable {
     private final Seats seats;
     private final ThreadFactory threads;
     private final SSLContext tls;
-    private final ServerSocket listener;
+    private final BatchingSocket.Listener listener;
     private final ScheduledExecutorService reaper;
     private final Set<Connection> links = ConcurrentHashMap.newKeySet();
     private final List<Queue<Connection>> spare;
@@ -78,7 +76,7 @@ final class Transport implements Closeable {
         spare = seats.addresses().stream()
                 .<Queue<Connection>>map(address -> new ArrayBlockingQueue<>(SPARE_LINKS))
                 .toList();
-        listener = new ServerSocket();
+        listener = new BatchingSocket.Listener();
         try {
             listener.bind(raftPort(listen), MAX_LINKS);
         } catch (IOException | IllegalArgumentException e) {
@@ -133,7 +131,7 @@ final class Transport implements Closeable {
 
     /** Opens a link for the caller alone. A ConnectException means that nothing listens there. */
     Connection connect(int seat) throws IOException {
-        Socket socket = new Socket();
+        BatchingSocket socket = new BatchingSocket();
         try {
             socket.connect(raftPort(seats.address(seat)), CONNECT_MILLIS);
             Connection link = secure(socket, true);
@@ -157,7 +155,7 @@ final class Transport implements Closeable {
                 .formatted(seats.address(from), from + 1, seats.count(), seats.address(to), to + 1);
     }
 
-    private Connection secure(Socket socket, boolean client) throws IOException {
+    private Connection secure(BatchingSocket socket, boolean client) throws IOException {
         socket.setTcpNoDelay(true);
         SSLSocket secured = (SSLSocket) tls.getSocketFactory()
                 .createSocket(socket, socket.getInetAddress().getHostAddress(), socket.getPort(), true);
@@ -193,7 +191,7 @@ final class Transport implements Closeable {
         try (link) {
             int from = greet(link);
             while (true) {
-                link.out.flush();
+                link.flush();
                 link.rest();
                 int op = link.in.readUnsignedByte();
                 link.touch();
@@ -225,17 +223,17 @@ final class Transport implements Closeable {
             problem = "its list is " + seats.addresses() + ". Give every coordinator the same list in the same order.";
         }
         link.refuse(problem);
-        link.out.flush();
+        link.flush();
         throw new IOException(problem);
     }
 
     private void reap() {
         for (Connection link : links) {
-            if (link.isClosed() || link.quietMillis() > (link.isIdle() ? IDLE_MILLIS : STALL_MILLIS)) {
+            if (link.quietMillis() > (link.isIdle() ? IDLE_MILLIS : STALL_MILLIS)) {
                 link.close();
-                links.remove(link);
             }
         }
+        links.removeIf(Connection::isClosed);
     }
 
     private static InetSocketAddress raftPort(Address address) {

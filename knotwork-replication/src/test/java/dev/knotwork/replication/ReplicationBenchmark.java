@@ -59,7 +59,7 @@ public final class ReplicationBenchmark {
         System.out.printf("formed in %.2f s%n", seconds(start));
         Thread.sleep(3000);
 
-        load(128_000, rate, 5, false);
+        load(50_000, rate, 10, false);
         for (int size : new int[] {50_000, 128_000, 300_000}) {
             load(size, rate, 5, true);
         }

@@ -1,0 +1,47 @@
+package dev.knotwork.replication;
+
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Predicate;
+
+/** What a leader knows of its followers, through the latest {@link Appender} to each seat. */
+final class Followers {
+    private final Seats seats;
+    private final AtomicReferenceArray<Appender> appenders;
+
+    Followers(Seats seats) {
+        this.seats = seats;
+        appenders = new AtomicReferenceArray<>(seats.count());
+    }
+
+    void put(int seat, Appender appender) {
+        appenders.set(seat, appender);
+    }
+
+    /** Whether a majority has answered lately. Ratis checks that only while no appends arrive. */
+    boolean majorityAnswers() {
+        return makeMajority(appender -> appender.heardWithin(Settings.ELECTION_MAX_MILLIS));
+    }
+
+    boolean majorityHas(long index) {
+        return makeMajority(appender -> appender.getFollower().getMatchIndex() >= index);
+    }
+
+    /** Whether this follower is answering, and has the log up to this index. */
+    boolean keepsUp(int seat, long index) {
+        Appender appender = appenders.get(seat);
+        return appender != null
+                && appender.heardWithin(2L * Settings.HEARTBEAT_MILLIS)
+                && appender.getFollower().getMatchIndex() >= Math.max(1, index);
+    }
+
+    private boolean makeMajority(Predicate<Appender> test) {
+        int withLeader = 1;
+        for (int seat = 0; seat < appenders.length(); seat++) {
+            Appender appender = appenders.get(seat);
+            if (appender != null && test.test(appender)) {
+                withLeader++;
+            }
+        }
+        return withLeader >= seats.majority();
+    }
+}
