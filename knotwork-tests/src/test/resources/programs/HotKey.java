@@ -13,8 +13,9 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
 /**
- * Many callers of one call, which does not return until the file "open" exists. The functions are impure on purpose:
- * each leaves a byte in a file, so that a test counts them without trusting the cluster's own figures.
+ * Many callers that gather at one call, and then all make another. Each of the two returns only when a file of its name
+ * exists. The functions are impure on purpose: they leave bytes in files, so that a test can count them without
+ * trusting the cluster's own figures.
  */
 public class HotKey {
     public static void main(String[] arguments) {
@@ -29,14 +30,16 @@ public class HotKey {
 
     @Knot
     static double caller(String dir, int number) {
-        mark(Path.of(dir, "arrivals", "" + ProcessHandle.current().pid()));
-        return hot(dir);
+        mark(Path.of(dir, "start-callers", "" + ProcessHandle.current().pid()));
+        gate(dir, "start");
+        mark(Path.of(dir, "hot-callers", "" + ProcessHandle.current().pid()));
+        return gate(dir, "hot");
     }
 
     @Knot
-    static double hot(String dir) {
-        mark(Path.of(dir, "executions"));
-        while (!Files.exists(Path.of(dir, "open"))) {
+    static double gate(String dir, String name) {
+        mark(Path.of(dir, name + "-executions"));
+        while (!Files.exists(Path.of(dir, name))) {
             LockSupport.parkNanos(10_000_000);
         }
         return Math.random();
@@ -44,6 +47,7 @@ public class HotKey {
 
     static void mark(Path file) {
         try {
+            Files.createDirectories(file.getParent());
             Files.write(file, new byte[1], CREATE, APPEND);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

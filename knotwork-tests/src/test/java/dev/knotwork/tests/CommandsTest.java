@@ -107,7 +107,7 @@ class CommandsTest {
             up --dir DIR --slots 0                                | --slots must be from 1
             up --dir DIR --worker-heap lots                       | Write one such as 256m
             up --dir DIR --base-port 65535                        | --base-port must be from 1
-            up --dir DIR --wrokers 2                              | Possible solutions: --workers
+            up --dir DIR --worker 2                               | Possible solutions: --workers
             """)
     void aMistakeGetsAdviceAndNoStackTrace(String typed, String advice) throws Exception {
         assertRefused(

@@ -9,8 +9,10 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -21,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Eight workers share calls, and share out work. */
 class ManyWorkersTest {
     private static final int WORKERS = 8;
+    private static final int CALLERS = 20_000;
 
     private static TestCluster cluster;
 
@@ -36,25 +39,17 @@ class ManyWorkersTest {
 
     @Test
     void twentyThousandCallersOfOneKeyCauseOneExecutionAndOneRequestForEachHub(@TempDir Path dir) throws Exception {
-        int callers = 20_000;
-        File arrivals = Files.createDirectory(dir.resolve("arrivals")).toFile();
-        Command run = cluster.knotwork("run", UserProgram.named("HotKey").jar(), dir, callers);
+        Command run = cluster.knotwork("run", UserProgram.named("HotKey").jar(), dir, CALLERS);
+        long before = shardRequestsWhenAllWait(dir.resolve("start-callers"));
 
-        await().atMost(Command.LIMIT)
-                .untilAsserted(() -> assertThat(Stream.of(arrivals.listFiles())
-                                .mapToLong(File::length)
-                                .sum())
-                        .isEqualTo(callers));
-        Files.createFile(dir.resolve("open"));
+        Files.createFile(dir.resolve("start"));
+        long after = shardRequestsWhenAllWait(dir.resolve("hot-callers"));
+        Files.createFile(dir.resolve("hot"));
 
-        assertThat(run.await().output()).isEqualTo(callers + " callers got 1 value\n");
-        assertThat(arrivals.list()).as("workers with callers").hasSize(WORKERS);
-        assertThat(dir.resolve("executions")).hasSize(1);
-        Status status = cluster.status();
-        Status.HotKey hottest = status.hotKeys().stream()
-                .max(Comparator.comparingLong(Status.HotKey::shardRequests))
-                .orElseThrow();
-        assertThat(hottest.shardRequests()).isBetween(1L, (long) status.hubs().size());
+        assertThat(run.await().output()).isEqualTo(CALLERS + " callers got 1 value\n");
+        assertThat(dir.resolve("hot-callers").toFile().list()).hasSize(WORKERS);
+        assertThat(dir.resolve("hot-executions")).hasSize(1);
+        assertThat(after - before).isBetween(1L, (long) cluster.status().hubs().size());
     }
 
     @Test
@@ -72,6 +67,25 @@ class ManyWorkersTest {
         long all = shares.stream().mapToLong(share -> share).sum();
         assertThat(all).isEqualTo(2 * leaves - 1);
         assertThat(shares).allSatisfy(share -> assertThat(share).isCloseTo(all / WORKERS, withinPercentage(15)));
+    }
+
+    /** All the requests that the shards have had, once every caller has arrived and no more requests come. */
+    private static long shardRequestsWhenAllWait(Path arrivals) {
+        await().atMost(Command.LIMIT).until(arrivals.toFile()::listFiles, files -> bytesIn(files) == CALLERS);
+        AtomicLong previous = new AtomicLong(-1);
+        return await().atMost(Command.LIMIT)
+                .pollInterval(Duration.ofSeconds(2))
+                .until(ManyWorkersTest::shardRequests, requests -> previous.getAndSet(requests) == requests);
+    }
+
+    private static long bytesIn(File[] files) {
+        return files == null ? 0 : Stream.of(files).mapToLong(File::length).sum();
+    }
+
+    private static long shardRequests() throws IOException {
+        return cluster.status().shards().stream()
+                .mapToLong(Status.Shard::requests)
+                .sum();
     }
 
     private static List<Long> executions() throws IOException {

@@ -8,7 +8,10 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** One worker with one slot and a 256 MB heap gets through work of any depth and width. */
+/**
+ * One worker with one slot and a 256 MB heap gets through work of any depth and width. A single coordinator serves it,
+ * since four more would only take the processor from it.
+ */
 class SmallWorkerTest {
     private static TestCluster cluster;
     private static UserProgram shapes;
@@ -16,7 +19,7 @@ class SmallWorkerTest {
     @BeforeAll
     static void start() throws IOException {
         shapes = UserProgram.named("Shapes");
-        cluster = TestCluster.start("--workers", "1", "--slots", "1", "--worker-heap", "256m");
+        cluster = TestCluster.start("--coordinators=1", "--workers=1", "--slots=1", "--worker-heap=256m");
     }
 
     @AfterAll
