@@ -19,7 +19,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 /** The {@code knotwork} command. It exits with 1 when a command fails, and with 2 when it was typed wrongly. */
 @Command(
         name = "knotwork",
-        description = "Runs nested function calls on a cluster, each distinct call once.",
+        header = "Runs nested function calls on a cluster, each distinct call once.",
         scope = ScopeType.INHERIT,
         mixinStandardHelpOptions = true,
         version = "knotwork 0.1.0",
