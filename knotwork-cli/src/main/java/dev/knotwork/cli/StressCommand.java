@@ -40,6 +40,9 @@ public final class StressCommand implements Callable<Integer> {
     /** The CPU that a run of the default size takes on each slot. */
     private static final double DEFAULT_SECONDS = 12;
 
+    /** The CPU that new nodes spend on compiling, which on a few cores leaves little for the run. */
+    private static final double COLD_SECONDS = 15;
+
     @Spec
     private CommandSpec spec;
 
@@ -52,7 +55,7 @@ public final class StressCommand implements Callable<Integer> {
     @Option(names = "--portfolios", paramLabel = "N", description = "Default: 1000.")
     private int portfolios = 1000;
 
-    @Option(names = "--scenarios", paramLabel = "N", description = "Default: as many as take about 15 seconds.")
+    @Option(names = "--scenarios", paramLabel = "N", description = "Default: sized to the cores.")
     private @Nullable Integer scenarios;
 
     @Option(names = "--cost", paramLabel = "N", description = "A call takes about 1.5 x N microseconds. Default: 100.")
@@ -143,7 +146,8 @@ public final class StressCommand implements Callable<Integer> {
     /** A valuation is about 52 calls, and on a cold cluster each costs the system some tens of microseconds. */
     private int defaultScenarios(int slots) {
         double scenarioSeconds = portfolios * 52 * (1.5 * cost + 30) / 1e6;
-        return Math.clamp(Math.round(DEFAULT_SECONDS * slots / scenarioSeconds), 1, Integer.MAX_VALUE / portfolios);
+        double seconds = DEFAULT_SECONDS * slots - COLD_SECONDS;
+        return Math.clamp(Math.round(seconds / scenarioSeconds), 1, Integer.MAX_VALUE / portfolios);
     }
 
     private StressReport report(
