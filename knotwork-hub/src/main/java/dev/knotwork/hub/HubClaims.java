@@ -2,8 +2,6 @@ package dev.knotwork.hub;
 
 import static dev.knotwork.protocol.relay.Patience.sendDown;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.KeyMessage.Claim;
 import dev.knotwork.protocol.KeyMessage.Commit;
@@ -21,18 +19,29 @@ import dev.knotwork.protocol.relay.Patience;
 import dev.knotwork.protocol.relay.Pending;
 import dev.knotwork.protocol.relay.Stance;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.KeyCache;
+import dev.knotwork.values.Keyed;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the requests of a hub's workers and clients, so that a key's shard sees the hub as one waiter. */
 final class HubClaims extends Claims<HubClaims.Merged> {
     /** What a cached value costs beside its bytes. */
-    private static final int ENTRY_BYTES = 160;
+    private static final int ENTRY_BYTES = 64;
 
     private final List<Upstream> shards;
-    private final Cache<Key, byte[]> cache;
+    private final KeyCache<Cached> cache;
     private long forwarded;
     private long unsavedBytes;
+
+    private static final class Cached extends Keyed {
+        final byte[] value;
+
+        Cached(Saved saved) {
+            super(saved.key());
+            value = saved.value();
+        }
+    }
 
     static final class Merged extends Pending {
         /** The stance that the shard knows this hub to have. */
@@ -53,11 +62,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     /** @param shards empty until the hub learns how many there are */
     HubClaims(List<Upstream> shards, long cacheBytes) {
         this.shards = shards;
-        this.cache = Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .maximumWeight(cacheBytes)
-                .<Key, byte[]>weigher((key, value) -> ENTRY_BYTES + value.length)
-                .build();
+        this.cache = new KeyCache<>(cacheBytes, cached -> ENTRY_BYTES + cached.value.length);
     }
 
     /** How many claims and watches have gone up. */
@@ -100,9 +105,9 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     /** Tells a shard's new leader all that the old one knew. */
     void repeat(int shard) {
         // The coordinators may have started over on empty disks, and a cached value would then pass for a durable one.
-        cache.invalidateAll();
-        for (Merged merged : List.copyOf(all())) {
-            if (merged.key.shard(shards.size()) == shard) {
+        cache.clear();
+        for (Merged merged : all()) {
+            if (merged.key().shard(shards.size()) == shard) {
                 merged.told = Stance.NONE;
                 merged.granted = false;
                 if (merged.commit != null) {
@@ -121,7 +126,8 @@ final class HubClaims extends Claims<HubClaims.Merged> {
 
     @Override
     protected byte @Nullable [] lookUp(Key key) {
-        return cache.getIfPresent(key);
+        Cached cached = cache.get(key);
+        return cached == null ? null : cached.value;
     }
 
     @Override
@@ -132,7 +138,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
             answerAsker(merged);
             merged.asker = from;
         } else if (merged.holder != from) {
-            sendDown(from, new Wait(merged.key));
+            sendDown(from, new Wait(merged.key()));
         }
     }
 
@@ -156,7 +162,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         if (!merged.isVacant()) {
             if (!merged.granted && merged.told != Stance.HOLD) {
                 merged.told = Stance.HOLD;
-                sendUp(new Hold(merged.key), patience);
+                sendUp(new Hold(merged.key()), patience);
             }
         } else if (!merged.granted || !grant(merged)) {
             request(merged, patience);
@@ -175,7 +181,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         Stance wanted =
                 merged.waiters() == 0 ? Stance.NONE : merged.find(Stance.CLAIM) == null ? Stance.WATCH : Stance.CLAIM;
         if (merged.granted || merged.told.isAbove(wanted)) {
-            sendUp(new Release(merged.key, merged.suspect), patience);
+            sendUp(new Release(merged.key(), merged.suspect), patience);
             merged.told = Stance.NONE;
             merged.granted = false;
         }
@@ -184,7 +190,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         } else if (wanted != merged.told) {
             merged.told = wanted;
             forwarded++;
-            sendUp(wanted == Stance.CLAIM ? new Claim(merged.key) : new Watch(merged.key), patience);
+            sendUp(wanted == Stance.CLAIM ? new Claim(merged.key()) : new Watch(merged.key()), patience);
         }
     }
 
@@ -198,13 +204,13 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         }
         // Most results are wanted by their computer alone. A chunk has no holder, so it is always kept.
         if (merged.holder == null || merged.waiters() > 1) {
-            cache.put(saved.key(), saved.value());
+            cache.put(new Cached(saved));
         }
     }
 
     private static void answerAsker(Merged merged) {
         if (merged.asker != null && merged.asker != merged.holder) {
-            sendDown(merged.asker, new Wait(merged.key));
+            sendDown(merged.asker, new Wait(merged.key()));
         }
         merged.asker = null;
     }

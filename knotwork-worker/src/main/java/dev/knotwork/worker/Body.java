@@ -30,11 +30,10 @@ final class Body extends Strand {
             if (!frame.isClosed()) {
                 Function function = (Function) frame.callee();
                 Tally tally = function.tally(strand.lane.record);
-                tally.executions.increment();
-                tally.run.workerExecutions.increment();
+                tally.add(strand.slotIndex, Tally.Figure.EXECUTIONS, 1);
                 strand.tally = tally;
                 outcome = evaluate(strand, function, frame.arguments());
-                tally.resultBytes.add(outcome.length);
+                tally.add(strand.slotIndex, Tally.Figure.RESULT_BYTES, outcome.length);
             }
         } catch (Error exhausted) {
             strand.tainted(exhausted);

@@ -7,6 +7,7 @@ import dev.knotwork.code.Dispatcher;
 import dev.knotwork.code.Routine;
 import dev.knotwork.code.TailCall;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.KeyCache;
 import dev.knotwork.worker.core.Outcome;
 import java.util.Collection;
 import java.util.List;
@@ -23,9 +24,9 @@ final class CallDispatcher implements Dispatcher {
     /** The program's, which its code sees as the context class loader. */
     volatile @Nullable ClassLoader loader;
 
-    private final ResultCache cache;
+    private final KeyCache<Outcome> cache;
 
-    CallDispatcher(ResultCache cache) {
+    CallDispatcher(KeyCache<Outcome> cache) {
         this.cache = cache;
     }
 
@@ -66,7 +67,7 @@ final class CallDispatcher implements Dispatcher {
             throw new KnotworkException("Calls are nested too deep at " + function.label() + ": the depth limit is "
                     + MAX_DEPTH + ". Does the recursion ever end?");
         }
-        function.tally(strand.lane.record).requests.increment();
+        function.tally(strand.lane.record).add(strand.slotIndex, Tally.Figure.REQUESTS, 1);
         return function.routine.signature().encodeArguments(arguments);
     }
 

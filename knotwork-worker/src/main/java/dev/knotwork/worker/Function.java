@@ -2,6 +2,7 @@ package dev.knotwork.worker;
 
 import dev.knotwork.code.Routine;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.KeyCache;
 import dev.knotwork.values.Outcomes;
 import dev.knotwork.worker.core.Callee;
 import dev.knotwork.worker.core.Outcome;
@@ -20,14 +21,14 @@ final class Function implements Callee {
 
     final Routine routine;
     final CallDispatcher dispatcher;
-    private final ResultCache cache;
+    private final KeyCache<Outcome> cache;
 
     /** Most functions are never called twice with the same arguments, and would only churn the cache. */
     private volatile boolean worthCaching;
 
     private volatile @Nullable Tally lastTally;
 
-    Function(Routine routine, CallDispatcher dispatcher, ResultCache cache) {
+    Function(Routine routine, CallDispatcher dispatcher, KeyCache<Outcome> cache) {
         this.routine = routine;
         this.dispatcher = dispatcher;
         this.cache = cache;
@@ -60,9 +61,9 @@ final class Function implements Callee {
     }
 
     @Override
-    public void remember(Key key, Outcome outcome) {
+    public void remember(Outcome outcome) {
         if (worthCaching) {
-            cache.put(key, outcome);
+            cache.put(outcome);
         }
     }
 

@@ -6,6 +6,8 @@ import dev.knotwork.code.Program;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.ChunkStore;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.KeyCache;
+import dev.knotwork.worker.core.Outcome;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +30,11 @@ final class Programs {
     }
 
     private final ChunkStore chunks;
-    private final ResultCache results;
+
+    /** Bytes are counted three times over, to allow for a decoded copy. */
+    private final KeyCache<Outcome> results =
+            new KeyCache<>(Heap.RESULT_CACHE_BYTES, outcome -> 80 + 3 * outcome.bytes.length);
+
     private final Cache<Key, Loading> loaded = Caffeine.newBuilder()
             .maximumSize(MOST_PROGRAMS)
             .expireAfterAccess(Duration.ofMinutes(30))
@@ -39,9 +45,8 @@ final class Programs {
     /** Tasks come in long rows with the same function. */
     private volatile @Nullable Function last;
 
-    Programs(ChunkStore chunks, ResultCache results) {
+    Programs(ChunkStore chunks) {
         this.chunks = chunks;
-        this.results = results;
     }
 
     /** Finds a task's function, and downloads its program first if need be. */

@@ -4,16 +4,13 @@ import dev.knotwork.protocol.Task;
 import dev.knotwork.worker.core.Frame;
 import dev.knotwork.worker.core.Lane;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.concurrent.atomic.LongAdder;
+import org.jctools.queues.MpmcUnboundedXaddArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /** One run's strands that need only a slot. Started work goes before new work. The window bounds the queues. */
 final class RunLane implements Lane {
-    /** Each slot has its own counters, on a cache line of their own. */
-    private static final int STRIDE = 16;
+    private static final int QUEUE_CHUNK = 256;
 
     private static final int RUNNING = 0;
     private static final int STEPS = 1;
@@ -26,12 +23,10 @@ final class RunLane implements Lane {
     volatile boolean listed;
 
     private final Slots slots;
-    private final Queue<Strand> started = new ConcurrentLinkedQueue<>();
-    private final Queue<Strand> awaited = new ConcurrentLinkedQueue<>();
-    private final Queue<Strand> others = new ConcurrentLinkedQueue<>();
-    private final LongAdder startedCount = new LongAdder();
-    private final LongAdder unstartedCount = new LongAdder();
-    private final AtomicLongArray counters;
+    private final Queue<Strand> started = new MpmcUnboundedXaddArrayQueue<>(QUEUE_CHUNK);
+    private final Queue<Strand> awaited = new MpmcUnboundedXaddArrayQueue<>(QUEUE_CHUNK);
+    private final Queue<Strand> others = new MpmcUnboundedXaddArrayQueue<>(QUEUE_CHUNK);
+    private final SlotCounters counters;
     private volatile boolean urgent = true;
     private long stepsSeen = -1;
 
@@ -39,7 +34,7 @@ final class RunLane implements Lane {
         this.engine = engine;
         this.slots = slots;
         this.record = record;
-        counters = new AtomicLongArray(slots.countWithReserves() * STRIDE);
+        counters = new SlotCounters(slots.countWithReserves());
     }
 
     @Override
@@ -49,13 +44,11 @@ final class RunLane implements Lane {
             resume(new TaskStrand(this, frame, task, engine.programs));
             return;
         }
-        unstartedCount.increment();
         queue(isAwaited ? awaited : others, new Body(this, frame));
     }
 
     /** Queues a strand that carries on work already begun. */
     void resume(Strand strand) {
-        startedCount.increment();
         queue(started, strand);
     }
 
@@ -70,11 +63,7 @@ final class RunLane implements Lane {
     @Nullable
     Strand take() {
         Strand strand = started.poll();
-        if (strand != null) {
-            startedCount.decrement();
-            return strand;
-        }
-        return takeUnstarted(awaited, others);
+        return strand != null ? strand : takeUnstarted(awaited, others);
     }
 
     @Override
@@ -83,15 +72,9 @@ final class RunLane implements Lane {
         return strand == null ? null : strand.frame;
     }
 
-    private @Nullable Strand takeUnstarted(Queue<Strand> first, Queue<Strand> second) {
+    private static @Nullable Strand takeUnstarted(Queue<Strand> first, Queue<Strand> second) {
         Strand strand = first.poll();
-        if (strand == null) {
-            strand = second.poll();
-        }
-        if (strand != null) {
-            unstartedCount.decrement();
-        }
-        return strand;
+        return strand != null ? strand : second.poll();
     }
 
     boolean hasWork() {
@@ -99,52 +82,43 @@ final class RunLane implements Lane {
     }
 
     boolean needsReserve() {
-        return !started.isEmpty() || (hasWork() && total(RUNNING) == 0);
+        return !started.isEmpty() || (hasWork() && counters.total(RUNNING) == 0);
     }
 
     boolean wasQuiet() {
         long before = stepsSeen;
-        stepsSeen = total(STEPS);
+        stepsSeen = counters.total(STEPS);
         return stepsSeen == before;
     }
 
     /** How much of a slot's time it has had, raised to a floor. */
     long share(int slot, long floor) {
-        int at = slot * STRIDE + SHARE;
-        long share = Math.max(counters.getPlain(at), floor);
-        counters.setPlain(at, share);
-        return share;
+        long share = counters.add(slot, SHARE, 0);
+        return share >= floor ? share : counters.add(slot, SHARE, floor - share);
     }
 
     void stepBegan(int slot) {
-        add(slot, RUNNING, 1);
+        counters.add(slot, RUNNING, 1);
     }
 
     void stepEnded(int slot, long nanos) {
-        add(slot, RUNNING, -1);
-        add(slot, STEPS, 1);
-        add(slot, NANOS, nanos);
-        add(slot, SHARE, nanos);
-    }
-
-    private void add(int slot, int counter, long amount) {
-        int at = slot * STRIDE + counter;
-        counters.setRelease(at, counters.getPlain(at) + amount);
-    }
-
-    private long total(int counter) {
-        long sum = 0;
-        for (int at = counter; at < counters.length(); at += STRIDE) {
-            sum += counters.getAcquire(at);
-        }
-        return sum;
+        counters.add(slot, RUNNING, -1);
+        counters.add(slot, STEPS, 1);
+        counters.add(slot, NANOS, nanos);
+        counters.add(slot, SHARE, nanos);
     }
 
     @Override
     public Load load() {
-        int unstarted = Math.max(0, unstartedCount.intValue());
-        int ready = unstarted + Math.max(0, startedCount.intValue());
-        return new Load(ready, unstarted, (int) total(RUNNING), blocked.get(), total(STEPS), total(NANOS));
+        int unstarted = awaited.size() + others.size();
+        int ready = unstarted + started.size();
+        return new Load(
+                ready,
+                unstarted,
+                (int) counters.total(RUNNING),
+                blocked.get(),
+                counters.total(STEPS),
+                counters.total(NANOS));
     }
 
     @Override

@@ -9,7 +9,6 @@ import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /** What a worker has to tell about one run: each function's figures, and what the functions printed. */
@@ -17,22 +16,20 @@ final class RunRecord {
     /** What is printed beyond this between two reports is dropped. */
     private static final int MOST_PRINTED_BYTES = 32 * 1024;
 
-    /** The executions of the whole worker. */
-    final LongAdder workerExecutions;
-
     private final long run;
+    private final int slots;
     private final Map<String, Tally> tallies = new ConcurrentHashMap<>();
     private final ByteArrayOutputStream printed = new ByteArrayOutputStream();
     private long droppedBytes;
     private List<Usage> reported = List.of();
 
-    RunRecord(long run, LongAdder workerExecutions) {
+    RunRecord(long run, int slots) {
         this.run = run;
-        this.workerExecutions = workerExecutions;
+        this.slots = slots;
     }
 
     Tally tally(String function) {
-        return tallies.computeIfAbsent(function, _ -> new Tally(this));
+        return tallies.computeIfAbsent(function, _ -> new Tally(this, slots));
     }
 
     synchronized void print(byte[] bytes, int offset, int length) {
@@ -44,7 +41,7 @@ final class RunRecord {
     /** Adds its figures to a report if they have changed or all are wanted, and sends what was printed. */
     void report(boolean evenIfUnchanged, List<Usage> report, Consumer<Message> hub) {
         List<Usage> usage = tallies.entrySet().stream()
-                .map(entry -> usage(entry.getKey(), entry.getValue()))
+                .map(entry -> entry.getValue().usage(run, entry.getKey()))
                 .toList();
         if (evenIfUnchanged || !usage.equals(reported)) {
             report.addAll(usage);
@@ -56,14 +53,10 @@ final class RunRecord {
         }
     }
 
-    private Usage usage(String function, Tally tally) {
-        return new Usage(
-                run,
-                function,
-                tally.requests.sum(),
-                tally.executions.sum(),
-                tally.nanos.sum(),
-                tally.resultBytes.sum());
+    long executions() {
+        return tallies.values().stream()
+                .mapToLong(tally -> tally.total(Tally.Figure.EXECUTIONS))
+                .sum();
     }
 
     private synchronized String takePrinted() {

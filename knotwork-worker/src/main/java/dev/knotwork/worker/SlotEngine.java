@@ -15,11 +15,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import org.jctools.queues.MpscUnboundedXaddArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Runs frames as user code on slots, and carries their news back to the scheduler's thread. */
@@ -45,10 +44,10 @@ final class SlotEngine implements Engine {
     private final Slots slots;
     private final Quarantine quarantine;
     private final Set<RunLane> lanes = new LinkedHashSet<>();
-    private final Queue<News> inbox = new ConcurrentLinkedQueue<>();
+    private final Queue<News> inbox = new MpscUnboundedXaddArrayQueue<>(1024);
     private final AtomicBoolean woken = new AtomicBoolean();
     private final long incarnation = ThreadLocalRandom.current().nextLong();
-    private final LongAdder executions = new LongAdder();
+    private long executionsOfClosedRuns;
     private @Nullable Thread schedulerThread;
     private int queuedInTurn;
     private long choresAt;
@@ -59,7 +58,7 @@ final class SlotEngine implements Engine {
         this.scheduler = scheduler;
         name = config.name();
         chunks = new Chunks(loop, uplink);
-        programs = new Programs(new CachedChunks(chunks), new ResultCache());
+        programs = new Programs(new CachedChunks(chunks));
         quarantine = dock != null ? dock : new Trials(config.ownCommand());
         alone = dock != null && dock.oneAtATime;
         slots = alone ? new Slots(1, 0, this::wakeScheduler) : new Slots(config.slots(), 2, this::wakeScheduler);
@@ -129,13 +128,14 @@ final class SlotEngine implements Engine {
             listening = true;
             dock.listen(tasks -> post(ready -> ready.adopt(tasks), true));
         }
-        RunLane lane = new RunLane(this, slots, new RunRecord(run, executions));
+        RunLane lane = new RunLane(this, slots, new RunRecord(run, slots.countWithReserves()));
         lanes.add(lane);
         return lane;
     }
 
     void closed(RunLane lane) {
         lanes.remove(lane);
+        executionsOfClosedRuns += lane.record.executions();
     }
 
     @Override
@@ -156,7 +156,9 @@ final class SlotEngine implements Engine {
     @Override
     public void report(boolean everything, int liveCalls, Consumer<Message> hub) {
         List<NodeMessage.Usage> usage = new ArrayList<>();
+        long executions = executionsOfClosedRuns;
         for (RunLane lane : lanes) {
+            executions += lane.record.executions();
             lane.record.report(everything, usage, hub);
         }
         if (dock != null) {
@@ -164,7 +166,7 @@ final class SlotEngine implements Engine {
         }
         int offered = dock == null ? slots.count() : 0;
         hub.accept(new NodeMessage.Report(
-                name, incarnation, offered, slots.busyNanos(), executions.sum(), liveCalls, Heap.used(), usage));
+                name, incarnation, offered, slots.busyNanos(), executions, liveCalls, Heap.used(), usage));
     }
 
     @Override

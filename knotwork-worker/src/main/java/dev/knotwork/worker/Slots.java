@@ -174,12 +174,12 @@ final class Slots {
         private long carry(Strand strand, long began) {
             since = began;
             strand.lane.stepBegan(index);
-            strand.step();
+            strand.step(index);
             long ended = System.nanoTime();
             strand.lane.stepEnded(index, ended - began);
             Tally tally = strand.tally;
             if (tally != null) {
-                tally.nanos.add(ended - began);
+                tally.add(index, Tally.Figure.NANOS, ended - began);
             }
             busyNanos = busyNanos + (ended - began);
             return ended;
@@ -215,6 +215,10 @@ final class Slots {
             boolean reserve = index >= regular;
             if (reserve && stuck < index) {
                 return null;
+            }
+            RunLane[] listed = lanes;
+            if (listed.length == 1 && !reserve) {
+                return listed[0].take();
             }
             while (true) {
                 RunLane chosen = null;

@@ -46,6 +46,9 @@ abstract class Strand implements Executor, Runnable {
 
     int initializers;
 
+    /** Which slot carries it. */
+    int slotIndex;
+
     private volatile int state;
     private @Nullable Thread thread;
     private @Nullable Runnable continuation;
@@ -80,7 +83,8 @@ abstract class Strand implements Executor, Runnable {
     }
 
     /** Runs it on the calling slot until it waits or ends. */
-    final void step() {
+    final void step(int index) {
+        slotIndex = index;
         slot = Thread.currentThread();
         if (lane.engine.dock != null) {
             lane.engine.dock.note(frame);

@@ -27,7 +27,7 @@ final class TaskStrand extends Strand {
                 return;
             }
             if (task.ticket() != null) {
-                function.tally(lane.record).requests.increment();
+                function.tally(lane.record).add(slotIndex, Tally.Figure.REQUESTS, 1);
             }
             Request request = new Forwarded(frame, function, task.arguments());
             lane.post(scheduler -> scheduler.ask(request));

@@ -115,7 +115,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
         }
         settle(pending, 0);
         if (pending.holder != from) {
-            sendDown(from, new Wait(pending.key));
+            sendDown(from, new Wait(pending.key()));
         }
     }
 
@@ -126,7 +126,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
 
     @Override
     protected void settle(Pending pending, long patience) {
-        if (!pending.isVacant() || get(pending.key) != pending) {
+        if (!pending.isVacant() || get(pending.key()) != pending) {
             return;
         }
         if (pending.waiters() == 0) {

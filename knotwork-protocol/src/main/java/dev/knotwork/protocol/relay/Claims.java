@@ -15,12 +15,11 @@ import dev.knotwork.protocol.KeyMessage.Watch;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.NodeMessage.Heat;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.KeyTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +30,7 @@ public abstract class Claims<P extends Pending> {
     /** How long a holder has to repeat its claims, after it changes hub or its shard changes leader. */
     public static final long HEARING_NANOS = 1_000_000_000;
 
-    private final Map<Key, P> table = new HashMap<>();
+    private final KeyTable<P> table = new KeyTable<>();
     private final ArrayDeque<Reservation<P>> reservations = new ArrayDeque<>();
     private final HotKeys hot = new HotKeys();
     private long requests;
@@ -107,7 +106,7 @@ public abstract class Claims<P extends Pending> {
         hot.tick(now);
         while (!reservations.isEmpty() && reservations.getFirst().until() <= now) {
             for (P pending : reservations.removeFirst().keys()) {
-                if (pending.reserved && get(pending.key) == pending) {
+                if (pending.reserved && get(pending.key()) == pending) {
                     pending.reserved = false;
                     unreserved(pending);
                 }
@@ -139,7 +138,7 @@ public abstract class Claims<P extends Pending> {
     }
 
     protected final void drop(P pending) {
-        table.remove(pending.key);
+        table.remove(pending);
     }
 
     /** Makes the earliest claimant the holder, if there is one. */
@@ -147,15 +146,16 @@ public abstract class Claims<P extends Pending> {
         Link claimant = pending.find(Stance.CLAIM);
         if (claimant != null) {
             pending.holder = claimant;
-            sendDown(claimant, new Granted(pending.key, pending.suspect));
+            sendDown(claimant, new Granted(pending.key(), pending.suspect));
         }
         return claimant != null;
     }
 
     /** Gives the saved value to every waiter, and drops the key. Returns what was pending, if anything. */
     protected final @Nullable P deliver(Saved saved) {
-        P pending = table.remove(saved.key());
+        P pending = table.get(saved.key());
         if (pending != null) {
+            drop(pending);
             tellAll(pending, saved);
         }
         return pending;
@@ -238,7 +238,7 @@ public abstract class Claims<P extends Pending> {
                 return null;
             }
             pending = create(key);
-            table.put(key, pending);
+            table.add(pending);
         }
         pending.add(from, stance);
         return pending;

@@ -3,16 +3,15 @@ package dev.knotwork.protocol.relay;
 import dev.knotwork.protocol.KeyMessage.Commit;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.KeyTable;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A key that is not saved yet, and its waiters in order of arrival. Most keys have one, which costs no allocation. */
-public class Pending {
+public class Pending extends KeyTable.Entry {
     private static final Link[] NO_LINKS = {};
     private static final Stance[] NO_STANCES = {};
-
-    public final Key key;
 
     /** The waiter that is computing it. */
     public @Nullable Link holder;
@@ -35,7 +34,7 @@ public class Pending {
     private Stance[] otherStances = NO_STANCES;
 
     public Pending(Key key) {
-        this.key = key;
+        super(key);
     }
 
     public final int waiters() {

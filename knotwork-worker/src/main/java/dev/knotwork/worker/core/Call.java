@@ -1,10 +1,10 @@
 package dev.knotwork.worker.core;
 
-import dev.knotwork.values.Key;
+import dev.knotwork.values.KeyTable;
 import org.jspecify.annotations.Nullable;
 
 /** A key in flight on this worker, with the requests that wait for it. */
-final class Call {
+final class Call extends KeyTable.Entry {
     enum State {
         /** Claimed. The hub acts next, with Saved, Granted or Wait. */
         ASKED,
@@ -20,7 +20,6 @@ final class Call {
         GONE
     }
 
-    final Key key;
     final Callee callee;
     final byte[] arguments;
 
@@ -43,7 +42,7 @@ final class Call {
     Request waiters;
 
     Call(Request first) {
-        key = first.key;
+        super(first.key);
         callee = first.callee;
         arguments = first.arguments;
         run = first.frame.run;

@@ -17,7 +17,7 @@ public interface Callee {
     void sawDuplicate();
 
     /** Offers a saved outcome to the worker's cache. */
-    void remember(Key key, Outcome outcome);
+    void remember(Outcome outcome);
 
     @Nullable
     Outcome recall(Key key);

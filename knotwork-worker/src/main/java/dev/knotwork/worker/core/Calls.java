@@ -3,14 +3,12 @@ package dev.knotwork.worker.core;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.KeyTable;
 import dev.knotwork.values.Outcomes;
 import dev.knotwork.worker.core.Call.State;
 import dev.knotwork.worker.core.Request.Waiter;
 import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +17,7 @@ final class Calls {
     /** Long enough for a thief to have claimed a lent call. Claiming it too is harmless, only wasteful. */
     private static final long LOAN_NANOS = 1_500_000_000;
 
-    private final Map<Key, Call> table = new HashMap<>();
+    private final KeyTable<Call> table = new KeyTable<>();
     private final ArrayDeque<Call> loans = new ArrayDeque<>();
     private final ArrayDeque<Frame> closing = new ArrayDeque<>();
     private final Outbox outbox;
@@ -28,6 +26,10 @@ final class Calls {
     Calls(Outbox outbox, Quarantine quarantine) {
         this.outbox = outbox;
         this.quarantine = quarantine;
+    }
+
+    int size() {
+        return table.size();
     }
 
     Collection<Call> all() {
@@ -69,7 +71,7 @@ final class Calls {
     }
 
     private Task lendHeld(Call call, int depth) {
-        outbox.send(new KeyMessage.Release(call.key, call.suspect), call.run);
+        outbox.send(new KeyMessage.Release(call.key(), call.suspect), call.run);
         return lend(call, depth);
     }
 
@@ -77,7 +79,7 @@ final class Calls {
         call.become(State.LENT, call.run);
         call.reclaimAt = outbox.now + LOAN_NANOS;
         loans.add(call);
-        outbox.send(new KeyMessage.Watch(call.key), call.run);
+        outbox.send(new KeyMessage.Watch(call.key()), call.run);
         return new Task(call.callee.bundle(), call.callee.name(), call.arguments, depth, null);
     }
 
@@ -89,7 +91,7 @@ final class Calls {
                     return;
                 }
                 call.become(State.WAITING, call.run);
-                outbox.send(new KeyMessage.Claim(call.key), call.run);
+                outbox.send(new KeyMessage.Claim(call.key()), call.run);
             }
         }
     }
@@ -102,8 +104,7 @@ final class Calls {
             answer(request, known);
             return null;
         }
-        Call made = new Call(request);
-        Call existing = table.putIfAbsent(request.key, made);
+        Call existing = table.get(request.key);
         frame.add(request);
         frame.activeAt = outbox.now;
         if (existing != null) {
@@ -111,6 +112,8 @@ final class Calls {
             existing.add(request);
             return null;
         }
+        Call made = new Call(request);
+        table.add(made);
         made.add(request);
         return made;
     }
@@ -132,8 +135,8 @@ final class Calls {
         }
         switch (message) {
             case KeyMessage.Saved saved -> {
-                Outcome outcome = new Outcome(saved.value());
-                call.callee.remember(call.key, outcome);
+                Outcome outcome = new Outcome(saved.key(), saved.value());
+                call.callee.remember(outcome);
                 end(call, outcome);
             }
             case KeyMessage.Granted granted
@@ -142,7 +145,7 @@ final class Calls {
                 start(call);
             }
             case KeyMessage.Wait _ when asked -> call.become(State.WAITING, call.run);
-            case KeyMessage.Failed failed when !ours -> end(call, new Outcome(failed.failure()));
+            case KeyMessage.Failed failed when !ours -> end(call, new Outcome(call.key(), failed.failure()));
             default -> {}
         }
         return true;
@@ -155,7 +158,7 @@ final class Calls {
                 chosen = other;
             }
         }
-        byte[] verdict = call.suspect || quarantine.isHere() ? quarantine.verdict(call.key) : null;
+        byte[] verdict = call.suspect || quarantine.isHere() ? quarantine.verdict(call.key()) : null;
         if (verdict != null) {
             fail(call, verdict);
         } else if (call.suspect && !quarantine.isHere()) {
@@ -166,8 +169,8 @@ final class Calls {
     }
 
     private void fail(Call call, byte[] failure) {
-        outbox.send(new KeyMessage.Fail(call.key, failure), call.run);
-        end(call, new Outcome(failure));
+        outbox.send(new KeyMessage.Fail(call.key(), failure), call.run);
+        end(call, new Outcome(call.key(), failure));
     }
 
     private void start(Call call, Request request) {
@@ -186,7 +189,7 @@ final class Calls {
     /** Has a lock holder run the call that it waits for, whoever else is running it. The first commit wins. */
     void takeOver(Call call, Request request) {
         Frame rival = call.frame;
-        outbox.send(new KeyMessage.Hold(call.key), call.run);
+        outbox.send(new KeyMessage.Hold(call.key()), call.run);
         start(call, request);
         if (rival != null) {
             close(rival);
@@ -204,7 +207,7 @@ final class Calls {
             if (!Outcomes.isFailure(outcome)) {
                 call.result = outcome;
                 call.become(State.COMMITTING, call.run);
-                outbox.send(new KeyMessage.Commit(call.key, outcome), call.run);
+                outbox.send(new KeyMessage.Commit(call.key(), outcome), call.run);
             } else if (!abandoned && frame.outOfMemory) {
                 call.suspect = true;
                 quarantine.send(frame.run.id, lendHeld(call, frame.depth - 1));
@@ -256,12 +259,12 @@ final class Calls {
     }
 
     private void release(Call call) {
-        outbox.send(new KeyMessage.Release(call.key, false), call.run);
+        outbox.send(new KeyMessage.Release(call.key(), false), call.run);
         end(call, Outcome.ABANDONED);
     }
 
     private void end(Call call, Outcome outcome) {
-        table.remove(call.key);
+        table.remove(call);
         call.become(State.GONE, call.run);
         for (Request request; (request = call.waiters) != null; ) {
             detach(call, request, outcome);
@@ -287,7 +290,7 @@ final class Calls {
 
     /** Stops all the frames of a run. A call that another run waits for starts again under that run. */
     void closeAll(Run run) {
-        for (Call call : List.copyOf(table.values())) {
+        for (Call call : table.values()) {
             if (call.frame != null && call.frame.run == run) {
                 close(call.frame);
             }
@@ -299,10 +302,10 @@ final class Calls {
         for (Call call : table.values()) {
             outbox.send(
                     switch (call.state) {
-                        case HELD -> new KeyMessage.Hold(call.key);
-                        case COMMITTING -> new KeyMessage.Commit(call.key, Objects.requireNonNull(call.result));
-                        case LENT -> new KeyMessage.Watch(call.key);
-                        case ASKED, WAITING, GONE -> new KeyMessage.Claim(call.key);
+                        case HELD -> new KeyMessage.Hold(call.key());
+                        case COMMITTING -> new KeyMessage.Commit(call.key(), Objects.requireNonNull(call.result));
+                        case LENT -> new KeyMessage.Watch(call.key());
+                        case ASKED, WAITING, GONE -> new KeyMessage.Claim(call.key());
                     },
                     call.run);
         }

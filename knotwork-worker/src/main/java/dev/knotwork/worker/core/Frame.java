@@ -62,7 +62,7 @@ public final class Frame {
     }
 
     public Key key() {
-        return Objects.requireNonNull(call).key;
+        return Objects.requireNonNull(call).key();
     }
 
     public byte[] arguments() {

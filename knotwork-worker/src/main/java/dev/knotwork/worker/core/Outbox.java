@@ -44,7 +44,7 @@ final class Outbox {
             timed = call;
             timedAt = now;
         }
-        send(new KeyMessage.Claim(call.key), call.run);
+        send(new KeyMessage.Claim(call.key()), call.run);
     }
 
     void answered(Call call) {

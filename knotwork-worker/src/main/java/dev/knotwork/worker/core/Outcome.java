@@ -1,19 +1,22 @@
 package dev.knotwork.worker.core;
 
+import dev.knotwork.values.Key;
+import dev.knotwork.values.Keyed;
 import dev.knotwork.values.Outcomes;
 import org.jspecify.annotations.Nullable;
 
 /** How a call ended, encoded. All the callers on a worker get the same object. */
-public final class Outcome {
+public final class Outcome extends Keyed {
     /** Unwinds a thread whose result nobody wants any more. It never leaves the worker. */
-    public static final Outcome ABANDONED = new Outcome(Outcomes.failure("The call was abandoned."));
+    public static final Outcome ABANDONED = new Outcome(new Key(0, 0), Outcomes.failure("The call was abandoned."));
 
     public final byte[] bytes;
 
     /** Where the engine keeps a decoded result that callers may share. */
     public volatile @Nullable Object decoded;
 
-    public Outcome(byte[] bytes) {
+    public Outcome(Key key, byte[] bytes) {
+        super(key);
         this.bytes = bytes;
     }
 }

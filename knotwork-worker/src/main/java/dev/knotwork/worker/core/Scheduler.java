@@ -201,7 +201,7 @@ public final class Scheduler implements Endpoint {
 
     private void report(boolean everything, long patience) {
         if (uplink.isOpen()) {
-            engine.report(everything, calls.all().size(), message -> uplink.send(message, patience));
+            engine.report(everything, calls.size(), message -> uplink.send(message, patience));
         }
     }
 }

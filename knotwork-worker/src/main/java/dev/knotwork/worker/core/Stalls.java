@@ -41,7 +41,7 @@ final class Stalls {
                 }
                 request.reportAt = outbox.now + REPEAT_NANOS;
                 edges.add(new WorkMessage.Edge(
-                        frame.run.id, parent.key, parent.callee.label(), child.key, child.callee.label()));
+                        frame.run.id, parent.key(), parent.callee.label(), child.key(), child.callee.label()));
             }
         }
         for (int from = 0; from < edges.size(); from += EDGES_IN_A_MESSAGE) {
@@ -61,7 +61,7 @@ final class Stalls {
                 closing.add(request);
             }
         }
-        Outcome cycle = new Outcome(Outcomes.failure(order.message()));
+        Outcome cycle = new Outcome(order.child(), Outcomes.failure(order.message()));
         closing.stream().filter(request -> request.call != null).forEach(request -> calls.refuse(request, cycle));
     }
 
