@@ -2,7 +2,7 @@ package dev.knotwork.replication;
 
 import java.util.concurrent.CompletableFuture;
 
-/** This coordinator's member of one Raft group. Any thread may call it, and no call waits for a disk or a peer. */
+/** This coordinator's member of one Raft group. Any thread may call it. No call waits for an entry to be written. */
 public interface Group {
     int MAX_ENTRY_BYTES = 2 * 1024 * 1024;
 

@@ -19,6 +19,7 @@ final class Leadership {
     private long ledTerm = -1;
     private long ledSinceNanos;
     private long preferredReadyNanos;
+    private long handOverNanos = System.nanoTime() - SETTLE_NANOS;
     private long appliedBefore;
     private long syncingAfterBefore;
     private long syncedNanos;
@@ -66,7 +67,8 @@ final class Leadership {
             syncingAfterBefore = syncingAfter;
             syncedNanos = now;
         }
-        if (failedTerm.getAndSet(-1) == term
+        // Appends fail during a handover too, which must be left to finish.
+        if ((failedTerm.get() == term && now - handOverNanos > SETTLE_NANOS)
                 || now - syncedNanos > HUNG_DISK_NANOS
                 || (now - ledSinceNanos > SETTLE_NANOS && !node.followers().majorityAnswers())) {
             LOG.warn(
@@ -75,6 +77,7 @@ final class Leadership {
             node.handOver(null);
         } else if (now - preferredReadyNanos > SETTLE_NANOS) {
             preferredReadyNanos = now;
+            handOverNanos = now;
             node.handOver(context.preferred());
         }
     }

@@ -105,6 +105,15 @@ final class LogFiles {
         return 0;
     }
 
+    /** The first index that would be left without so many of the oldest segments. */
+    long startAfter(int oldest) throws IOException {
+        return segments().stream()
+                .skip(oldest)
+                .mapToLong(Segment::firstIndex)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
+    }
+
     Tail findTail() throws IOException {
         if (!Files.exists(current.resolve("raft-meta"))) {
             // Ratis would quietly start a new log.

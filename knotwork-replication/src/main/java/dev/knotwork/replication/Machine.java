@@ -28,6 +28,7 @@ final class Machine extends BaseStateMachine {
     private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
     private static final long STALE_NANOS = TimeUnit.SECONDS.toNanos(20);
     private static final int IDLE_CHECKPOINTS = 3;
+    private static final int TRIMMED_SEGMENTS = 2;
 
     /** For so long after giving out a checkpoint, more log is kept, since its taker needs time to open it. */
     private static final long COPY_GRACE_NANOS = TimeUnit.MINUTES.toNanos(2);
@@ -93,8 +94,8 @@ final class Machine extends BaseStateMachine {
             }
             bytesSinceTrim += data.size();
             if (bytesSinceTrim >= context.settings().segmentBytes() || bytesSinceCheckpoint == 0) {
-                // Trimming as the log grows frees one segment at a time. Many at once stall every sync on the disk.
-                trim(context.settings().checkpointBytes());
+                // A little as the log grows: freeing many segments at once stalls every sync on the disk.
+                trim(context.settings().checkpointBytes(), logFiles.startAfter(TRIMMED_SEGMENTS));
             }
         });
         return applied ? APPLIED : CompletableFuture.failedFuture(new IOException("The replica has stopped"));
@@ -132,7 +133,7 @@ final class Machine extends BaseStateMachine {
                     "checkpoint",
                     () -> guard(() -> {
                         checkpoint();
-                        trim(0);
+                        trim(0, Long.MAX_VALUE);
                     }));
         }
     }
@@ -167,7 +168,7 @@ final class Machine extends BaseStateMachine {
     }
 
     /** Drops what every member has, and for a member that lags keeps only so much. */
-    private void trim(long spareBytes) throws IOException {
+    private void trim(long spareBytes, long limit) throws IOException {
         bytesSinceTrim = 0;
         Collection<CommitInfoProto> members = division.join().getCommitInfos();
         long everyoneHas = members.size() < context.seats().count()
@@ -180,8 +181,9 @@ final class Machine extends BaseStateMachine {
         long checkpoint = folder.checkpoint().getIndex();
         long kept = context.settings().keptBytes() * (copyDeadlineNanos - System.nanoTime() > 0 ? COPY_FACTOR : 1);
         long budget = Math.max(logFiles.startOfLast(kept), checkpoint - Settings.KEPT_ENTRIES);
+        long bound = Math.min(Math.min(checkpoint, limit), Math.max(unwanted, budget));
         // The entry at the bound stays: its term is needed to send the one after it.
-        var unused = division.join().getRaftLog().purge(Math.min(checkpoint, Math.max(unwanted, budget)) - 1);
+        var unused = division.join().getRaftLog().purge(bound - 1);
     }
 
     /** Runs a step on the replica, unless an earlier one failed. Ratis would skip a failed entry and go on. */

@@ -70,11 +70,6 @@ public final class ReplicationBenchmark {
         long cpu = cpuNanos();
         Thread.sleep(5000);
         System.out.printf("idle: %.1f%% of a core for all five%n", (cpuNanos() - cpu) / 5e7);
-
-        start = System.nanoTime();
-        nodes.remove(1).close();
-        awaitLeaders();
-        System.out.printf("a leader stopped and was replaced in %.2f s%n", seconds(start));
     }
 
     private void awaitLeaders() throws InterruptedException {
