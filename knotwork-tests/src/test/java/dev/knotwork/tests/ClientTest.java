@@ -60,7 +60,10 @@ class ClientTest {
 
         @Knot
         static int find(String name) throws Missing {
-            throw new Missing(name);
+            if (!name.equals("here")) {
+                throw new Missing(name);
+            }
+            return 1;
         }
     }
 
@@ -103,8 +106,7 @@ class ClientTest {
     void aLargeCapturedValueIsSentOnce() {
         long[] table = new Random(1).longs(250_000).toArray();
         List<Long> seen = new ArrayList<>();
-        client.map(
-                IntStream.range(0, 10_000).boxed()::iterator, (Integer i) -> table[i], (_, value) -> seen.add(value));
+        client.map(IntStream.range(0, 10_000).boxed().toList(), i -> table[i], (_, value) -> seen.add(value));
         assertThat(seen).isEqualTo(Arrays.stream(table, 0, 10_000).boxed().toList());
     }
 
