@@ -8,13 +8,13 @@ public class LopsidedTree {
         System.out.println(sum(0, Integer.parseInt(arguments[0]), Long.parseLong(arguments[1])));
     }
 
-    /** A leaf keeps its core busy for so many nanoseconds. */
+    /** Every call keeps its core busy for so many nanoseconds, so that counting calls measures work. */
     @Knot
     static long sum(int from, int to, long nanos) {
+        for (long start = System.nanoTime(); System.nanoTime() - start < nanos; ) {
+            Thread.onSpinWait();
+        }
         if (to - from == 1) {
-            for (long start = System.nanoTime(); System.nanoTime() - start < nanos; ) {
-                Thread.onSpinWait();
-            }
             return (long) from * from;
         }
         int split = to - Math.max(1, (to - from) / 10);

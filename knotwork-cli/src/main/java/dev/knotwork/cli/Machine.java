@@ -2,10 +2,12 @@ package dev.knotwork.cli;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 
 /** How the nodes of a local cluster share one machine. */
 record Machine(int cores, long megabytes) {
     private static final int MOST_SLOTS = 8;
+    private static final int FEW_CORES = 4;
     private static final int LEAST_HEAP = 256;
 
     static Machine here() {
@@ -41,6 +43,20 @@ record Machine(int cores, long megabytes) {
     /** The cores that a node should count as its own when it sizes its collector, compiler and thread pools. */
     int cores(Role role, int slots) {
         return Math.min(cores, Math.max(2, role == Role.WORKER ? slots : cores / 4));
+    }
+
+    /**
+     * On a few cores, optimizing code that ran only while the nodes met would take half of the machine. So there a
+     * method must be ten times hotter than usual to earn it.
+     */
+    List<String> compilerFlags() {
+        return cores > FEW_CORES
+                ? List.of()
+                : List.of(
+                        "-XX:Tier4InvocationThreshold=50000",
+                        "-XX:Tier4MinInvocationThreshold=6000",
+                        "-XX:Tier4CompileThreshold=150000",
+                        "-XX:Tier4BackEdgeThreshold=400000");
     }
 
     private int share(int percent, int nodes, int most) {

@@ -78,8 +78,11 @@ final class NodeLauncher {
         Role role = node.role();
         int share = machine.heap(role, cluster.count(role), cluster.slots());
         int heap = role == Role.WORKER ? requireNonNullElse(cluster.workerHeap(), share) : share;
-        return List.of(
-                node.mark(), "-Xmx" + heap + "m", "-XX:ActiveProcessorCount=" + machine.cores(role, cluster.slots()));
+        List<String> flags = new ArrayList<>(machine.compilerFlags());
+        flags.add(node.mark());
+        flags.add("-Xmx" + heap + "m");
+        flags.add("-XX:ActiveProcessorCount=" + machine.cores(role, cluster.slots()));
+        return flags;
     }
 
     private List<String> arguments(LocalNode node, ClusterFile cluster) {

@@ -36,7 +36,7 @@ final class WorkerCommand extends NodeCommand {
         LOG.info("{} has {} slots, and works for {}", name, slots, addresses);
     }
 
-    /** Starts another worker like this one. Beyond the usual flags, {@code up} sets only the heap and the cores. */
+    /** Starts another worker like this one, with the heap and the cores that {@code up} may have given it. */
     private List<String> ownCommand(String name, List<Address> addresses) {
         List<String> sizes = ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .filter(flag -> flag.startsWith("-Xmx") || flag.startsWith("-XX:ActiveProcessorCount"))

@@ -19,8 +19,11 @@ import java.util.stream.Stream;
 
 /** A running process, as a user would start it from a shell. Closing it kills it. */
 public final class Command implements AutoCloseable {
+    /** Under {@code bin/test --full}, tests that are too slow for a small machine run at their full size. */
+    public static final boolean FULL = Boolean.getBoolean("knotwork.full");
+
     /** Turns a hang into a failure. It is far above what any command here needs. */
-    public static final Duration LIMIT = Duration.ofMinutes(Boolean.getBoolean("knotwork.full") ? 15 : 5);
+    public static final Duration LIMIT = Duration.ofMinutes(FULL ? 15 : 5);
 
     static final ObjectMapper JSON = new ObjectMapper();
 

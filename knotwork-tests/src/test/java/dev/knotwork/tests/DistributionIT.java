@@ -49,7 +49,7 @@ class DistributionIT {
                 Command.java(Map.of(), "-cp", model, "portfolio.Main").await().output();
         assertThat(plain).hasLineCount(10);
 
-        try (TestCluster cluster = TestCluster.start("--workers", "2")) {
+        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--workers=2")) {
             Command.Result run =
                     Command.start(cluster.environment(), knotwork, "run", MODEL).await();
             assertThat(run.output()).isEqualTo(plain);

@@ -55,7 +55,7 @@ class ManyWorkersTest {
     @Test
     void oneCallOverALopsidedTreeGivesEveryWorkerAnEvenShare() throws Exception {
         UserProgram tree = UserProgram.named("LopsidedTree");
-        int leaves = 30_000;
+        int leaves = 15_000;
         List<Long> before = executions();
 
         assertThat(cluster.run(tree, leaves, 1_000_000)).isEqualTo(tree.plainOutput(leaves, 0));

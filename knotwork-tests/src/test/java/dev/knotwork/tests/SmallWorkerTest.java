@@ -45,7 +45,15 @@ class SmallWorkerTest {
 
     /** Plain java shares no calls, and would never finish the recursion, so a loop over a table gives the answer. */
     @Test
-    void aSharedGridOfAMillionCells() throws Exception {
-        assertThat(cluster.run(shapes, "grid", 1000)).isEqualTo(shapes.plainOutput("table", 1000));
+    void aSharedGridWhereEachCellAsksForThreeNeighbours() throws Exception {
+        int side = Command.FULL ? 1000 : 300;
+        long before = executions();
+
+        assertThat(cluster.run(shapes, "grid", side)).isEqualTo(shapes.plainOutput("table", side));
+        assertThat(executions() - before).isEqualTo((side + 1L) * (side + 1));
+    }
+
+    private static long executions() throws IOException {
+        return cluster.status().workers().getFirst().executions();
     }
 }

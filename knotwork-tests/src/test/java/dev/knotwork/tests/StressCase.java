@@ -13,8 +13,8 @@ record StressCase(long seed, int portfolios, int scenarios, int cost, String dig
 
     static final StressCase TWO_SCENARIOS = new StressCase(11, 1000, 2, 0, "a597c689282f43ff", 114_094);
 
-    /** Long enough to be interrupted twice. */
-    static final StressCase TWENTY_SCENARIOS = new StressCase(13, 1000, 20, 10, "e1c4933b7f2a5951", 1_067_800);
+    /** About 25 seconds of CPU, which is long enough to be interrupted twice. */
+    static final StressCase SLOW = new StressCase(13, 1000, 3, 100, "0a9656852a963fff", 160_170);
 
     List<Object> arguments() {
         return List.of(

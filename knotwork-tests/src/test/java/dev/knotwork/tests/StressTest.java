@@ -1,6 +1,6 @@
 package dev.knotwork.tests;
 
-import static dev.knotwork.tests.StressCase.TWENTY_SCENARIOS;
+import static dev.knotwork.tests.StressCase.SLOW;
 import static dev.knotwork.tests.StressCase.TWO_SCENARIOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -44,14 +44,14 @@ class StressTest {
 
     @Test
     void losingAWorkerAndThenTheLeadingCoordinatorLeavesTheDigestUnchanged() throws Exception {
-        Command run = cluster.knotwork(TWENTY_SCENARIOS.arguments());
+        Command run = cluster.knotwork(SLOW.arguments());
 
-        awaitProgress(1_000);
+        awaitProgress(300);
         cluster.kill("worker-1");
-        cluster.kill(awaitProgress(5_000).controlLeader());
+        cluster.kill(awaitProgress(1000).controlLeader());
 
         assertThat(run.process().isAlive()).as("the run was still going").isTrue();
-        assertThat(TWENTY_SCENARIOS.executionsOf(run)).isPositive();
+        assertThat(SLOW.executionsOf(run)).isPositive();
     }
 
     private static Status awaitProgress(long valuations) {
