@@ -30,7 +30,7 @@ overlap is what counts.
 | --- | --- |
 | Branch-free filter tests, in the hope that the processor overlaps them | A miss took 280 to 550 ns. The profile showed the filters and the table waiting in turn. |
 | Read one word of every structure first | 290 to 350 ns in nine stages of ten. |
-| `getAll`, which does that for many keys at once | 160 to 290 ns. |
+| Doing that for many keys at once (now `prefetch`) | 160 to 290 ns. |
 | A tight loop for each structure, and the table's next line too | In two runs side by side, apply fell from 300-440 to 240-410 ns, and a batched miss from 160-280 to 130-220 ns. |
 | Asking glibc for huge pages | No gain that we could see. We did not check that it got any. |
 

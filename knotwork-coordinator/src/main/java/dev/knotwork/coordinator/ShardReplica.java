@@ -52,6 +52,15 @@ final class ShardReplica implements Replica, Results {
     }
 
     @Override
+    public void prefetch(List<Key> keys) {
+        try {
+            store.prefetch(keys);
+        } catch (IOException e) {
+            LOG.debug("The look-ups that follow will fail too", e);
+        }
+    }
+
+    @Override
     public long count() {
         return store.count();
     }

@@ -102,6 +102,11 @@ public final class Hub implements Endpoint {
     }
 
     @Override
+    public void expect(List<Key> keys) {
+        claims.prefetch(keys);
+    }
+
+    @Override
     public void received(Link link, Message message) {
         Hello hello = link.hello();
         if (hello.service() != Hello.HUB) {

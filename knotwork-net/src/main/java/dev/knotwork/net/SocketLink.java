@@ -3,13 +3,16 @@ package dev.knotwork.net;
 import static java.lang.System.Logger.Level.ERROR;
 import static java.lang.System.Logger.Level.WARNING;
 
+import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.Wire;
 import dev.knotwork.protocol.WireException;
 import dev.knotwork.protocol.WireReader;
 import dev.knotwork.protocol.WireWriter;
+import dev.knotwork.values.Key;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -17,6 +20,8 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A link over one TLS socket: it gathers messages into frames, hands on those that arrive, and watches for silence. */
@@ -261,8 +266,23 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
         peerPatience = patience;
         WireReader in = new WireReader(bytes, start, end);
         var endpoint = loop.endpoint();
+        List<Message> messages = new ArrayList<>(Endpoint.LOOK_AHEAD);
+        List<Key> keys = new ArrayList<>(Endpoint.LOOK_AHEAD);
         while (open && in.hasMore()) {
-            endpoint.received(this, Wire.read(in));
+            while (messages.size() < Endpoint.LOOK_AHEAD && in.hasMore()) {
+                messages.add(Wire.read(in));
+                if (messages.getLast() instanceof KeyMessage about) {
+                    keys.add(about.key());
+                }
+            }
+            if (keys.size() > 1) {
+                endpoint.expect(keys);
+            }
+            for (int i = 0; open && i < messages.size(); i++) {
+                endpoint.received(this, messages.get(i));
+            }
+            messages.clear();
+            keys.clear();
         }
     }
 

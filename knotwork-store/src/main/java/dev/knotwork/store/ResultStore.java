@@ -5,7 +5,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -111,24 +110,16 @@ public final class ResultStore implements Closeable {
         }
     }
 
-    /** As {@link #get} for each key, in order, but cheaper because their cache misses overlap. */
-    public List<byte @Nullable []> getAll(List<Key> keys) throws IOException {
-        List<byte @Nullable []> values = new ArrayList<>(keys.size());
+    /** Makes a {@link #get} of each of a few dozen keys cheaper, by letting their cache misses overlap. */
+    public void prefetch(List<Key> keys) throws IOException {
         long[] hashes = new long[keys.size()];
         Arrays.setAll(hashes, i -> Hashes.of(keys.get(i)));
-        for (int from = 0; from < hashes.length; from += Index.PREFETCH_WINDOW) {
-            int to = Math.min(hashes.length, from + Index.PREFETCH_WINDOW);
-            guard.beginRead();
-            try {
-                index.prefetch(hashes, from, to);
-                for (int i = from; i < to; i++) {
-                    values.add(index.find(keys.get(i), log.floor()));
-                }
-            } finally {
-                guard.endRead();
-            }
+        guard.beginRead();
+        try {
+            index.prefetch(hashes, 0, hashes.length);
+        } finally {
+            guard.endRead();
         }
-        return values;
     }
 
     /**

@@ -132,12 +132,10 @@ class ReplicaModelTest {
                 .filter(saved -> saved.time < clock - 100)
                 .count());
         assertThat(store.count()).isEqualTo(model.size());
-        List<byte[]> all =
-                store.getAll(LongStream.range(0, KEYS).mapToObj(Samples::key).toList());
+        store.prefetch(LongStream.range(0, KEYS).mapToObj(Samples::key).toList());
         for (int number = 0; number < KEYS; number++) {
             Saved saved = model.get(key(number));
             byte[] found = store.get(key(number));
-            assertThat(all.get(number)).isEqualTo(found);
             assertThat(found == null ? null : ByteBuffer.wrap(found)).isEqualTo(saved == null ? null : saved.value);
         }
         store.verify(Long.MAX_VALUE);

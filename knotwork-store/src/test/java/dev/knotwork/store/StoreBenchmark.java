@@ -130,8 +130,9 @@ public final class StoreBenchmark {
         long start = threadCpuNanos();
         for (int i = 0; i < batches; i++) {
             Arrays.setAll(keys, _ -> key(random.nextLong(saved, Long.MAX_VALUE)));
-            for (byte[] value : store.getAll(Arrays.asList(keys))) {
-                if (value != null) {
+            store.prefetch(Arrays.asList(keys));
+            for (Key key : keys) {
+                if (store.get(key) != null) {
                     throw new AssertionError("An absent key has a value");
                 }
             }

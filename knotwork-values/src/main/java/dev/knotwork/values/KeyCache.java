@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyCache<E extends Keyed> {
     private static final int WAYS = 4;
-    private static final int MOST_PLACES = 1 << 19;
+    private static final int MOST_PLACES = 1 << 18;
 
     private final long maxBytes;
     private final ToIntFunction<E> weigher;
@@ -21,6 +21,7 @@ public final class KeyCache<E extends Keyed> {
     /** Seven more bits of each entry's key, or 0 for none, so that a miss seldom looks at an entry. */
     private final byte[] tags;
 
+    private final int[] weights;
     private long bytes;
     private int hand;
 
@@ -28,6 +29,7 @@ public final class KeyCache<E extends Keyed> {
         this.maxBytes = maxBytes;
         this.weigher = weigher;
         tags = new byte[Integer.highestOneBit(Math.clamp(maxBytes / 128, WAYS, MOST_PLACES))];
+        weights = new int[tags.length];
         entries = new AtomicReferenceArray<>(tags.length);
     }
 
@@ -56,7 +58,8 @@ public final class KeyCache<E extends Keyed> {
         evict(chosen);
         entries.setRelease(chosen, entry);
         tags[chosen] = tag;
-        bytes += weigher.applyAsInt(entry);
+        weights[chosen] = weigher.applyAsInt(entry);
+        bytes += weights[chosen];
         while (bytes > maxBytes) {
             hand = (hand + 1) & (tags.length - 1);
             evict(hand);
@@ -70,9 +73,8 @@ public final class KeyCache<E extends Keyed> {
     }
 
     private void evict(int place) {
-        E entry = tags[place] == 0 ? null : entries.getPlain(place);
-        if (entry != null) {
-            bytes -= weigher.applyAsInt(entry);
+        if (tags[place] != 0) {
+            bytes -= weights[place];
             tags[place] = 0;
             entries.setRelease(place, null);
         }

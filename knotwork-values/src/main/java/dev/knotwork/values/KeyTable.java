@@ -18,10 +18,19 @@ public final class KeyTable<E extends KeyTable.Entry> {
         protected Entry(Key key) {
             super(key);
         }
+
+        /** Reads whatever else will be needed with it, and returns any number made from that. */
+        protected long touch() {
+            return 0;
+        }
     }
 
     private @Nullable Entry[] buckets = new Entry[LEAST_BUCKETS];
     private int size;
+
+    /** Keeps the compiler from dropping the reads of {@link #prefetch}. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
 
     public int size() {
         return size;
@@ -34,6 +43,29 @@ public final class KeyTable<E extends KeyTable.Entry> {
             entry = entry.next;
         }
         return (E) entry;
+    }
+
+    /** Brings these keys' entries into the processor's cache, and returns the keys that have none. */
+    public List<Key> prefetch(List<Key> keys) {
+        @Nullable Entry[] firsts = new Entry[keys.size()];
+        for (int i = 0; i < firsts.length; i++) {
+            firsts[i] = buckets[bucket(keys.get(i).low())];
+        }
+        long sum = 0;
+        for (Entry first : firsts) {
+            sum += first == null ? 0 : first.low;
+        }
+        List<Key> absent = new ArrayList<>(firsts.length);
+        for (Key key : keys) {
+            Entry entry = get(key);
+            if (entry == null) {
+                absent.add(key);
+            } else {
+                sum += entry.touch();
+            }
+        }
+        touched = sum;
+        return absent;
     }
 
     /** Adds an entry whose key is absent. */

@@ -299,6 +299,11 @@ final class Branches extends Group {
         }
 
         @Override
+        protected long touch() {
+            return super.touch() + unfinished.getPlain() + (endings.getPlain(index) == null ? 0 : 1);
+        }
+
+        @Override
         protected boolean isNeeded() {
             return index < limit.get();
         }

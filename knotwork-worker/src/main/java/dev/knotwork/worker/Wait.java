@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
 /** A request that the calling strand waits for. */
 final class Wait extends Request implements Strand.Awaited, SlotEngine.News {
     private final Thread thread = Thread.currentThread();
+    private final Strand strand;
     private final Waiter waiter;
     private volatile @Nullable Outcome outcome;
     private volatile @Nullable Frame toRunHere;
 
     private Wait(Strand strand, Function function, Key key, byte[] arguments) {
         super(strand.frame, function, key, arguments);
+        this.strand = strand;
         waiter = strand.locks > 0 ? Waiter.LOCK_HOLDER : strand.turn != null ? Waiter.BRANCH : Waiter.BODY;
     }
 
@@ -65,6 +67,11 @@ final class Wait extends Request implements Strand.Awaited, SlotEngine.News {
     @Override
     public boolean hasHappened() {
         return outcome != null || toRunHere != null;
+    }
+
+    @Override
+    protected long touch() {
+        return super.touch() + thread.threadId() + strand.slotIndex;
     }
 
     @Override

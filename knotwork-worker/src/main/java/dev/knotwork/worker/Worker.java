@@ -6,7 +6,9 @@ import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.Uplink;
+import dev.knotwork.values.Key;
 import dev.knotwork.worker.core.Scheduler;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** A worker: the {@link Scheduler}'s decisions, carried out on real threads by a {@link SlotEngine}. */
@@ -24,6 +26,11 @@ public final class Worker implements Endpoint {
     @Override
     public void opened(Link link) {
         scheduler.opened(link);
+    }
+
+    @Override
+    public void expect(List<Key> keys) {
+        scheduler.expect(keys);
     }
 
     @Override

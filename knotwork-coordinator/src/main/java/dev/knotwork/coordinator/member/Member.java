@@ -6,7 +6,9 @@ import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Following;
 import dev.knotwork.protocol.NodeMessage.Leading;
+import dev.knotwork.values.Key;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,13 @@ public abstract class Member<L extends Endpoint> implements Endpoint {
         if (link.hello().role() == Hello.Role.HUB) {
             hubs.add(link);
             greet(link);
+        }
+    }
+
+    @Override
+    public void expect(List<Key> keys) {
+        if (leader != null) {
+            leader.expect(keys);
         }
     }
 

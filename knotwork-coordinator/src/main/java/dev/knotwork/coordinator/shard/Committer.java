@@ -1,6 +1,7 @@
 package dev.knotwork.coordinator.shard;
 
 import dev.knotwork.coordinator.member.Appends;
+import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.KeyMessage.Commit;
 import dev.knotwork.protocol.KeyMessage.Saved;
 import dev.knotwork.protocol.relay.Patience;
@@ -14,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 
 /**
  * Groups commits into Raft entries. An entry costs the group a millisecond or two of CPU however small it is, so a
@@ -26,7 +28,7 @@ final class Committer {
     /** An entry is closed at this size, which leaves room for the value that crosses it. */
     private static final int FULL_BYTES = Group.MAX_ENTRY_BYTES / 2;
 
-    private static final long MAX_LINGER_NANOS = 20_000_000;
+    private static final long MAX_LINGER_NANOS = 80_000_000;
 
     /** What a result adds to an entry beside its value, at most. */
     private static final int HEAD_BYTES = 25;
@@ -34,7 +36,7 @@ final class Committer {
     private final Appends appends;
     private final InstantSource calendar;
     private final Results results;
-    private final Consumer<Saved> onSaved;
+    private final Consumer<List<Saved>> onSaved;
     private final ArrayDeque<Commit> queue = new ArrayDeque<>();
     private final Batch batch = new Batch();
     private long queuedBytes;
@@ -45,7 +47,12 @@ final class Committer {
 
     private long due = Long.MAX_VALUE;
 
-    Committer(Appends appends, InstantSource calendar, Results results, Consumer<Saved> onSaved) {
+    /** How long an entry has been taking, and the time of this turn. */
+    private long appendNanos;
+
+    private long now;
+
+    Committer(Appends appends, InstantSource calendar, Results results, Consumer<List<Saved>> onSaved) {
         this.appends = appends;
         this.calendar = calendar;
         this.results = results;
@@ -58,9 +65,13 @@ final class Committer {
         hurry(patience);
     }
 
-    /** Someone with this much patience waits for a value that may be queued. */
+    /**
+     * A hub with this much patience waits for a value that may be queued. A worker with any patience at all has other
+     * work, so the wait is stretched to keep Raft's share of the CPU small, however slow the coordinators are.
+     */
     void hurry(long patience) {
-        this.patience = Math.min(this.patience, Patience.ofWorkers(patience));
+        this.patience = Math.min(
+                this.patience, patience == 0 ? 0 : Math.max(2 * Patience.ofWorkers(patience), 2 * appendNanos));
     }
 
     /** The size of all that is not yet applied. */
@@ -70,6 +81,7 @@ final class Committer {
 
     /** Returns when to call it again. */
     long tick(long now) {
+        this.now = now;
         long next = appends.tick(now);
         due = Math.min(due, now + patience);
         patience = MAX_LINGER_NANOS;
@@ -97,14 +109,17 @@ final class Committer {
         }
         long bytes = before - queuedBytes;
         sentBytes += bytes;
+        long sentAt = now;
         long losses = results.losses();
         appends.append(batch.finish(calendar.millis()), () -> {
             sentBytes -= bytes;
+            appendNanos += (Math.min(now - sentAt, MAX_LINGER_NANOS) - appendNanos) / 8;
             // Nearly always no value lost, and then these are the stored ones without reading them back.
             boolean allWon = results.losses() == losses;
-            for (Commit commit : commits) {
-                onSaved.accept(new Saved(commit.key(), allWon ? commit.value() : winner(commit.key())));
-            }
+            commits.stream()
+                    .map(commit -> new Saved(commit.key(), allWon ? commit.value() : winner(commit.key())))
+                    .gather(Gatherers.windowFixed(Endpoint.LOOK_AHEAD))
+                    .forEach(onSaved);
         });
     }
 

@@ -1,6 +1,7 @@
 package dev.knotwork.coordinator.shard;
 
 import dev.knotwork.values.Key;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a shard has applied. */
@@ -17,4 +18,7 @@ public interface Results {
 
     /** How many applied values have lost to an earlier one for the same key. It counts them as they are applied. */
     long losses();
+
+    /** A hint that these keys are about to be looked up. */
+    default void prefetch(List<Key> keys) {}
 }

@@ -7,6 +7,7 @@ import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.KeyMessage.Commit;
 import dev.knotwork.protocol.KeyMessage.Release;
+import dev.knotwork.protocol.KeyMessage.Saved;
 import dev.knotwork.protocol.KeyMessage.Wait;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
@@ -50,7 +51,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     ShardLeader(Loop loop, Group group, Results results, InstantSource calendar) {
         this.loop = loop;
         this.results = results;
-        this.committer = new Committer(new Appends(loop, group), calendar, results, this::deliver);
+        this.committer = new Committer(new Appends(loop, group), calendar, results, this::deliverAll);
         this.hearingEnd = loop.now() + HEARING_NANOS;
     }
 
@@ -60,6 +61,11 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
 
     @Override
     public void opened(Link link) {}
+
+    @Override
+    public void expect(List<Key> keys) {
+        results.prefetch(prefetch(keys));
+    }
 
     @Override
     public void received(Link link, Message message) {
@@ -137,6 +143,11 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
         } else {
             ungranted.add(pending);
         }
+    }
+
+    private void deliverAll(List<Saved> values) {
+        prefetch(values.stream().map(Saved::key).toList());
+        values.forEach(this::deliver);
     }
 
     private boolean mayGrant() {

@@ -59,6 +59,11 @@ public abstract class Claims<P extends Pending> {
     /** The key was dropped because its holder failed. */
     protected void failed(Fail fail, Link from) {}
 
+    /** Readies the table for messages about these keys, and returns those that are not pending. */
+    public final List<Key> prefetch(List<Key> keys) {
+        return table.prefetch(keys);
+    }
+
     /** Takes a message from below. */
     public final void received(Link from, KeyMessage message) {
         switch (message) {

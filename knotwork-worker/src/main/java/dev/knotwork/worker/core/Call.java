@@ -48,6 +48,11 @@ final class Call extends KeyTable.Entry {
         run = first.frame.run;
     }
 
+    @Override
+    protected long touch() {
+        return waiters == null ? 0 : waiters.touch();
+    }
+
     /** Changes state, and keeps its run's counts true. */
     void become(State next, Run owner) {
         count(-1);

@@ -9,6 +9,7 @@ import dev.knotwork.worker.core.Call.State;
 import dev.knotwork.worker.core.Request.Waiter;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,10 @@ final class Calls {
     Calls(Outbox outbox, Quarantine quarantine) {
         this.outbox = outbox;
         this.quarantine = quarantine;
+    }
+
+    void prefetch(List<Key> keys) {
+        table.prefetch(keys);
     }
 
     int size() {
@@ -284,7 +289,7 @@ final class Calls {
     }
 
     private static void answer(Request request, Outcome outcome) {
-        request.frame.run.use(-request.bytes());
+        request.frame.run.use(-request.bytes);
         request.answer(outcome);
     }
 

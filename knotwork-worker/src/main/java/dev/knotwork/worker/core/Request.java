@@ -26,6 +26,9 @@ public abstract class Request {
     @Nullable
     Request nextOfFrame;
 
+    /** A guess at the memory that it keeps in use. */
+    int bytes;
+
     /** When it may next be reported as stalled. */
     long reportAt;
 
@@ -66,8 +69,16 @@ public abstract class Request {
         return true;
     }
 
-    /** A guess at the memory that it keeps in use. */
-    int bytes() {
-        return 250 + arguments.length + (waiter() == Waiter.BRANCH ? Frame.BYTES : 0);
+    /** Reads what answering it will need, for {@code KeyTable.prefetch}. */
+    protected long touch() {
+        Request previous = previousOfFrame;
+        Request next = nextOfFrame;
+        return frame.activeAt + (previous == null ? 0 : previous.bytes) + (next == null ? 0 : next.bytes);
+    }
+
+    /** Counts it against its run's memory, until it is answered. */
+    void charge() {
+        bytes = 250 + arguments.length + (waiter() == Waiter.BRANCH ? Frame.BYTES : 0);
+        frame.run.use(bytes);
     }
 }

@@ -9,6 +9,7 @@ import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Uplink;
 import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.values.Key;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +46,7 @@ public final class Scheduler implements Endpoint {
 
     /** A frame needs this call now. */
     public void ask(Request request) {
-        request.frame.run.use(request.bytes());
+        request.charge();
         calls.open(request);
         if (request.waiter() == Request.Waiter.LOCK_HOLDER) {
             stalls.watchLockHolder(request);
@@ -59,11 +60,8 @@ public final class Scheduler implements Endpoint {
             requests.forEach(this::ask);
             return;
         }
-        Run run = group.frame.run;
-        for (Request request : requests) {
-            run.use(request.bytes());
-        }
-        run.backlog.add(group, requests);
+        requests.forEach(Request::charge);
+        group.frame.run.backlog.add(group, requests);
     }
 
     /** A frame has ended. */
@@ -101,6 +99,11 @@ public final class Scheduler implements Endpoint {
     public void closed(Link link, String reason) {
         uplink.closed();
         runs.values().forEach(Trader::linkClosed);
+    }
+
+    @Override
+    public void expect(List<Key> keys) {
+        calls.prefetch(keys);
     }
 
     @Override

@@ -16,7 +16,7 @@ final class Window {
     /** A shorter wait costs more in timers than it saves. */
     private static final long LEAST_PATIENCE_NANOS = 200_000;
 
-    /** The least wait while more work is there for the taking, since a wider window then hides it. */
+    /** The least wait while more work is there for the taking, since a wider window then hides it. It grows with the round trip, which is long when the cluster is short of CPU. */
     private static final long PLENTY_PATIENCE_NANOS = 4_000_000;
 
     /** The averages forget half of their past after this much work on each slot. */
@@ -72,11 +72,14 @@ final class Window {
         }
         double step = Math.max(100, nanos / steps);
         double ample = slots * Math.min(AMPLE_NANOS / step, AMPLE_STEPS);
-        double hidden = 1.5 * slots * outbox.roundTrip / step;
+        double hidden = 2.0 * slots * outbox.roundTrip / step;
         size = slots + (int) Math.min(Math.max(ample, hidden), (double) MOST_STEPS * slots);
         keep = (int) Math.min(4.0 * slots * outbox.bestRoundTrip / step, size);
-        long affordable = idle ? 0 : (long) (Math.min(ample, load.ready()) * step / slots / 4);
-        patience = plenty ? Math.max(affordable, PLENTY_PATIENCE_NANOS) : affordable;
+        double inHand = idle ? 0 : plenty ? ample : Math.min(ample, load.ready());
+        patience = (long) (inHand * step / slots / 4);
+        if (plenty) {
+            patience = Math.max(patience, Math.clamp(outbox.roundTrip / 4, PLENTY_PATIENCE_NANOS, AMPLE_NANOS / 4));
+        }
         if (patience < LEAST_PATIENCE_NANOS) {
             patience = 0;
         }
