@@ -80,6 +80,11 @@ public final class Hub implements Endpoint {
         this.moves = config.name().hashCode();
     }
 
+    /** How many keys are waited for here. */
+    public int pendingKeys() {
+        return claims.size();
+    }
+
     @Override
     public void opened(Link link) {
         if (link.hello().service() != Hello.HUB) {

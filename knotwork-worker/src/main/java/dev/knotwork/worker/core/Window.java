@@ -53,7 +53,7 @@ final class Window {
 
     /** How many tasks it takes to fill the window. */
     int sizeInTasks() {
-        return (int) Math.max(Math.min(size, 2L * slots), size * Math.min(1, tasks / steps));
+        return (int) Math.max(Math.min(size, 2 * slots), size * Math.min(1, tasks / steps));
     }
 
     /**

@@ -1,0 +1,50 @@
+package dev.knotwork.sim;
+
+import static dev.knotwork.sim.Clock.MILLIS;
+import static dev.knotwork.sim.Clock.SECONDS;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Several runs of a random program on a random cluster, with faults and cancellations or without. */
+final class Chaos {
+    private static final long LIMIT_NANOS = 300 * SECONDS;
+
+    private Chaos() {}
+
+    static void play(Trial trial, boolean faulty) {
+        Clock clock = trial.clock;
+        Shape shape = Shape.random(clock, trial.workers((int) clock.spread(1, 40)));
+        long span = clock.spread(100 * MILLIS, 10 * SECONDS);
+        int calls = (int) clock.spread(20 + shape.workers(), 2000 + 10L * shape.workers());
+        RandomProgram graph = new RandomProgram(clock, calls, span * shape.workers() * shape.slots());
+        int side = (int) Math.sqrt(calls);
+        Program program = switch (clock.random.nextInt(10)) {
+            case 0 -> Programs.chain(calls, span / calls);
+            case 1 -> Programs.grid(side, span / calls);
+            default -> graph;
+        };
+        trial.log(program == graph ? graph.toString() : "a chain or a grid");
+        World world = trial.start(shape, program);
+        Faults faults = new Faults(world, trial::log);
+        List<Faults.Kind> kinds = Stream.generate(() -> clock.pick(List.of(Faults.Kind.values())))
+                .limit(clock.spread(1, 12))
+                .toList();
+        for (long runs = clock.spread(1, 6); runs > 0; runs--) {
+            Client client = world.submit(program == graph ? graph.roots() : List.of(clock.random.nextLong(side)));
+            if (faulty && clock.oneIn(4)) {
+                clock.after(clock.random.nextLong(span), client::cancel);
+            }
+            for (long strikes = faulty ? clock.spread(1, 8) : 0; strikes > 0; strikes--) {
+                clock.after(clock.random.nextLong(span), () -> faults.strikeAtRandom(kinds));
+            }
+            clock.pass(clock.spread(MILLIS, 2 * span));
+        }
+        clock.pass(span);
+        clock.pass(Math.max(0, faults.mendedAt() - clock.now()));
+        trial.noteSeconds("seconds to finish after the last fault", world.finish(LIMIT_NANOS));
+        world.drain(LIMIT_NANOS);
+        trial.noteSeconds("longest seconds without a holder", world.orphans.longest());
+        trial.note("faults", faults.count());
+    }
+}

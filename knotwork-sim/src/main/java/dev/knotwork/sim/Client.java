@@ -1,0 +1,157 @@
+package dev.knotwork.sim;
+
+import static dev.knotwork.sim.Clock.MILLIS;
+import static dev.knotwork.sim.Clock.SECONDS;
+
+import dev.knotwork.BusyException;
+import dev.knotwork.KnotworkException;
+import dev.knotwork.client.Call;
+import dev.knotwork.client.RunEndpoint;
+import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.RunMessage;
+import dev.knotwork.protocol.Task;
+import dev.knotwork.values.Outcomes;
+import dev.knotwork.values.Signature;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** An analyst: makes some top-level calls through the real {@link RunEndpoint}, and repeats any that is turned away. */
+final class Client implements Network.Tap {
+    private static final long LOOK_NANOS = 5 * MILLIS;
+
+    final Machine machine;
+    final long startedAt;
+
+    /** The outcomes so far, in the order of the calls. */
+    final List<byte[]> outcomes = new ArrayList<>();
+
+    private final World world;
+    private final Node node;
+    private final long run;
+    private final RunEndpoint endpoint;
+    private final ArrayDeque<Call> calls = new ArrayDeque<>();
+    private final Map<Long, List<Task>> jobs = new HashMap<>();
+
+    /** The calls that the cluster has promised to finish, less those that are known to have. */
+    private final Set<Long> accepted = new LinkedHashSet<>();
+
+    private boolean cancelling;
+
+    Client(World world, List<Long> ids) {
+        this.world = world;
+        machine = world.network.add("client-" + world.clients.size());
+        node = new Node(world.network, machine, machine.name);
+        startedAt = world.clock.now();
+        run = world.clock.random.nextLong();
+        RunMessage.Open open = new RunMessage.Open(run, "simulated", machine.name);
+        endpoint = node.start(Hello.HUB, loop -> new RunEndpoint(loop, world.seeds(), open, _ -> {}));
+        ids.forEach(this::submit);
+        look();
+    }
+
+    /** Whether it has all its answers, or has died. */
+    boolean isDone() {
+        return calls.isEmpty() || !node.isAlive();
+    }
+
+    /** An accepted call that should have a saved result by now, and has not. */
+    Optional<String> leftovers() {
+        accepted.removeIf(id -> cancelling || world.oracle.isSaved(id) || world.oracle.mayFail(id));
+        return accepted.stream().findFirst().map(id -> "call " + id + " of " + node + " was accepted and is not saved");
+    }
+
+    /** Asks for the run to be cancelled, again and again until it is. */
+    void cancel() {
+        world.oracle.allowReruns();
+        cancelling = true;
+        node.links().stream().filter(SimLink::isOpen).forEach(link -> link.send(new RunMessage.Cancel(run), 0));
+        if (!isDone()) {
+            node.after(SECONDS, this::cancel);
+        }
+    }
+
+    private void submit(long id) {
+        Call call = new Call(Program.FUNCTION, "f", new Untyped(), new Object[] {id});
+        calls.add(call);
+        endpoint.submit(call);
+    }
+
+    private void look() {
+        for (int left = calls.size(); left > 0 && calls.element().isDone(); left--) {
+            Call call = calls.remove();
+            long id = Program.idOf(call.arguments());
+            try {
+                outcomes.add((byte[]) Objects.requireNonNull(call.result()));
+                world.oracle.answered(id, outcomes.getLast());
+            } catch (BusyException busy) {
+                submit(id);
+            } catch (KnotworkException e) {
+                if (!cancelling) {
+                    Violation.unless(
+                            String.valueOf(e.getMessage()).contains("safe to repeat"),
+                            () -> "P4: call " + id + " was dropped: " + e.getMessage());
+                    submit(id);
+                }
+            }
+        }
+        if (!calls.isEmpty()) {
+            node.after(LOOK_NANOS, this::look);
+        }
+    }
+
+    @Override
+    public void sent(SimLink link, Message message) {
+        if (link.node == node && message instanceof RunMessage.Submit submit) {
+            jobs.put(submit.job(), submit.tasks());
+        } else if (message instanceof RunMessage.Accepted job && job.run() == run) {
+            jobs.getOrDefault(job.job(), List.of()).forEach(task -> accepted.add(Program.idOf(task.arguments())));
+        }
+    }
+
+    /** Leaves outcomes as bytes. */
+    private static final class Untyped implements Signature {
+        @Override
+        public byte[] encodeArguments(@Nullable Object[] arguments) {
+            return Program.arguments((Long) Objects.requireNonNull(arguments[0]));
+        }
+
+        @Override
+        public @Nullable Object[] decodeArguments(byte[] arguments) {
+            return new Object[] {Program.idOf(arguments)};
+        }
+
+        @Override
+        public String describeArguments(byte[] arguments) {
+            return String.valueOf(Program.idOf(arguments));
+        }
+
+        @Override
+        public byte[] encodeResult(@Nullable Object result) {
+            return (byte[]) Objects.requireNonNull(result);
+        }
+
+        @Override
+        public byte[] encodeThrown(Throwable thrown, String call) {
+            return Outcomes.failure(thrown.toString());
+        }
+
+        @Override
+        public Object decodeOutcome(byte[] outcome) {
+            return outcome;
+        }
+
+        @Override
+        public boolean isShareable(@Nullable Object result) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,125 @@
+package dev.knotwork.sim;
+
+import static dev.knotwork.sim.Clock.MILLIS;
+import static dev.knotwork.sim.Clock.SECONDS;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Breaks things, and mends each after a while. */
+final class Faults {
+    enum Kind {
+        /** The process dies and its connections close. */
+        KILL,
+        /** The process dies and nobody is told. */
+        POWER_LOSS,
+        PAUSE,
+        /** The machines reach only each other. */
+        PARTITION,
+        MUTE,
+        DEAF,
+        DELAY,
+        /** One connection is reset. */
+        RESET,
+        /** Some group elects a new leader for no reason. */
+        ELECTION
+    }
+
+    private final World world;
+    private final Clock clock;
+    private final Consumer<String> log;
+    private int partitions;
+    private long mendedAt;
+    private int count;
+
+    Faults(World world, Consumer<String> log) {
+        this.world = world;
+        this.log = log;
+        clock = world.clock;
+    }
+
+    /** When the last fault so far ends. */
+    long mendedAt() {
+        return mendedAt;
+    }
+
+    int count() {
+        return count;
+    }
+
+    /** Strikes one machine or several, of any role. */
+    void strikeAtRandom(List<Kind> kinds) {
+        List<Machine> all = Stream.concat(world.servers().stream(), world.workerMachines.stream())
+                .toList();
+        List<Machine> role = switch (clock.random.nextInt(8)) {
+            case 0, 1, 2 -> world.workerMachines;
+            case 3, 4 -> world.servers();
+            case 5 -> clock.pick(world.groups).leader().map(List::of).orElse(all);
+            case 6 -> world.clients.stream().map(client -> client.machine).toList();
+            default -> all;
+        };
+        Set<Machine> victims = new LinkedHashSet<>();
+        for (long i = clock.oneIn(3) ? clock.spread(1, 2L * role.size()) : 1; i > 0; i--) {
+            victims.add(clock.pick(role));
+        }
+        strike(clock.pick(kinds), List.copyOf(victims), clock.spread(20 * MILLIS, 15 * SECONDS));
+    }
+
+    void strike(Kind kind, List<Machine> victims, long nanos) {
+        world.oracle.allowReruns();
+        log.accept(kind + " " + victims + " for " + nanos / MILLIS + " ms");
+        count++;
+        mendedAt = Math.max(mendedAt, clock.now() + nanos);
+        long side = 1L << (partitions++ % Long.SIZE);
+        victims.forEach(victim -> clock.after(nanos, strike(kind, victim, side)));
+    }
+
+    /** Returns what mends it. */
+    private Runnable strike(Kind kind, Machine victim, long side) {
+        return switch (kind) {
+            case KILL, POWER_LOSS -> {
+                victim.powered &= kind == Kind.KILL;
+                victim.kill();
+                yield victim::restart;
+            }
+            case PAUSE -> {
+                List<Node> nodes = List.copyOf(victim.nodes);
+                nodes.forEach(Node::pause);
+                yield () -> nodes.forEach(Node::resume);
+            }
+            case PARTITION -> {
+                victim.sides ^= side;
+                yield () -> victim.sides ^= side;
+            }
+            case MUTE -> {
+                victim.mute++;
+                yield () -> victim.mute--;
+            }
+            case DEAF -> {
+                victim.deaf++;
+                yield () -> victim.deaf--;
+            }
+            case DELAY -> {
+                long delay = clock.spread(5 * MILLIS, 2 * SECONDS);
+                victim.delay += delay;
+                yield () -> victim.delay -= delay;
+            }
+            case RESET -> {
+                List<SimLink> links = victim.nodes.stream()
+                        .flatMap(node -> node.links().stream())
+                        .toList();
+                if (!links.isEmpty()) {
+                    clock.pick(links).abort("reset");
+                }
+                yield () -> {};
+            }
+            case ELECTION -> {
+                clock.pick(world.groups).depose();
+                yield () -> {};
+            }
+        };
+    }
+}

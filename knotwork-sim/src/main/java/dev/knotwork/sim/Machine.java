@@ -1,0 +1,60 @@
+package dev.knotwork.sim;
+
+import dev.knotwork.protocol.Address;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A computer's place in the network. It outlasts the processes that run on it. */
+final class Machine {
+    final String name;
+    final Address address;
+    final List<Node> nodes = new ArrayList<>();
+
+    /** Starts its main process. */
+    Runnable boot = () -> {};
+
+    boolean powered = true;
+
+    /** Each bit is a partition, and machines that differ in any cannot reach each other. */
+    long sides;
+
+    /** How many faults keep it from sending, and from receiving. */
+    int mute;
+
+    int deaf;
+
+    /** The most that is added to each packet, either way. */
+    long delay;
+
+    Machine(String name) {
+        this.name = name;
+        address = new Address(name, 7400);
+    }
+
+    boolean reaches(Machine other) {
+        return powered && other.powered && (other == this || (sides == other.sides && mute == 0 && other.deaf == 0));
+    }
+
+    /** Whether it is running, and no fault is upon it. */
+    boolean isSound() {
+        return !nodes.isEmpty() && !nodes.getFirst().isPaused() && sides == 0 && mute + deaf == 0 && delay == 0;
+    }
+
+    /** Ends its processes. Their connections close, unless the power has gone. */
+    void kill() {
+        List.copyOf(nodes).forEach(Node::kill);
+    }
+
+    /** Starts it, unless it is running. */
+    void restart() {
+        powered = true;
+        if (nodes.isEmpty()) {
+            boot.run();
+        }
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+}

@@ -1,0 +1,62 @@
+package dev.knotwork.sim;
+
+import static dev.knotwork.sim.Clock.MICROS;
+
+import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Message;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.zip.CRC32C;
+
+/** The machines, the time that packets take between them, and a record of all that was said. */
+final class Network {
+    final Clock clock;
+    final List<Tap> taps = new ArrayList<>();
+
+    private final long roundTrip;
+    private final Map<Address, Machine> machines = new HashMap<>();
+    private final CRC32C checksum = new CRC32C();
+    private long digest;
+
+    /** Sees every message as it is queued, and again as it is handed to its endpoint. */
+    interface Tap {
+        default void sent(SimLink link, Message message) {}
+
+        default void received(SimLink link, Message message) {}
+    }
+
+    Network(Clock clock, long roundTrip) {
+        this.clock = clock;
+        this.roundTrip = roundTrip;
+    }
+
+    Machine add(String name) {
+        Machine machine = new Machine(name);
+        machines.put(machine.address, machine);
+        return machine;
+    }
+
+    Machine at(Address address) {
+        return Objects.requireNonNull(machines.get(address));
+    }
+
+    /** How long the next packet takes. */
+    long latency(Machine from, Machine to) {
+        long usual = from == to ? 20 * MICROS : roundTrip / 2;
+        return usual * 9 / 10 + clock.random.nextLong(1 + usual / 5 + from.delay + to.delay);
+    }
+
+    void record(byte[] frame) {
+        checksum.reset();
+        checksum.update(frame);
+        digest = (digest ^ checksum.getValue() ^ clock.now()) * 0x9E3779B97F4A7C15L + 1;
+    }
+
+    /** Stands for the bytes and the time of every frame so far. */
+    long digest() {
+        return digest;
+    }
+}

@@ -1,0 +1,94 @@
+package dev.knotwork.sim;
+
+import dev.knotwork.protocol.Endpoint;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** One life of a process. */
+final class Node {
+    final Network network;
+    final Machine machine;
+    final String name;
+
+    /** Its loops, by the service that each gives. */
+    final Map<Integer, SimLoop> loops = new LinkedHashMap<>();
+
+    private final Clock clock;
+    private final List<Runnable> held = new ArrayList<>();
+    private boolean alive = true;
+    private int pauses;
+    private long pausedAt;
+    private long pausedNanos;
+
+    Node(Network network, Machine machine, String name) {
+        this.network = network;
+        this.machine = machine;
+        this.name = name;
+        clock = network.clock;
+        machine.nodes.add(this);
+    }
+
+    <E extends Endpoint> E start(int service, Function<SimLoop, E> factory) {
+        SimLoop loop = new SimLoop(this);
+        E endpoint = factory.apply(loop);
+        loops.put(service, loop);
+        loop.start(endpoint);
+        return endpoint;
+    }
+
+    boolean isAlive() {
+        return alive;
+    }
+
+    boolean isPaused() {
+        return pauses > 0;
+    }
+
+    /** The time less its pauses, since a process that was not listening cannot blame others for silence. */
+    long attentive() {
+        return clock.now() - pausedNanos;
+    }
+
+    /** Runs an action in this process: later if it is paused, and never if it has died. */
+    void after(long nanos, Runnable action) {
+        clock.after(nanos, () -> {
+            if (alive && isPaused()) {
+                held.add(action);
+            } else if (alive) {
+                action.run();
+            }
+        });
+    }
+
+    void pause() {
+        if (pauses++ == 0) {
+            pausedAt = clock.now();
+        }
+    }
+
+    void resume() {
+        if (--pauses == 0) {
+            pausedNanos += clock.now() - pausedAt;
+            held.forEach(action -> after(0, action));
+            held.clear();
+        }
+    }
+
+    void kill() {
+        alive = false;
+        machine.nodes.remove(this);
+        links().forEach(SimLink::orphan);
+    }
+
+    List<SimLink> links() {
+        return loops.values().stream().flatMap(loop -> loop.links.stream()).toList();
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+}

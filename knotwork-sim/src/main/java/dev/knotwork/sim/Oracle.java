@@ -1,0 +1,147 @@
+package dev.knotwork.sim;
+
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.Outcomes;
+import dev.knotwork.worker.core.Outcome;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+
+/** Knows what is saved and what has run, and holds everything that anybody sees against it. */
+final class Oracle implements Network.Tap {
+    private final Program program;
+    private final Map<Key, byte[]> saved = new HashMap<>();
+    private final Map<Long, Integer> executions = new HashMap<>();
+    private long totalExecutions;
+
+    /** Work may have been lost or given up, so a call may run twice. */
+    private boolean mayRerun;
+
+    Oracle(Program program) {
+        this.program = program;
+    }
+
+    void allowReruns() {
+        mayRerun = true;
+    }
+
+    boolean isSaved(long id) {
+        return saved.containsKey(Program.keyOf(id));
+    }
+
+    int distinct() {
+        return executions.size();
+    }
+
+    long executions() {
+        return totalExecutions;
+    }
+
+    int executions(long id) {
+        return executions.getOrDefault(id, 0);
+    }
+
+    void began(long id) {
+        totalExecutions++;
+        int count = executions.merge(id, 1, Integer::sum);
+        Violation.unless(count == 1 || mayRerun, () -> "P3: call " + id + " ran twice, though nothing went wrong");
+    }
+
+    /** A key's first value is committed. It must be what its body makes of its callees' saved values. */
+    void saved(Key key, byte[] value) {
+        Violation.unless(!Outcomes.isFailure(value), () -> "P1: a failure was saved: " + Outcomes.describe(value));
+        long id = Sum.idOf(value);
+        Script script = program.script(id);
+        Sum sum = new Sum(id, script);
+        for (List<Long> callees : script.callees()) {
+            if (!sum.hasThrown()) {
+                sum.take(callees.size(), index -> valueOf(callees.get(index)));
+            }
+        }
+        Violation.unless(
+                key.equals(Program.keyOf(id)) && Arrays.equals(value, sum.outcome(Sum.nonceOf(value))),
+                () -> "P1: the value saved for call " + id + " does not follow from those of its callees");
+        saved.put(key, value);
+    }
+
+    private byte[] valueOf(long id) {
+        byte[] value = saved.get(Program.keyOf(id));
+        if (value == null) {
+            throw new Violation("P2: a parent has used call " + id + ", which is not saved");
+        }
+        return value;
+    }
+
+    /** Somebody has been given a value. */
+    void seen(Key key, byte[] value) {
+        byte[] first = saved.get(key);
+        Violation.unless(
+                first != null, () -> "P2: a value of call " + Sum.idOf(value) + " was seen before it was saved");
+        Violation.unless(Arrays.equals(first, value), () -> "P3: call " + Sum.idOf(value) + " has had two values");
+    }
+
+    /** A client has been given a top-level call's outcome. */
+    void answered(long id, byte[] outcome) {
+        if (!Outcomes.isFailure(outcome)) {
+            seen(Program.keyOf(id), outcome);
+            return;
+        }
+        boolean cycle = Outcomes.describe(outcome).contains("cycle");
+        Violation.unless(
+                cycle ? reaches(id, this::turnsBack) : Arrays.equals(outcome, Sum.FLAKE) && reaches(id, this::isFlaky),
+                () -> "P1: call " + id + " had no cause to fail with " + Outcomes.describe(outcome));
+    }
+
+    boolean mayFail(long id) {
+        return reaches(id, below -> isFlaky(below) || turnsBack(below));
+    }
+
+    private boolean isFlaky(long id) {
+        return program.script(id).ending() == Script.Ending.FLAKY;
+    }
+
+    private boolean turnsBack(long id) {
+        return callees(id).anyMatch(callee -> callee <= id);
+    }
+
+    private boolean reaches(long root, LongPredicate test) {
+        Set<Long> seen = new HashSet<>();
+        ArrayDeque<Long> open = new ArrayDeque<>(List.of(root));
+        for (Long id; (id = open.poll()) != null; ) {
+            if (test.test(id)) {
+                return true;
+            }
+            callees(id).filter(seen::add).forEach(open::add);
+        }
+        return false;
+    }
+
+    private Stream<Long> callees(long id) {
+        return program.script(id).callees().stream().flatMap(List::stream);
+    }
+
+    @Override
+    public void sent(SimLink link, Message message) {
+        switch (message) {
+            case KeyMessage.Saved value -> seen(value.key(), value.value());
+            case KeyMessage.Fail fail -> notAbandoned(link, fail.failure());
+            case WorkMessage.Answer answer -> notAbandoned(link, answer.outcome());
+            default -> {}
+        }
+    }
+
+    private static void notAbandoned(SimLink link, byte[] outcome) {
+        Violation.unless(
+                !Arrays.equals(outcome, Outcome.ABANDONED.bytes),
+                () -> "P4: " + link.node + " gave up a call, and told its other callers that it had failed");
+    }
+}

@@ -1,0 +1,53 @@
+package dev.knotwork.sim;
+
+import static dev.knotwork.sim.Clock.MILLIS;
+
+import java.util.ArrayDeque;
+
+/** One direction of a TCP connection: packets arrive in order, and those that cannot get through are tried again. */
+final class Pipe {
+    private static final long RETRANSMIT_NANOS = 200 * MILLIS;
+
+    private final Network network;
+    private final Machine from;
+    private final Machine to;
+    private final ArrayDeque<Packet> packets = new ArrayDeque<>();
+    private boolean pumping;
+
+    private record Packet(long due, Runnable arrival) {}
+
+    Pipe(Network network, Machine from, Machine to) {
+        this.network = network;
+        this.from = from;
+        this.to = to;
+    }
+
+    void send(Runnable arrival) {
+        long latency = network.latency(from, to);
+        packets.add(new Packet(network.clock.now() + latency, arrival));
+        if (!pumping) {
+            pumping = true;
+            network.clock.after(latency, this::pump);
+        }
+    }
+
+    /** Drops what is on its way, and sends one last packet that is not tried again. */
+    void reset(Runnable arrival) {
+        packets.clear();
+        if (from.reaches(to)) {
+            network.clock.after(network.latency(from, to), arrival);
+        }
+    }
+
+    private void pump() {
+        long now = network.clock.now();
+        while (!packets.isEmpty() && packets.element().due() <= now && from.reaches(to)) {
+            packets.remove().arrival().run();
+        }
+        pumping = !packets.isEmpty();
+        if (pumping) {
+            long due = packets.element().due();
+            network.clock.after(due > now ? due - now : RETRANSMIT_NANOS, this::pump);
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package dev.knotwork.sim;
+
+import dev.knotwork.values.Key;
+import java.nio.ByteBuffer;
+
+/** One function of a number. A call's callees have higher numbers than its own, unless a cycle is meant. */
+interface Program {
+    Key FUNCTION = new Key(1, 1);
+
+    Script script(long id);
+
+    static byte[] arguments(long id) {
+        return ByteBuffer.allocate(Long.BYTES).putLong(id).array();
+    }
+
+    static long idOf(byte[] arguments) {
+        return ByteBuffer.wrap(arguments).getLong();
+    }
+
+    static Key keyOf(long id) {
+        return Key.ofCall(FUNCTION, arguments(id));
+    }
+}

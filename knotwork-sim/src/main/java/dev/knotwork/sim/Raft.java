@@ -1,0 +1,189 @@
+package dev.knotwork.sim;
+
+import static dev.knotwork.sim.Clock.MICROS;
+import static dev.knotwork.sim.Clock.MILLIS;
+import static dev.knotwork.sim.Clock.SECONDS;
+
+import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Hello;
+import dev.knotwork.replication.Group;
+import dev.knotwork.replication.GroupStatus;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@link Group} promises, without its messages: one committed log that survives everything, and leaders that come
+ * and go. A deposed leader goes on believing for a while, and any prefix of its last entries may turn out committed.
+ */
+final class Raft {
+    private static final long CHECK_NANOS = 20 * MILLIS;
+
+    final List<byte[]> log = new ArrayList<>();
+
+    private final Network network;
+    private final Clock clock;
+    private final int service;
+    private final List<Machine> machines;
+    private final Consumer<byte[]> onCommit;
+    private final Map<Machine, Seat> seats = new LinkedHashMap<>();
+    private @Nullable Term current;
+    private long terms;
+    private long electionAt;
+
+    /** A member in one life of its process. */
+    private record Seat(SimLoop loop, Consumer<Term> lead, Runnable follow, List<Term> believed) {
+        Machine machine() {
+            return loop.node.machine;
+        }
+
+        boolean isRunning() {
+            return loop.node.isAlive() && !loop.node.isPaused();
+        }
+    }
+
+    private record Append(byte[] entry, CompletableFuture<@Nullable Void> done) {}
+
+    Raft(Network network, int service, List<Machine> machines, Consumer<byte[]> onCommit) {
+        this.network = network;
+        this.service = service;
+        this.machines = machines;
+        this.onCommit = onCommit;
+        clock = network.clock;
+        clock.every(CHECK_NANOS, this::check);
+    }
+
+    static String nameOf(int service) {
+        return service == Hello.HUB ? "hub" : service == Hello.CONTROL ? "control" : "shard-" + service;
+    }
+
+    /** Adds the member on a loop's machine, in place of its last life. Both actions are run on that loop. */
+    void join(SimLoop loop, Consumer<Term> lead, Runnable follow) {
+        seats.put(loop.node.machine, new Seat(loop, lead, follow, new ArrayList<>()));
+    }
+
+    Optional<Machine> leader() {
+        return Optional.ofNullable(current).map(term -> term.seat.machine());
+    }
+
+    /** Ends the present term, as a missed heartbeat can at any time. */
+    void depose() {
+        Term term = current;
+        current = null;
+        electionAt = clock.now();
+        if (term != null) {
+            term.end();
+        }
+    }
+
+    private void check() {
+        if (current != null && hasMajority(current.seat)) {
+            electionAt = clock.now() + clock.random.nextLong(1500 * MILLIS, 2000 * MILLIS);
+            current.commit();
+        } else if (clock.now() >= electionAt) {
+            depose();
+            List<Seat> candidates =
+                    seats.values().stream().filter(this::hasMajority).toList();
+            if (!candidates.isEmpty()) {
+                current = new Term(clock.pick(candidates));
+            }
+        }
+    }
+
+    private boolean hasMajority(Seat seat) {
+        int votes = 0;
+        for (Seat other : seats.values()) {
+            if (other.isRunning()
+                    && seat.machine().reaches(other.machine())
+                    && other.machine().reaches(seat.machine())) {
+                votes++;
+            }
+        }
+        return seat.isRunning() && 2 * votes > machines.size();
+    }
+
+    /** One member's time as leader. */
+    final class Term implements Group {
+        final long number = ++terms;
+
+        /** How many entries of the log its member has applied. */
+        int applied = log.size();
+
+        private final Seat seat;
+        private final ArrayDeque<Append> appends = new ArrayDeque<>();
+
+        /** How many of those have had the time to reach a majority's disks. */
+        private int written;
+
+        private boolean over;
+
+        private Term(Seat seat) {
+            this.seat = seat;
+            List.copyOf(seat.believed()).forEach(Term::stepDown);
+            seat.believed().add(this);
+            seat.loop().execute(() -> seat.lead().accept(this));
+        }
+
+        @Override
+        public CompletableFuture<?> append(byte[] entry) {
+            Violation.unless(entry.length <= MAX_ENTRY_BYTES, () -> "An entry has " + entry.length + " bytes");
+            if (over) {
+                return CompletableFuture.failedFuture(new IOException("not the leader"));
+            }
+            Append append = new Append(entry, new CompletableFuture<>());
+            appends.add(append);
+            long trip = 2 * network.latency(seat.machine(), clock.pick(machines));
+            clock.after(trip + clock.random.nextLong(1300 * MICROS, 2400 * MICROS), () -> {
+                written++;
+                commit();
+            });
+            return append.done();
+        }
+
+        private void commit() {
+            for (; written > 0 && current == this && hasMajority(seat); written--) {
+                Append append = appends.remove();
+                commit(append);
+                applied = log.size();
+                append.done().complete(null);
+            }
+        }
+
+        private void commit(Append append) {
+            log.add(append.entry());
+            onCommit.accept(append.entry());
+        }
+
+        private void end() {
+            appends.stream().limit(clock.random.nextInt(appends.size() + 1)).forEach(this::commit);
+            seat.loop().node.after(clock.spread(MILLIS, 3 * SECONDS), this::stepDown);
+        }
+
+        private void stepDown() {
+            if (seat.believed().remove(this)) {
+                over = true;
+                appends.forEach(append -> append.done().completeExceptionally(new IOException("deposed")));
+                seat.loop().execute(seat.follow());
+            }
+        }
+
+        @Override
+        public void rebuild(String why) {
+            throw new Violation(nameOf(service) + " asked to be rebuilt: " + why);
+        }
+
+        @Override
+        public GroupStatus status() {
+            List<Address> members =
+                    machines.stream().map(machine -> machine.address).toList();
+            return new GroupStatus(nameOf(service), seat.machine().address, number, applied, members, false);
+        }
+    }
+}

@@ -1,0 +1,174 @@
+package dev.knotwork.sim;
+
+import static dev.knotwork.sim.Clock.MILLIS;
+import static dev.knotwork.sim.Clock.SECONDS;
+
+import dev.knotwork.coordinator.Coordinator;
+import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.sim.Script.Call;
+import dev.knotwork.sim.Script.Each;
+import dev.knotwork.sim.Script.Work;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.Outcomes;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The hazards that show only on a large cluster or a large graph. */
+final class Scale {
+    private static final int WORKERS = 800;
+    private static final long LIMIT_NANOS = 600 * SECONDS;
+    private static final List<Long> ROOT = List.of(0L);
+
+    private Scale() {}
+
+    /** 20,000 calls all wait for one. */
+    static void hotKey(Trial trial) {
+        int callers = 20_000;
+        World world = trial.start(Shape.of(trial.workers(WORKERS)), Programs.crowd(callers, 3 * SECONDS));
+        Key hot = Program.keyOf(callers + 1L);
+        Map<String, Integer> requests = new TreeMap<>();
+        world.network.taps.add(new Network.Tap() {
+            @Override
+            public void sent(SimLink link, Message message) {
+                boolean asks = message instanceof KeyMessage.Claim || message instanceof KeyMessage.Watch;
+                if (asks
+                        && ((KeyMessage) message).key().equals(hot)
+                        && link.hello().role() == Hello.Role.HUB) {
+                    requests.merge(link.node.name, 1, Integer::sum);
+                }
+            }
+        });
+        world.submit(ROOT);
+        world.await(LIMIT_NANOS, "Not every caller attached", () -> attached(world, hot) == callers);
+        trial.note(
+                "workers with callers",
+                world.liveWorkers().stream()
+                        .filter(worker -> worker.awaited.containsKey(hot))
+                        .count());
+        finish(trial, world);
+        trial.note("executions of the key", world.oracle.executions(callers + 1L));
+        trial.note("hubs that asked its shard", requests.size());
+        trial.note(
+                "requests at its shard",
+                requests.values().stream().mapToInt(Integer::intValue).sum());
+        requests.forEach((hub, count) ->
+                Violation.unless(count == 1, () -> hub + " asked the shard " + count + " times for one key"));
+    }
+
+    /** A tree twelve deep, in which far more parents wait than there are slots. */
+    static void deep(Trial trial) {
+        World world = trial.start(Shape.of(trial.workers(WORKERS)), Programs.tree(2, 12, 200 * MILLIS));
+        LongSummaryStatistics waiting = new LongSummaryStatistics();
+        world.clock.every(
+                50 * MILLIS,
+                () -> waiting.accept(world.liveWorkers().stream()
+                        .flatMap(worker -> worker.frames.stream())
+                        .filter(frame -> frame.task() == null && frame.depth() <= 12)
+                        .count()));
+        world.submit(ROOT);
+        finish(trial, world);
+        trial.note("slots", world.shape.workers());
+        trial.note("most parents waiting", waiting.getMax());
+    }
+
+    /** A worker is lost with 50,000 callers attached to its call. Its hub and the shard's leader may go too. */
+    static void lostWorker(Trial trial, Faults.Kind kind, boolean withServers) {
+        int callers = 50_000;
+        long slow = callers + 1L;
+        Key hot = Program.keyOf(slow);
+        World world = trial.start(Shape.of(trial.workers(WORKERS)), Programs.crowd(callers, 12 * SECONDS));
+        world.submit(ROOT);
+        world.await(LIMIT_NANOS, "Not every caller attached", () -> attached(world, hot) == callers);
+        Node holder = world.liveWorkers().stream()
+                .filter(worker -> worker.frames.stream()
+                        .anyMatch(frame -> frame.task() == null && frame.key().equals(hot)))
+                .findFirst()
+                .orElseThrow()
+                .node;
+        Set<Machine> victims = new LinkedHashSet<>(List.of(holder.machine));
+        if (withServers) {
+            victims.add(holder.links().getFirst().remote);
+            victims.add(world.groups.get(hot.shard(Coordinator.SHARDS)).leader().orElseThrow());
+        }
+        new Faults(world, trial::log).strike(kind, List.copyOf(victims), 15 * SECONDS);
+        trial.noteSeconds(
+                "seconds until it runs again",
+                world.await(10 * SECONDS, "P4: the call was not reassigned", () -> world.oracle.executions(slow) > 1));
+        finish(trial, world);
+        int executions = world.oracle.executions(slow);
+        Violation.unless(executions == 2, () -> "The lost call ran " + executions + " times");
+    }
+
+    /** One top-level call, with ample work beneath it, on an idle cluster. */
+    static void fill(Trial trial, Program program) {
+        World world = trial.start(Shape.of(trial.workers(WORKERS)), program);
+        long start = world.clock.now();
+        world.submit(ROOT);
+        for (int percent : List.of(50, 95)) {
+            world.await(
+                    5 * SECONDS - (world.clock.now() - start),
+                    "The cluster was not " + percent + "% busy",
+                    () -> 100
+                                    * world.liveWorkers().stream()
+                                            .filter(worker -> worker.idleSlots() == 0)
+                                            .count()
+                            >= (long) percent * world.shape.workers());
+            trial.noteSeconds("seconds until " + percent + "% are busy", world.clock.now() - start);
+        }
+    }
+
+    /** Messages while there is no work, and while there is too little to go round. */
+    static void quiet(Trial trial) {
+        Program chain = Programs.chain(1_000_000, MILLIS);
+        Program tail = id -> id == 0
+                ? Script.of(new Each(Programs.range(1, 4000), true), new Work(5 * SECONDS), new Call(999_700, false))
+                : id <= 4000 ? Script.of(new Work(10 * MILLIS)) : chain.script(id);
+        World world = trial.start(Shape.of(trial.workers(WORKERS)), tail);
+        Traffic.measure(trial, world, "idle", 2 * SECONDS);
+        world.submit(ROOT);
+        world.await(LIMIT_NANOS, "The map did not run", () -> world.oracle.distinct() > 4000);
+        world.clock.pass(SECONDS);
+        Traffic.measure(trial, world, "one long call", 2 * SECONDS);
+        world.await(LIMIT_NANOS, "The chain did not start", () -> world.oracle.distinct() > 4001);
+        Traffic.measure(trial, world, "a chain", 2 * SECONDS);
+        finish(trial, world);
+    }
+
+    /** Far more calls must wait at once than the budget has room for. */
+    static void underTinyBudget(Trial trial, int workers, Program program) {
+        World world = trial.start(Shape.of(trial.workers(workers)).withBudget(64 << 10), program);
+        LongSummaryStatistics used = new LongSummaryStatistics();
+        world.clock.every(50 * MILLIS, () -> world.liveWorkers().forEach(worker -> used.accept(worker.usedBytes())));
+        world.submit(ROOT);
+        finish(trial, world);
+        trial.note("most KB on one worker", used.getMax() >> 10);
+    }
+
+    /** A cycle of 50 calls, entered at every one of them. */
+    static void cycle(Trial trial) {
+        World world = trial.start(Shape.of(trial.workers(40)), Programs.ring(50));
+        Client client = world.submit(Programs.range(0, 50));
+        trial.noteSeconds("seconds", world.finish(10 * SECONDS));
+        Violation.unless(client.outcomes.stream().allMatch(Outcomes::isFailure), () -> "A cycle had a value");
+        world.drain(LIMIT_NANOS);
+    }
+
+    private static long attached(World world, Key key) {
+        return world.liveWorkers().stream()
+                .mapToLong(worker -> worker.awaited.getOrDefault(key, 0))
+                .sum();
+    }
+
+    private static void finish(Trial trial, World world) {
+        long start = world.clients.getFirst().startedAt;
+        world.finish(LIMIT_NANOS);
+        trial.noteSeconds("seconds", world.clock.now() - start);
+        world.drain(LIMIT_NANOS);
+    }
+}

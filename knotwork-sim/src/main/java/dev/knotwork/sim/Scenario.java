@@ -1,0 +1,47 @@
+package dev.knotwork.sim;
+
+import static dev.knotwork.sim.Clock.MICROS;
+
+import java.util.Locale;
+
+/** What {@code bin/simulate} can play. */
+enum Scenario {
+    CALM,
+    CHAOS,
+    HOT_KEY,
+    DEEP,
+    KILLED_WORKER,
+    FROZEN_WORKER,
+    CUT_OFF_WORKER,
+    LOST_PATH,
+    FILL,
+    FILL_BINARY,
+    QUIET,
+    CHAIN,
+    GRID,
+    CYCLE;
+
+    void play(Trial trial) {
+        switch (this) {
+            case CALM -> Chaos.play(trial, false);
+            case CHAOS -> Chaos.play(trial, true);
+            case HOT_KEY -> Scale.hotKey(trial);
+            case DEEP -> Scale.deep(trial);
+            case KILLED_WORKER -> Scale.lostWorker(trial, Faults.Kind.KILL, false);
+            case FROZEN_WORKER -> Scale.lostWorker(trial, Faults.Kind.PAUSE, false);
+            case CUT_OFF_WORKER -> Scale.lostWorker(trial, Faults.Kind.PARTITION, false);
+            case LOST_PATH -> Scale.lostWorker(trial, Faults.Kind.POWER_LOSS, true);
+            case FILL -> Scale.fill(trial, Programs.tree(500, 2, 1500 * MICROS));
+            case FILL_BINARY -> Scale.fill(trial, Programs.tree(2, 18, 1500 * MICROS));
+            case QUIET -> Scale.quiet(trial);
+            case CHAIN -> Scale.underTinyBudget(trial, 1, Programs.chain(10_000, 10 * MICROS));
+            case GRID -> Scale.underTinyBudget(trial, 8, Programs.grid(100, 10 * MICROS));
+            case CYCLE -> Scale.cycle(trial);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

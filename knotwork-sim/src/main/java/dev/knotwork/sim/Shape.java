@@ -1,0 +1,32 @@
+package dev.knotwork.sim;
+
+import static dev.knotwork.sim.Clock.MICROS;
+import static dev.knotwork.sim.Clock.MILLIS;
+
+/**
+ * A cluster's size and settings. It always has five coordinators.
+ *
+ * @param hubs how many separate ones
+ * @param budgetBytes each worker's memory for calls in flight
+ * @param cachedResults how many each worker keeps
+ */
+record Shape(int workers, int slots, int hubs, long roundTrip, long budgetBytes, int cachedResults) {
+    /** One-slot workers on separate machines, with a hub for every eighty. */
+    static Shape of(int workers) {
+        return new Shape(workers, 1, workers / 80, 1500 * MICROS, 300 << 20, 10_000);
+    }
+
+    Shape withBudget(long bytes) {
+        return new Shape(workers, slots, hubs, roundTrip, bytes, cachedResults);
+    }
+
+    static Shape random(Clock clock, int workers) {
+        return new Shape(
+                workers,
+                (int) clock.spread(1, 6),
+                workers / 80 + (clock.oneIn(2) ? clock.random.nextInt(4) : 0),
+                clock.spread(100 * MICROS, 10 * MILLIS),
+                clock.spread(64 << 10, 300 << 20),
+                (int) clock.spread(1, 10_000) - 1);
+    }
+}

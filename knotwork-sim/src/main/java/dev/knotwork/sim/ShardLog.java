@@ -1,0 +1,63 @@
+package dev.knotwork.sim;
+
+import dev.knotwork.coordinator.shard.Results;
+import dev.knotwork.store.Batch;
+import dev.knotwork.values.Key;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The results in one shard's committed log. */
+final class ShardLog {
+    private static final int HEADER_BYTES = new Batch().bytes();
+
+    private final Map<Key, Saved> results = new HashMap<>();
+    private final BiConsumer<Key, byte[]> onSaved;
+    private int entries;
+    private long losses;
+
+    private record Saved(int entry, byte[] value) {}
+
+    ShardLog(BiConsumer<Key, byte[]> onSaved) {
+        this.onSaved = onSaved;
+    }
+
+    /** Reads a {@link Batch}. Scripts' values are short, so each record's length is one byte. */
+    void commit(byte[] entry) {
+        for (ByteBuffer in = ByteBuffer.wrap(entry).position(HEADER_BYTES); in.hasRemaining(); ) {
+            var _ = in.getInt();
+            Key key = new Key(in.getLong(), in.getLong());
+            byte[] value = new byte[in.get()];
+            in.get(value);
+            if (results.putIfAbsent(key, new Saved(entries, value)) == null) {
+                onSaved.accept(key, value);
+            } else {
+                losses++;
+            }
+        }
+        entries++;
+    }
+
+    /** What a leader can read, which for a deposed one is not all. */
+    Results seenIn(Raft.Term term) {
+        return new Results() {
+            @Override
+            public byte @Nullable [] get(Key key) {
+                Saved saved = results.get(key);
+                return saved != null && saved.entry() < term.applied ? saved.value() : null;
+            }
+
+            @Override
+            public long count() {
+                return results.size();
+            }
+
+            @Override
+            public long losses() {
+                return losses;
+            }
+        };
+    }
+}

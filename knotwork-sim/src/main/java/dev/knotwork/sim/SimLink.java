@@ -1,0 +1,247 @@
+package dev.knotwork.sim;
+
+import static dev.knotwork.sim.Clock.MICROS;
+import static dev.knotwork.sim.Clock.MILLIS;
+import static dev.knotwork.sim.Clock.SECONDS;
+
+import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.Wire;
+import dev.knotwork.protocol.WireReader;
+import dev.knotwork.protocol.WireWriter;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One end of a link. Messages go through the real encoding, in frames that keep to the rules of {@link Link}. */
+final class SimLink implements Link {
+    private static final int FULL_FRAME = 256 * 1024;
+    private static final long HEARTBEAT_NANOS = 450 * MILLIS;
+    private static final long SILENCE_NANOS = 4 * SECONDS;
+    private static final long CONNECT_NANOS = 2 * SECONDS;
+    private static final long FRAME_COST_NANOS = 5 * MICROS;
+    private static final long MESSAGE_COST_NANOS = 200;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    final Node node;
+    final Machine remote;
+
+    private final SimLoop loop;
+    private final Hello hello;
+    private final Pipe pipe;
+    private final WireWriter frame = new WireWriter(0);
+    private @Nullable SimLink peer;
+    private boolean open;
+    private boolean closed;
+    private long framePatience = NEVER;
+    private long deadline = NEVER;
+    private long peerPatience;
+    private long pace;
+    private long lastFrame = -SECONDS;
+    private long lastWrite;
+    private long lastHeard;
+
+    SimLink(SimLoop loop, Hello hello, Machine remote) {
+        this.loop = loop;
+        this.hello = hello;
+        this.remote = remote;
+        node = loop.node;
+        pipe = new Pipe(node.network, node.machine, remote);
+        lastHeard = node.attentive();
+        loop.links.add(this);
+    }
+
+    void dial() {
+        pipe.send(() -> {
+            if (closed || !remote.reaches(node.machine)) {
+                return;
+            }
+            SimLoop server = remote.nodes.isEmpty()
+                    ? null
+                    : remote.nodes.getFirst().loops.get(hello.service());
+            if (server == null) {
+                loop.execute(() -> end("connection refused"));
+            } else {
+                server.execute(() -> new SimLink(server, hello, node.machine).accept(this));
+            }
+        });
+    }
+
+    private void accept(SimLink caller) {
+        peer = caller;
+        caller.peer = this;
+        transmit(SimLink::open);
+        open();
+    }
+
+    private void open() {
+        open = true;
+        lastWrite = loop.now();
+        loop.endpoint().opened(this);
+    }
+
+    boolean isOpen() {
+        return open;
+    }
+
+    @Override
+    public Hello hello() {
+        return hello;
+    }
+
+    @Override
+    public long patience() {
+        return peerPatience;
+    }
+
+    @Override
+    public void pace(long nanos) {
+        pace = nanos;
+    }
+
+    @Override
+    public void send(Message message, long patienceNanos) {
+        if (closed) {
+            return;
+        }
+        Violation.unless(open, () -> node + " sent " + message + " on a link that has not opened");
+        for (Network.Tap tap : node.network.taps) {
+            tap.sent(this, message);
+        }
+        if (frame.size() == 0) {
+            loop.unflushed.add(this);
+        }
+        Wire.write(message, frame);
+        loop.spend(MESSAGE_COST_NANOS);
+        framePatience = Math.min(framePatience, patienceNanos);
+        hurry(patienceNanos);
+        if (frame.size() >= FULL_FRAME) {
+            flush();
+        }
+    }
+
+    private void hurry(long patience) {
+        if (frame.size() > 0) {
+            deadline = Math.min(deadline, loop.now() + patience);
+        }
+    }
+
+    /** Returns when it will send its frame, or {@code Long.MAX_VALUE} if it has none. */
+    long flushIfDue() {
+        if (Math.max(deadline, lastFrame + pace) <= loop.now()) {
+            flush();
+        }
+        return Math.max(deadline, lastFrame + pace);
+    }
+
+    private void flush() {
+        if (frame.size() > 0) {
+            byte[] bytes = Arrays.copyOf(frame.array(), frame.size());
+            long patience = framePatience;
+            discardFrame();
+            lastFrame = loop.now();
+            loop.spend(FRAME_COST_NANOS);
+            node.network.record(bytes);
+            transmit(other -> other.receive(bytes, patience));
+        }
+    }
+
+    private void discardFrame() {
+        frame.truncate(0);
+        framePatience = NEVER;
+        deadline = NEVER;
+    }
+
+    /** Has the other end do something on its loop. One that has closed answers with a reset. */
+    private void transmit(Consumer<SimLink> arrival) {
+        SimLink other = Objects.requireNonNull(peer);
+        lastWrite = loop.now();
+        pipe.send(() -> {
+            if (other.closed) {
+                other.reset();
+                return;
+            }
+            other.loop.execute(() -> {
+                if (!other.closed) {
+                    other.lastHeard = other.node.attentive();
+                    arrival.accept(other);
+                }
+            });
+        });
+    }
+
+    private void receive(byte[] bytes, long patience) {
+        if (patience < peerPatience) {
+            hurry(patience);
+        }
+        peerPatience = patience;
+        loop.spend(FRAME_COST_NANOS);
+        for (WireReader in = new WireReader(bytes, 0, bytes.length); open && in.hasMore(); ) {
+            Message message = Wire.read(in);
+            loop.spend(MESSAGE_COST_NANOS);
+            for (Network.Tap tap : node.network.taps) {
+                tap.received(this, message);
+            }
+            loop.endpoint().received(this, message);
+        }
+    }
+
+    void sweep() {
+        if (node.attentive() - lastHeard >= (open ? SILENCE_NANOS : CONNECT_NANOS)) {
+            abort("silence");
+        } else if (open && loop.now() - lastWrite >= HEARTBEAT_NANOS) {
+            transmit(_ -> {});
+        }
+    }
+
+    @Override
+    public void close() {
+        if (open) {
+            flush();
+            transmit(other -> other.end("closed by the other end"));
+        }
+        end("closed by this end");
+    }
+
+    /** Closes, and loses whatever is on its way. */
+    void abort(String reason) {
+        end(reason);
+        reset();
+    }
+
+    /** Its process has died. */
+    void orphan() {
+        discardFrame();
+        if (node.machine.powered) {
+            close();
+        } else {
+            abort("power lost");
+        }
+    }
+
+    private void reset() {
+        SimLink other = peer;
+        pipe.reset(() -> {
+            if (other != null && !other.closed) {
+                other.loop.execute(() -> other.end("reset"));
+            }
+        });
+    }
+
+    private void end(String reason) {
+        if (!closed) {
+            closed = true;
+            open = false;
+            discardFrame();
+            loop.links.remove(this);
+            loop.execute(() -> loop.endpoint().closed(this, reason));
+        }
+    }
+
+    @Override
+    public String toString() {
+        return node + "/" + remote + "/" + Raft.nameOf(hello.service());
+    }
+}

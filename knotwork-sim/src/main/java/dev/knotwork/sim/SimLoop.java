@@ -1,0 +1,106 @@
+package dev.knotwork.sim;
+
+import static dev.knotwork.sim.Clock.MICROS;
+import static dev.knotwork.sim.Clock.MILLIS;
+
+import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Loop;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A loop that takes turns as the socket loop does. A turn costs time, so a busy loop takes events in batches. */
+final class SimLoop implements Loop {
+    private static final long SWEEP_NANOS = 100 * MILLIS;
+    private static final long TURN_NANOS = 5 * MICROS;
+
+    final Node node;
+    final Set<SimLink> links = new LinkedHashSet<>();
+
+    /** Those with a frame to send. */
+    final Set<SimLink> unflushed = new LinkedHashSet<>();
+
+    private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
+    private @Nullable Endpoint endpoint;
+    private long turnAt = Long.MAX_VALUE;
+    private long busyUntil;
+    private long sweepAt;
+
+    SimLoop(Node node) {
+        this.node = node;
+    }
+
+    void start(Endpoint started) {
+        endpoint = started;
+        wakeBy(0);
+    }
+
+    Endpoint endpoint() {
+        return Objects.requireNonNull(endpoint);
+    }
+
+    @Override
+    public long now() {
+        return node.network.clock.now();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        inbox.add(task);
+        wakeBy(0);
+    }
+
+    @Override
+    public Link connect(Address address, Hello hello) {
+        SimLink link = new SimLink(this, hello, node.network.at(address));
+        link.dial();
+        return link;
+    }
+
+    /** Puts off the next turn, for the time that some work takes. */
+    void spend(long nanos) {
+        busyUntil = Math.max(busyUntil, now()) + nanos;
+    }
+
+    private void wakeBy(long time) {
+        long at = Math.max(time, Math.max(busyUntil, now()));
+        if (at < turnAt) {
+            turnAt = at;
+            node.after(at - now(), () -> {
+                if (turnAt == at) {
+                    turn();
+                }
+            });
+        }
+    }
+
+    private void turn() {
+        long now = now();
+        turnAt = -1;
+        spend(TURN_NANOS);
+        for (int events = inbox.size(); events > 0 && node.isAlive(); events--) {
+            inbox.remove().run();
+        }
+        if (now >= sweepAt) {
+            sweepAt = now + SWEEP_NANOS;
+            List.copyOf(links).forEach(SimLink::sweep);
+        }
+        long next = Math.min(sweepAt, endpoint().tick(now));
+        for (Iterator<SimLink> waiting = unflushed.iterator(); waiting.hasNext(); ) {
+            long due = waiting.next().flushIfDue();
+            next = Math.min(next, due);
+            if (due == Long.MAX_VALUE) {
+                waiting.remove();
+            }
+        }
+        turnAt = Long.MAX_VALUE;
+        wakeBy(inbox.isEmpty() ? next : now);
+    }
+}

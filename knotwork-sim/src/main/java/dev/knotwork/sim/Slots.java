@@ -1,0 +1,116 @@
+package dev.knotwork.sim;
+
+import static dev.knotwork.sim.Clock.MICROS;
+import static dev.knotwork.sim.Clock.MILLIS;
+
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's slots, and the reserves that keep started work moving while all of those are stuck. */
+final class Slots {
+    /** What it costs to give a thread a slot. */
+    private static final long STEP_NANOS = 3 * MICROS;
+
+    private static final long STUCK_NANOS = 30 * MILLIS;
+    private static final int RESERVES = 2;
+
+    /** Those of the open runs, and any others that still have work. */
+    final Set<ScriptedLane> lanes = new LinkedHashSet<>();
+
+    private final Node node;
+    private final int regular;
+    private final Runnable onIdle;
+
+    /** When each slot's present step began, or -1 while it is idle. */
+    private final long[] since;
+
+    private long floor;
+
+    /** How much longer the running step keeps its slot, and what it does then. */
+    private long stay;
+
+    private @Nullable Runnable sequel;
+
+    Slots(Node node, int count, Runnable onIdle) {
+        this.node = node;
+        this.onIdle = onIdle;
+        regular = count;
+        since = new long[count + RESERVES];
+        Arrays.fill(since, -1);
+    }
+
+    /** Called by a step as its last act, to compute for a while and then carry on. */
+    void work(long nanos, Runnable then) {
+        stay = nanos;
+        sequel = then;
+    }
+
+    int idle() {
+        int idle = 0;
+        for (int slot = 0; slot < regular; slot++) {
+            idle += since[slot] < 0 ? 1 : 0;
+        }
+        return idle;
+    }
+
+    boolean isStuck() {
+        return areStuck(regular);
+    }
+
+    private boolean areStuck(int slots) {
+        for (int slot = 0; slot < slots; slot++) {
+            if (since[slot] < 0 || now() - since[slot] <= STUCK_NANOS) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    void dispatch() {
+        lanes.removeIf(ScriptedLane::isOver);
+        for (int slot = 0; slot < since.length; slot++) {
+            if (since[slot] < 0 && (slot < regular || areStuck(slot))) {
+                begin(slot);
+            }
+        }
+    }
+
+    private void begin(int slot) {
+        ScriptedLane chosen = null;
+        for (ScriptedLane lane : lanes) {
+            lane.share = Math.max(lane.share, floor - 50 * MILLIS);
+            if (lane.hasWork(slot >= regular) && (chosen == null || lane.share < chosen.share)) {
+                chosen = lane;
+            }
+        }
+        if (chosen != null) {
+            floor = Math.max(floor, chosen.share);
+            since[slot] = now();
+            carry(slot, chosen, STEP_NANOS, chosen.beginStep());
+        }
+    }
+
+    private void carry(int slot, ScriptedLane lane, long nanos, Runnable step) {
+        node.after(nanos, () -> {
+            step.run();
+            Runnable then = sequel;
+            sequel = null;
+            if (then != null) {
+                carry(slot, lane, stay, then);
+                return;
+            }
+            lane.endStep(now() - since[slot]);
+            since[slot] = -1;
+            dispatch();
+            if (since[slot] < 0) {
+                onIdle.run();
+            }
+        });
+    }
+
+    private long now() {
+        return node.network.clock.now();
+    }
+}

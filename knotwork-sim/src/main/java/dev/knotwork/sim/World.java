@@ -1,0 +1,216 @@
+package dev.knotwork.sim;
+
+import static dev.knotwork.sim.Clock.MILLIS;
+import static dev.knotwork.sim.Clock.SECONDS;
+
+import dev.knotwork.coordinator.Coordinator;
+import dev.knotwork.coordinator.control.Control;
+import dev.knotwork.coordinator.control.ControlConfig;
+import dev.knotwork.coordinator.control.Ledger;
+import dev.knotwork.coordinator.shard.Shard;
+import dev.knotwork.hub.Hub;
+import dev.knotwork.hub.HubConfig;
+import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage;
+import dev.knotwork.protocol.Status;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A simulated cluster that runs one program. */
+final class World {
+    private static final int COORDINATORS = 5;
+
+    final Clock clock;
+    final Shape shape;
+    final Program program;
+    final Network network;
+    final Oracle oracle;
+    final Orphans orphans;
+    final List<Machine> coordinators;
+    final List<Machine> hubs;
+    final List<Machine> workerMachines;
+    final List<Client> clients = new ArrayList<>();
+    final Map<Node, ScriptedWorker> workers = new LinkedHashMap<>();
+
+    /** The shards' groups by number, and then the control group. */
+    final List<Raft> groups = new ArrayList<>();
+
+    private final List<ShardLog> shardLogs = new ArrayList<>();
+    private final Map<Machine, Hub> hubLogic = new LinkedHashMap<>();
+
+    /** How many keys each member of each shard last said that it had pending. */
+    private final Map<String, Integer> shardClaims = new TreeMap<>();
+
+    World(Clock clock, Shape shape, Program program) {
+        this.clock = clock;
+        this.shape = shape;
+        this.program = program;
+        network = new Network(clock, shape.roundTrip());
+        oracle = new Oracle(program);
+        orphans = new Orphans(this);
+        network.taps.addAll(List.of(oracle, orphans, new ShardReports()));
+        coordinators = machines("coordinator", COORDINATORS, this::bootCoordinator);
+        hubs = machines("hub", shape.hubs(), machine -> startHub(new Node(network, machine, machine.name), true));
+        workerMachines = machines("worker", shape.workers(), machine -> new ScriptedWorker(this, machine, false));
+        for (int shard = 0; shard < Coordinator.SHARDS; shard++) {
+            shardLogs.add(new ShardLog(oracle::saved));
+            groups.add(new Raft(network, shard, coordinators, shardLogs.getLast()::commit));
+        }
+        groups.add(new Raft(network, Hello.CONTROL, coordinators, _ -> {}));
+    }
+
+    /** Starts every machine, and lets the workers spread over the hubs. */
+    void boot() {
+        Stream.concat(servers().stream(), workerMachines.stream())
+                .forEach(machine -> clock.after(clock.random.nextLong(200 * MILLIS), machine::restart));
+        clock.pass(5 * SECONDS);
+    }
+
+    Client submit(List<Long> ids) {
+        Client client = new Client(this, ids);
+        clients.add(client);
+        network.taps.add(client);
+        return client;
+    }
+
+    List<Address> seeds() {
+        return coordinators.stream().map(machine -> machine.address).toList();
+    }
+
+    List<Machine> servers() {
+        return Stream.concat(coordinators.stream(), hubs.stream()).toList();
+    }
+
+    Collection<ScriptedWorker> liveWorkers() {
+        workers.keySet().removeIf(node -> !node.isAlive());
+        return workers.values();
+    }
+
+    /** Lets time pass until something is so, and returns how long that took. */
+    long await(long limit, String what, BooleanSupplier happened) {
+        long start = clock.now();
+        while (!happened.getAsBoolean()) {
+            Violation.unless(clock.now() - start < limit, () -> what + " within " + limit / SECONDS + " s");
+            clock.pass(5 * MILLIS);
+        }
+        return clock.now() - start;
+    }
+
+    /** Waits for every client's answers, and returns how long that took. */
+    long finish(long limit) {
+        return await(
+                limit, "P4: not every call finished", () -> clients.stream().allMatch(Client::isDone));
+    }
+
+    /** Checks that accepted calls are saved and that nothing is left behind, while runs are open and once they end. */
+    void drain(long limit) {
+        awaitNone(
+                limit,
+                () -> Stream.of(
+                                clients.stream().flatMap(client -> client.leftovers().stream()),
+                                liveWorkers().stream().flatMap(worker -> worker.leftovers().stream()),
+                                hubLogic.entrySet().stream()
+                                        .filter(hub -> !hub.getKey().nodes.isEmpty()
+                                                && hub.getValue().pendingKeys() > 0)
+                                        .map(hub -> hub.getKey() + " has keys pending at its hub"),
+                                shardClaims.entrySet().stream()
+                                        .filter(shard -> shard.getValue() > 0)
+                                        .map(shard -> shard.getKey() + " has keys pending"))
+                        .flatMap(Function.identity()));
+        clients.forEach(client -> client.machine.kill());
+        awaitNone(
+                limit,
+                () -> liveWorkers().stream()
+                        .filter(worker -> !worker.slots.lanes.isEmpty())
+                        .map(worker -> worker.node + " has a run open"));
+    }
+
+    private void awaitNone(long limit, Supplier<Stream<String>> leftovers) {
+        long end = clock.now() + limit;
+        do {
+            Violation.unless(
+                    clock.now() < end,
+                    () -> "Something is left over: " + leftovers.get().limit(5).collect(Collectors.joining("; ")));
+            clock.pass(SECONDS);
+        } while (leftovers.get().findAny().isPresent());
+    }
+
+    private List<Machine> machines(String role, int count, Consumer<Machine> boot) {
+        List<Machine> machines = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            Machine machine = network.add(role + "-" + i);
+            machine.boot = () -> boot.accept(machine);
+            machines.add(machine);
+        }
+        return machines;
+    }
+
+    private void startHub(Node node, boolean separate) {
+        HubConfig config = new HubConfig(node.name, node.machine.address, seeds(), separate);
+        hubLogic.put(node.machine, node.start(Hello.HUB, loop -> new Hub(loop, config)));
+    }
+
+    private void bootCoordinator(Machine machine) {
+        Node node = new Node(network, machine, machine.name);
+        startHub(node, false);
+        for (int shard = 0; shard < Coordinator.SHARDS; shard++) {
+            startShard(node, shard);
+        }
+        node.start(Hello.CONTROL, loop -> {
+            Control control = new Control(loop, new ControlConfig(node.name, seeds(), Coordinator.SHARDS, 1L << 30));
+            groups.getLast().join(loop, term -> control.lead(term.number, term, ledger(term)), control::follow);
+            return control;
+        });
+    }
+
+    private void startShard(Node node, int number) {
+        Status.Coordinator host =
+                new Status.Coordinator(node.name, node.machine.address.toString(), true, false, 1L << 40, 1L << 40);
+        node.start(number, loop -> {
+            Shard shard = new Shard(loop, number, () -> host, InstantSource.fixed(Instant.EPOCH));
+            ShardLog log = shardLogs.get(number);
+            groups.get(number).join(loop, term -> shard.lead(term.number, term, log.seenIn(term)), shard::follow);
+            return shard;
+        });
+    }
+
+    private Ledger ledger(Raft.Term term) {
+        Ledger ledger = new Ledger();
+        try {
+            for (byte[] entry : groups.getLast().log.subList(0, term.applied)) {
+                ledger.apply(ByteBuffer.wrap(entry));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return ledger;
+    }
+
+    private final class ShardReports implements Network.Tap {
+        @Override
+        public void sent(SimLink link, Message message) {
+            if (message instanceof NodeMessage.ShardReport report) {
+                shardClaims.put(
+                        link.node + "'s shard " + report.shard().number(),
+                        report.shard().claims());
+            }
+        }
+    }
+}
