@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 
 /** Several runs of a random program on a random cluster, with faults and cancellations or without. */
 final class Chaos {
-    private static final long LIMIT_NANOS = 300 * SECONDS;
+    private static final long LIMIT_NANOS = 600 * SECONDS;
 
     private Chaos() {}
 
@@ -38,11 +38,13 @@ final class Chaos {
             for (long strikes = faulty ? clock.spread(1, 8) : 0; strikes > 0; strikes--) {
                 clock.after(clock.random.nextLong(span), () -> faults.strikeAtRandom(kinds));
             }
-            clock.pass(clock.spread(MILLIS, 2 * span));
+            clock.pass(clock.spread(MILLIS, runs > 1 ? 2 * span : span));
         }
+        Runnable mend = faulty && clock.oneIn(2) ? faults.strikeForGood() : () -> {};
         clock.pass(span);
         clock.pass(Math.max(0, faults.mendedAt() - clock.now()));
         trial.noteSeconds("seconds to finish after the last fault", world.finish(LIMIT_NANOS));
+        mend.run();
         world.drain(LIMIT_NANOS);
         trial.noteSeconds("longest seconds without a holder", world.orphans.longest());
         trial.note("faults", faults.count());

@@ -19,6 +19,8 @@ final class Faults {
         PAUSE,
         /** The machines reach only each other. */
         PARTITION,
+        /** The machines lose touch with one coordinator, which the others still reach. */
+        CUT,
         MUTE,
         DEAF,
         DELAY,
@@ -28,10 +30,12 @@ final class Faults {
         ELECTION
     }
 
+    private static final List<Kind> LASTING =
+            List.of(Kind.KILL, Kind.POWER_LOSS, Kind.PAUSE, Kind.PARTITION, Kind.CUT, Kind.MUTE, Kind.DEAF);
+
     private final World world;
     private final Clock clock;
     private final Consumer<String> log;
-    private int partitions;
     private long mendedAt;
     private int count;
 
@@ -68,17 +72,45 @@ final class Faults {
         strike(clock.pick(kinds), List.copyOf(victims), clock.spread(20 * MILLIS, 15 * SECONDS));
     }
 
+    /** Takes away as much as the cluster must be able to do without. Returns what mends it. */
+    Runnable strikeForGood() {
+        Kind kind = clock.pick(LASTING);
+        Set<Machine> victims = new LinkedHashSet<>();
+        clock.random.ints(2, 0, world.coordinators.size()).forEach(i -> victims.add(world.coordinators.get(i)));
+        world.hubs.stream().filter(_ -> clock.oneIn(2)).forEach(victims::add);
+        world.workerMachines.stream().skip(1).filter(_ -> clock.oneIn(2)).forEach(victims::add);
+        return strike(kind, List.copyOf(victims));
+    }
+
     void strike(Kind kind, List<Machine> victims, long nanos) {
-        world.oracle.allowReruns();
-        log.accept(kind + " " + victims + " for " + nanos / MILLIS + " ms");
-        count++;
         mendedAt = Math.max(mendedAt, clock.now() + nanos);
-        long side = 1L << (partitions++ % Long.SIZE);
-        victims.forEach(victim -> clock.after(nanos, strike(kind, victim, side)));
+        clock.after(nanos, strike(kind, victims));
+    }
+
+    private Runnable strike(Kind kind, List<Machine> victims) {
+        world.oracle.allowReruns();
+        count++;
+        long side = 1L << (count % Long.SIZE);
+        Machine other = clock.pick(world.coordinators);
+        String what = kind + " " + victims + (kind == Kind.CUT ? " from " + other : "");
+        boolean ofServers = kind == Kind.ELECTION || kind == Kind.CUT || !world.workerMachines.containsAll(victims);
+        announce(what, ofServers);
+        List<Runnable> mends = victims.stream().map(victim -> strike(kind, victim, side, other)).toList();
+        return () -> {
+            announce("End of " + what, ofServers);
+            mends.forEach(Runnable::run);
+        };
+    }
+
+    private void announce(String what, boolean ofServers) {
+        log.accept(what);
+        if (ofServers) {
+            world.orphans.startOver();
+        }
     }
 
     /** Returns what mends it. */
-    private Runnable strike(Kind kind, Machine victim, long side) {
+    private Runnable strike(Kind kind, Machine victim, long side, Machine other) {
         return switch (kind) {
             case KILL, POWER_LOSS -> {
                 victim.powered &= kind == Kind.KILL;
@@ -93,6 +125,14 @@ final class Faults {
             case PARTITION -> {
                 victim.sides ^= side;
                 yield () -> victim.sides ^= side;
+            }
+            case CUT -> {
+                victim.cutFrom.add(other);
+                other.cutFrom.add(victim);
+                yield () -> {
+                    victim.cutFrom.remove(other);
+                    other.cutFrom.remove(victim);
+                };
             }
             case MUTE -> {
                 victim.mute++;

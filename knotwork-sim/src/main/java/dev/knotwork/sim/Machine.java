@@ -23,6 +23,9 @@ final class Machine {
 
     int deaf;
 
+    /** Machines that it cannot reach, though others can. */
+    final List<Machine> cutFrom = new ArrayList<>();
+
     /** The most that is added to each packet, either way. */
     long delay;
 
@@ -32,12 +35,14 @@ final class Machine {
     }
 
     boolean reaches(Machine other) {
-        return powered && other.powered && (other == this || (sides == other.sides && mute == 0 && other.deaf == 0));
+        boolean linked = sides == other.sides && mute == 0 && other.deaf == 0 && !cutFrom.contains(other);
+        return powered && other.powered && (linked || other == this);
     }
 
     /** Whether it is running, and no fault is upon it. */
     boolean isSound() {
-        return !nodes.isEmpty() && !nodes.getFirst().isPaused() && sides == 0 && mute + deaf == 0 && delay == 0;
+        boolean running = !nodes.isEmpty() && !nodes.getFirst().isPaused();
+        return running && sides == 0 && mute + deaf == 0 && cutFrom.isEmpty() && delay == 0;
     }
 
     /** Ends its processes. Their connections close, unless the power has gone. */

@@ -15,9 +15,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Times how long a call that a sound worker waits for is in no sound worker's hands. The time counts while all hubs and
- * coordinators are sound, since otherwise the waiter itself may be cut off. It does not count while a trial process is
- * full of long calls, since the suspects behind those wait for a slot.
+ * Times how long a call that a sound worker waits for is in no sound worker's hands, since the last fault of a server.
+ * The time does not count without a sound majority, or while suspects wait for a slot in a busy trial process.
  */
 final class Orphans implements Network.Tap {
     private static final long SAMPLE_NANOS = 500 * MILLIS;
@@ -39,6 +38,10 @@ final class Orphans implements Network.Tap {
     /** The longest such time so far, to the half second. */
     long longest() {
         return longest;
+    }
+
+    void startOver() {
+        since.clear();
     }
 
     void began(Key key) {
@@ -72,7 +75,8 @@ final class Orphans implements Network.Tap {
         wanted.keySet().removeIf(node -> !node.isAlive());
         Map<Key, Long> before = since;
         since = new HashMap<>();
-        if (!world.servers().stream().allMatch(Machine::isSound)
+        if (2 * world.coordinators.stream().filter(Machine::isSound).count() < world.coordinators.size()
+                || world.servers().stream().anyMatch(server -> server.delay > 0 || !server.cutFrom.isEmpty())
                 || world.liveWorkers().stream().anyMatch(worker -> worker.isHere() && worker.isStuck())) {
             return;
         }
