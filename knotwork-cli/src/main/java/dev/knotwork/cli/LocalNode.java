@@ -27,7 +27,7 @@ public record LocalNode(
 
     /** The node's process, if it is running. */
     public Optional<ProcessHandle> process() {
-        return Optional.ofNullable(pid).flatMap(ProcessHandle::of).filter(this::isMarked);
+        return Optional.ofNullable(pid).flatMap(ProcessHandle::of).filter(_ -> isMarked());
     }
 
     /** A flag on the node's command line, by which to know its process from a later one with the same id. */
@@ -43,13 +43,22 @@ public record LocalNode(
         return new LocalNode(name, role, pid, dir, log, address);
     }
 
+    /** Whether a signal has paused it, so that it will answer nothing until somebody resumes it. */
+    boolean isPaused() {
+        return process().isPresent() && kernelFile("status").contains("\nState:\tT");
+    }
+
     /** A zombie's command line is empty. ProcessHandle.info would cut a long one short. */
-    private boolean isMarked(ProcessHandle process) {
+    private boolean isMarked() {
+        return kernelFile("cmdline").contains('\0' + mark() + '\0');
+    }
+
+    /** Empty if the process has gone. */
+    private String kernelFile(String file) {
         try {
-            byte[] words = Files.readAllBytes(Path.of("/proc/" + process.pid() + "/cmdline"));
-            return new String(words, UTF_8).contains('\0' + mark() + '\0');
+            return new String(Files.readAllBytes(Path.of("/proc/" + pid, file)), UTF_8);
         } catch (IOException e) {
-            return false;
+            return "";
         }
     }
 }

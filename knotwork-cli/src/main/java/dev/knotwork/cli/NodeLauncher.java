@@ -69,7 +69,7 @@ final class NodeLauncher {
             Process child = children.get(node.name());
             node.process()
                     .or(() -> Optional.ofNullable(child).map(Process::toHandle))
-                    .ifPresent(kill ? ProcessHandle::destroyForcibly : ProcessHandle::destroy);
+                    .ifPresent(kill || node.isPaused() ? ProcessHandle::destroyForcibly : ProcessHandle::destroy);
         }
         return Polling.until(TO_STOP, () -> nodes.stream().noneMatch(this::isRunning));
     }

@@ -65,7 +65,7 @@ final class Readiness implements AutoCloseable {
 
     private String obstacleIn(Status status) {
         for (LocalNode node : cluster.nodes()) {
-            if (!hasJoined(node, status)) {
+            if (!hasJoined(node, status) && !node.isPaused()) {
                 return node.name() + " has not joined. " + endOfLog(node);
             }
         }

@@ -64,6 +64,12 @@ class CommandsTest {
                             .required("workers"))
                     .hasSize(2);
 
+            Command.start(Map.of(), "kill", "-STOP", before.getFirst().pid())
+                    .await()
+                    .output();
+            knotwork("up", "--dir", dir).output();
+            assertThat(cluster.nodes()).as("a paused node is left alone").startsWith(before.getFirst());
+
             knotwork("down", "--dir", dir).output();
 
             assertThat(cluster.nodes()).allMatch(node -> node.process().isEmpty());
