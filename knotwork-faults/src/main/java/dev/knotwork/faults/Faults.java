@@ -18,7 +18,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
@@ -57,9 +56,8 @@ public final class Faults implements Callable<Integer> {
             names = "--faults",
             paramLabel = "NAME",
             split = ",",
-            description =
-                    "Any of: ${COMPLETION-CANDIDATES}. Default: all but old-disk-trimmed, which writes about 20 GB.")
-    List<Fault> faults = new ArrayList<>(EnumSet.complementOf(EnumSet.of(Fault.OLD_DISK_TRIMMED)));
+            description = "Any of: ${COMPLETION-CANDIDATES}. Default: all.")
+    List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
 
     @Option(
             names = "--dir",

@@ -39,6 +39,14 @@ public final class Disks {
         Files.move(copy, Path.of(node.dir()));
     }
 
+    /** A coordinator knows a copy by the change time of its anchor files, so those are left as they are. */
+    static void rollBack(LocalNode node, Path copy) throws IOException, InterruptedException {
+        Nodes.run("find", node.dir(), "-type", "f", "!", "-name", "anchor", "-delete");
+        Nodes.run("find", copy.toString(), "-name", "anchor", "-delete");
+        Nodes.run("cp", "-a", copy + "/.", node.dir());
+        delete(copy);
+    }
+
     /** Flips a bit in some files of any kind, and returns which. */
     static List<String> corrupt(LocalNode node, Random random) throws IOException {
         return damage(node, random, (file, at) -> {

@@ -22,8 +22,10 @@ public enum Fault {
     LOSE_DISKS,
     /** A coordinator returns with an earlier copy of its folder. */
     OLD_DISK,
-    /** The same, after its peers have trimmed what it lacks from their logs. It writes about 20 GB. */
+    /** The same, after its peers have trimmed what it lacks from their logs. It writes about 4 GB. */
     OLD_DISK_TRIMMED,
+    /** An earlier state that a coordinator cannot tell from its latest, as from a snapshot of the whole device. */
+    ROLL_BACK_DISK,
     /** Bytes change in two coordinators' files. */
     CORRUPT_FILES,
     /** Two coordinators' files lose their ends. */

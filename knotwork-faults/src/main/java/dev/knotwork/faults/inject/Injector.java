@@ -71,7 +71,7 @@ public final class Injector {
                                 .toList(),
                         LOST);
             case LOSE_DISKS, CORRUPT_FILES, TEAR_FILES -> damage(fault, coordinators.subList(0, 2));
-            case OLD_DISK, OLD_DISK_TRIMMED -> turnBack(fault, leader, coordinators.getLast());
+            case OLD_DISK, OLD_DISK_TRIMMED, ROLL_BACK_DISK -> turnBack(fault, leader, coordinators.getLast());
             case KILL_ALL -> {
                 note(OUTAGE, fault, List.of());
                 nodes.end("KILL", nodes.all());
@@ -117,7 +117,11 @@ public final class Injector {
             fillUntilTrimmed(peer);
         }
         kill(fault, List.of(victim), Duration.ZERO);
-        Disks.restore(victim, copy);
+        if (fault == Fault.ROLL_BACK_DISK) {
+            Disks.rollBack(victim, copy);
+        } else {
+            Disks.restore(victim, copy);
+        }
     }
 
     private void fillUntilTrimmed(LocalNode peer) throws IOException {
