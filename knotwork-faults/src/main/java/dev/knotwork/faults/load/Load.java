@@ -34,10 +34,10 @@ public final class Load implements AutoCloseable {
     private static final int CLIENTS = 3;
     private static final int CALLERS_PER_CLIENT = 6;
     private static final int PROBES = 4;
-    private static final int FLOODERS = 128;
+    private static final int FLOODERS = 1024;
 
     /** The overload goes on until this many calls have been refused, or for this long. */
-    private static final int FLOOD_REFUSALS = 10_000;
+    private static final int FLOOD_REFUSALS = 5000;
 
     private static final Duration FLOOD = Duration.ofSeconds(20);
     private static final Duration BETWEEN_FLOODS = Duration.ofSeconds(30);
@@ -141,7 +141,7 @@ public final class Load implements AutoCloseable {
             while (refusals.get() < FLOOD_REFUSALS && Instant.now().isBefore(end)) {
                 Optional<Client.Request> request = client.send(new Call(Kind.FLOOD, singles.incrementAndGet()));
                 request.ifPresentOrElse(accepted::add, refusals::incrementAndGet);
-                Thread.sleep(20);
+                Thread.sleep(200);
             }
             for (Client.Request request : accepted) {
                 request.await();

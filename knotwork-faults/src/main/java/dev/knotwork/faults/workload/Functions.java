@@ -21,7 +21,7 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 public final class Functions {
     private static final int HOLD_MILLIS = 300;
-    private static final int FLOOD_MILLIS = 20;
+    private static final int FLOOD_MILLIS = 40;
     private static final int LARGE_LONGS = 80_000;
     private static final int BALLAST_LONGS = 1 << 19;
     private static final int TREE_DEPTH = 6;
