@@ -95,7 +95,9 @@ final class Faults {
         String what = kind + " " + victims + (kind == Kind.CUT ? " from " + other : "");
         boolean ofServers = kind == Kind.ELECTION || kind == Kind.CUT || !world.workerMachines.containsAll(victims);
         announce(what, ofServers);
-        List<Runnable> mends = victims.stream().map(victim -> strike(kind, victim, side, other)).toList();
+        List<Runnable> mends = victims.stream()
+                .map(victim -> strike(kind, victim, side, other))
+                .toList();
         return () -> {
             announce("End of " + what, ofServers);
             mends.forEach(Runnable::run);

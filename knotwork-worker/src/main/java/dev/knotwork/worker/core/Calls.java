@@ -49,10 +49,21 @@ final class Calls {
     /** Attaches a request to its call, and claims the call if it is new. */
     void open(Request request) {
         Call call = attach(request);
+        if (call == null && request.frame.task() != null) {
+            call = returnedLoan(request.call);
+        }
         if (call != null) {
             call.become(State.ASKED, call.run);
             outbox.claim(call);
         }
+    }
+
+    /**
+     * The call, if this worker lent it. It has now come back as a task, so no thief has it. A suspect is left to fall
+     * due, or it would go round and round while its trial process is busy.
+     */
+    private static @Nullable Call returnedLoan(@Nullable Call call) {
+        return call != null && call.state == State.LENT && !call.suspect ? call : null;
     }
 
     /** Attaches a request to its call, and returns the call as a task for another worker if it is new. */
@@ -150,7 +161,7 @@ final class Calls {
                 start(call);
             }
             case KeyMessage.Wait _ when asked -> call.become(State.WAITING, call.run);
-            case KeyMessage.Failed failed when !ours -> end(call, new Outcome(call.key(), failed.failure()));
+            case KeyMessage.Failed failed when !ours -> release(call, new Outcome(call.key(), failed.failure()));
             default -> {}
         }
         return true;
@@ -221,7 +232,7 @@ final class Calls {
             } else if (call.waiters != null) {
                 start(call);
             } else {
-                release(call);
+                release(call, Outcome.ABANDONED);
             }
         }
         close(frame);
@@ -256,16 +267,16 @@ final class Calls {
             return;
         }
         if (call.frame == null) {
-            release(call);
+            release(call, Outcome.ABANDONED);
         } else {
             call.frame.closed = true;
             closing.add(call.frame);
         }
     }
 
-    private void release(Call call) {
+    private void release(Call call, Outcome outcome) {
         outbox.send(new KeyMessage.Release(call.key(), false), call.run);
-        end(call, Outcome.ABANDONED);
+        end(call, outcome);
     }
 
     private void end(Call call, Outcome outcome) {

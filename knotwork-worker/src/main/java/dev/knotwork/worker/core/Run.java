@@ -98,6 +98,10 @@ final class Run {
         plenty = (dealing || backlog.queued > 0) && width(backlog.deepest()) >= window.size;
         if (load.ready() + load.running() + asking + committing == 0 && expected == load.blocked()) {
             backlog.deepestFirst(this::unblock);
+            if (asking == 0 && !tasks.isEmpty() && engine.quarantine().isHere()) {
+                // Nobody else may run a suspect, and the frames that fill the budget may be waiting for it.
+                start(tasks.remove());
+            }
         }
     }
 
@@ -177,10 +181,22 @@ final class Run {
         return tasks.size() + backlog.queued + (withUntouched ? backlog.untouched : 0) + load.unstarted();
     }
 
+    /**
+     * How many of those it keeps for itself. A trial process holds on to its tasks and claims unless it is stuck, since
+     * a thief would only hand a suspect to a trial process again, and perhaps to this one.
+     */
+    long withheld() {
+        return lendsClaims() ? 0 : (long) tasks.size() + load.unstarted();
+    }
+
+    private boolean lendsClaims() {
+        return !engine.quarantine().isHere() || engine.isStuck();
+    }
+
     /** Gives away up to so many calls: first those with the most work beneath them, and last those it has claimed. */
     List<Task> give(int count) {
         Gift gift = new Gift(count);
-        while (gift.hasRoom() && !tasks.isEmpty()) {
+        while (lendsClaims() && gift.hasRoom() && !tasks.isEmpty()) {
             gift.add(tasks.removeLast());
         }
         backlog.shallowestFirst(group -> {
@@ -193,7 +209,7 @@ final class Run {
             }
             return gift.hasRoom();
         });
-        for (Frame frame; gift.hasRoom() && (frame = lane.takeBack()) != null; ) {
+        for (Frame frame; lendsClaims() && gift.hasRoom() && (frame = lane.takeBack()) != null; ) {
             gift.add(calls.lend(frame));
         }
         return gift.tasks;

@@ -106,7 +106,7 @@ final class Trader {
 
     private int spare(boolean withUntouched) {
         long keep = engine.isStuck() ? 0 : run.window.keep + engine.idleSlots();
-        return Math.clamp(run.unstarted(withUntouched) - keep, 0, Integer.MAX_VALUE / 4096);
+        return Math.clamp(run.unstarted(withUntouched) - Math.max(keep, run.withheld()), 0, Integer.MAX_VALUE / 4096);
     }
 
     private static int magnitude(int count) {

@@ -1,0 +1,88 @@
+package dev.knotwork.sim;
+
+import static dev.knotwork.sim.Clock.MILLIS;
+import static dev.knotwork.sim.Clock.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.WorkMessage;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Hazards in a worker's scheduler, each forced by a hub that the test plays. */
+class WorkerHazardTest {
+    private static final String WORKER = "worker-0";
+    private static final String TRIAL = "worker-0-trial";
+
+    private static Message granted(long id, boolean suspect) {
+        return new KeyMessage.Granted(Program.keyOf(id), suspect);
+    }
+
+    private static List<Task> given(List<Message> messages) {
+        return messages.stream()
+                .flatMap(
+                        message -> message instanceof WorkMessage.Tasks tasks ? tasks.tasks().stream() : Stream.empty())
+                .toList();
+    }
+
+    @Test
+    void aLentCallThatComesBackIsClaimedAtOnce() {
+        Puppet hub = new Puppet(Programs.tree(1000, 1, MILLIS));
+        hub.tell(WORKER, Puppet.task(0));
+        hub.tell(WORKER, granted(0, false));
+        long lent = Program.idOf(given(hub.tell(WORKER, new WorkMessage.Give(Puppet.RUN, 1)))
+                .getFirst()
+                .arguments());
+        Message[] heldElsewhere = LongStream.rangeClosed(1, 1000)
+                .mapToObj(id -> new KeyMessage.Wait(Program.keyOf(id)))
+                .toArray(Message[]::new);
+        for (int round = 0; round < 20; round++) {
+            hub.tell(WORKER, heldElsewhere);
+        }
+
+        assertThat(hub.tell(WORKER, Puppet.task(lent))).contains(new KeyMessage.Claim(Program.keyOf(lent)));
+    }
+
+    @Test
+    void aFailureIsAnsweredWithReleaseInCaseAClaimHasCrossedIt() {
+        Puppet hub = new Puppet(Programs.chain(0, MILLIS));
+        hub.tell(WORKER, Puppet.task(0));
+
+        assertThat(hub.tell(WORKER, new KeyMessage.Failed(Program.keyOf(0), Sum.FLAKE)))
+                .contains(new KeyMessage.Release(Program.keyOf(0), false));
+    }
+
+    @Test
+    void aTrialProcessWithNoMemoryLeftStillTakesASuspect() {
+        Puppet hub = new Puppet(Shape.of(1).withBudget(64 << 10), Programs.chain(1000, MILLIS));
+        hub.tell(WORKER, Puppet.task(0));
+        hub.tell(WORKER, granted(0, true));
+        hub.world.clock.pass(SECONDS);
+        LongStream.range(0, 40).forEach(id -> hub.tell(TRIAL, granted(id, false)));
+        hub.tell(TRIAL, new KeyMessage.Wait(Program.keyOf(40)));
+
+        hub.tell(WORKER, Puppet.task(500));
+        List<Message> sent = hub.tell(TRIAL);
+        hub.tell(WORKER, granted(500, true));
+
+        assertThat(sent).contains(new KeyMessage.Claim(Program.keyOf(500)));
+    }
+
+    @Test
+    void aTrialProcessDoesNotLendItsSuspectsBack() {
+        Puppet hub = new Puppet(Programs.chain(0, 10 * MILLIS));
+        for (long id = 0; id < 50; id++) {
+            hub.tell(WORKER, Puppet.task(id));
+            hub.tell(WORKER, granted(id, true));
+        }
+        Message[] grants =
+                LongStream.range(0, 50).mapToObj(id -> granted(id, true)).toArray(Message[]::new);
+        hub.tell(TRIAL, grants);
+
+        assertThat(given(hub.tell(TRIAL, new WorkMessage.Give(Puppet.RUN, 50)))).isEmpty();
+    }
+}
