@@ -37,6 +37,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             UpCommand.class,
             DownCommand.class,
             StatusCommand.class,
+            ForgetCommand.class,
             CoordinatorCommand.class,
             HubCommand.class,
             WorkerCommand.class,

@@ -45,15 +45,20 @@ abstract class NodeCommand implements Callable<Integer> {
             System.setIn(InputStream.nullInputStream());
             Thread.ofPlatform().name("parent").daemon().start(() -> haltAtEndOf(parent));
         }
+        Credentials credentials = nodeCredentials();
+        Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "stop"));
+        start(credentials);
+        new CountDownLatch(1).await();
+        return 0;
+    }
+
+    static Credentials nodeCredentials() {
         Credentials credentials = Credentials.find();
         if (!credentials.isNode()) {
             throw new KnotworkException(credentials.path() + " holds a client's credentials. Set "
                     + Credentials.VARIABLE + " to the node folder that `knotwork credentials` made.");
         }
-        Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "stop"));
-        start(credentials);
-        new CountDownLatch(1).await();
-        return 0;
+        return credentials;
     }
 
     final String nameOr(String usual) {

@@ -20,8 +20,12 @@ final class Replies {
     }
 
     static <T> T ask(Session session, Class<T> type, String verb, String... arguments) {
+        return read(session.query(verb, arguments), type);
+    }
+
+    static <T> T read(String reply, Class<T> type) {
         try {
-            return JSON.readValue(session.query(verb, arguments), type);
+            return JSON.readValue(reply, type);
         } catch (JsonProcessingException e) {
             throw new KnotworkException("Cannot read the cluster's reply. Does it run this version of Knotwork?", e);
         }

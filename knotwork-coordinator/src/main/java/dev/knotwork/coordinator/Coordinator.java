@@ -1,5 +1,6 @@
 package dev.knotwork.coordinator;
 
+import java.util.concurrent.ConcurrentHashMap;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.coordinator.control.Control;
 import dev.knotwork.coordinator.control.ControlConfig;
@@ -38,6 +39,7 @@ public final class Coordinator implements AutoCloseable {
     private final FileStore disk;
     private final Map<Integer, SocketLoop> loops = new HashMap<>();
     private final SequencedMap<String, Replica.Factory> groups = new LinkedHashMap<>();
+    private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
     private @Nullable Listener listener;
     private volatile @Nullable Replication replication;
 
@@ -82,6 +84,7 @@ public final class Coordinator implements AutoCloseable {
             addShard(shard);
         }
         addControl();
+        addLoop(Hello.OPERATOR, "operator", loop -> new Orders(loop, replicas));
         Map<Integer, SocketLoop> services = new HashMap<>(loops);
         services.put(Hello.HUB, hubLoop);
         listener = Listener.open(config.listen(), config.credentials(), services);
@@ -99,7 +102,11 @@ public final class Coordinator implements AutoCloseable {
         long storeBytes = Math.clamp(heapBytes / 16, 32L << 20, 256L << 20);
         addLoop(number, name, loop -> {
             Shard shard = new Shard(loop, number, this::status, InstantSource.system());
-            groups.put(name, (dir, group) -> new ShardReplica(ResultStore.open(dir, storeBytes), group, loop, shard));
+            groups.put(name, (dir, group) -> {
+                ShardReplica replica = new ShardReplica(ResultStore.open(dir, storeBytes), group, loop, shard);
+                replicas.put(number, replica);
+                return replica;
+            });
             return shard;
         });
     }

@@ -1,5 +1,6 @@
 package dev.knotwork.coordinator;
 
+import dev.knotwork.store.Forget;
 import dev.knotwork.coordinator.shard.Results;
 import dev.knotwork.coordinator.shard.Shard;
 import dev.knotwork.protocol.Loop;
@@ -23,6 +24,7 @@ import org.slf4j.LoggerFactory;
 final class ShardReplica implements Replica, Results {
     private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
     private static final long SCRUB_BYTES_PER_SECOND = 10 << 20;
+    private static final long FORGET_STEP_BYTES = 256 << 20;
 
     private final ResultStore store;
     private final Group group;
@@ -30,6 +32,7 @@ final class ShardReplica implements Replica, Results {
     private final Shard shard;
     private final AtomicLong losses = new AtomicLong();
     private final CountDownLatch closed = new CountDownLatch(1);
+    private volatile boolean leading;
 
     ShardReplica(ResultStore store, Group group, Loop loop, Shard shard) {
         this.store = store;
@@ -81,6 +84,11 @@ final class ShardReplica implements Replica, Results {
     }
 
     @Override
+    public boolean wantsCheckpoint() {
+        return store.wantsCheckpoint();
+    }
+
+    @Override
     public List<Part> checkpoint(long index) throws IOException {
         return store.checkpoint(index).stream()
                 .map(part -> new Part(part.file(), part.length()))
@@ -89,11 +97,13 @@ final class ShardReplica implements Replica, Results {
 
     @Override
     public void leading(long term) {
+        leading = true;
         loop.execute(() -> shard.lead(term, group, this));
     }
 
     @Override
     public void following() {
+        leading = false;
         loop.execute(shard::follow);
     }
 
@@ -101,6 +111,20 @@ final class ShardReplica implements Replica, Results {
     public void close() throws IOException {
         closed.countDown();
         store.close();
+    }
+
+    boolean isLeading() {
+        return leading;
+    }
+
+    /** Takes one step of forgetting, and blocks until it is applied here. Content stays, since anyone may name it. */
+    Forget.Step forget(long beforeMillis) throws IOException {
+        return Forget.step(
+                store,
+                entry -> group.append(entry).join(),
+                beforeMillis,
+                FORGET_STEP_BYTES,
+                (key, value) -> key.equals(Key.ofContent(value)));
     }
 
     /** Finds damage to results that nobody reads, while the other members still have them. */

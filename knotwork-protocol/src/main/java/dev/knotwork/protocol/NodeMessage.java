@@ -78,4 +78,7 @@ public sealed interface NodeMessage extends Message {
 
     /** The answer to a Query: JSON, or the reason that it failed. */
     record Reply(long id, boolean ok, String text) implements NodeMessage {}
+
+    /** Up, a worker's last word: it was told to stop, so no call that it still holds is to blame. */
+    record Leaving() implements NodeMessage {}
 }

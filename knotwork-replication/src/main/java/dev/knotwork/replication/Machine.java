@@ -155,6 +155,7 @@ final class Machine extends BaseStateMachine {
 
     private boolean isCheckpointDue(long index) {
         return bytesSinceCheckpoint >= context.settings().checkpointBytes()
+                || replica.wantsCheckpoint()
                 || index - folder.checkpoint().getIndex() >= Settings.KEPT_ENTRIES / 4;
     }
 

@@ -31,6 +31,11 @@ public interface Replica extends AutoCloseable {
      */
     List<Part> checkpoint(long index) throws IOException;
 
+    /** Whether to take a checkpoint at once, since that would free disk. It is asked after each {@link #apply}. */
+    default boolean wantsCheckpoint() {
+        return false;
+    }
+
     /** The first bytes of a file in the folder. They do not change while the file exists. */
     record Part(Path file, long length) {}
 

@@ -23,7 +23,7 @@ record Frame(Kind kind, int count, long time, ByteBuffer body, int bodyChecksum)
     enum Kind {
         /** The body is {@link Records}. Only this kind reaches the log. */
         RESULTS,
-        /** The body is keys, whose results must outlive a FORGET of the same time. */
+        /** The body is keys, whose results must outlive a FORGET of the same time, as must all later ones. */
         KEEP,
         /** Drops the results from before the time. There is no body. */
         FORGET

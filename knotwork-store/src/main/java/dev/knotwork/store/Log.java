@@ -69,6 +69,11 @@ final class Log implements Closeable {
         return clock;
     }
 
+    /** No later batch is dated before this time. */
+    void raiseClock(long time) {
+        clock = Math.max(clock, time);
+    }
+
     List<Segment.Info> infos() {
         return segments.stream().map(Segment::info).toList();
     }
@@ -81,7 +86,7 @@ final class Log implements Closeable {
             add(Segment.create(folder, end));
         }
         // A new leader's clock may be behind the last one's.
-        clock = Math.max(clock, frame.time());
+        raiseClock(frame.time());
         Frame stamped = frame.withTime(clock);
         segments.getLast().append(stamped);
         tail.append(stamped.header(end));
@@ -127,7 +132,7 @@ final class Log implements Closeable {
     }
 
     /** Reads from the first segment that has a batch of this time or later. */
-    LogReader readerNear(long time) {
+    private LogReader readerNear(long time) {
         long last = end;
         return reader(infos().stream()
                 .filter(info -> info.newest() >= time)

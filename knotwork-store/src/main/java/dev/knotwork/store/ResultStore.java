@@ -23,9 +23,12 @@ public final class ResultStore implements Closeable {
     public record Part(Path file, long length) {}
 
     /** Receives the results of a {@link #scan}. */
-    public interface Visitor {
-        /** @param savedMillis the time by which {@link Forget} judges the result */
-        void visit(Key key, byte[] value, long savedMillis) throws IOException;
+    interface Visitor {
+        /**
+         * @param savedMillis the time by which {@link Forget} judges the result
+         * @return whether to go on
+         */
+        boolean visit(Key key, byte[] value, long savedMillis);
     }
 
     private static final int KEPT_BATCH_BYTES = 1024 * 1024;
@@ -41,6 +44,7 @@ public final class ResultStore implements Closeable {
     private final long openedAt;
     private long applied;
     private long syncRequestedAt;
+    private volatile boolean forgotten;
     private volatile @Nullable Throwable failure;
 
     private ResultStore(Folder folder, Limits limits, Manifest manifest) {
@@ -149,6 +153,7 @@ public final class ResultStore implements Closeable {
 
     /** Copies results to the log's end, out of reach of the coming cut. */
     private List<Key> keep(List<Key> keys, long before) throws IOException {
+        log.raiseClock(before);
         long cut = log.firstSince(before);
         Batch copies = new Batch();
         for (Key key : keys) {
@@ -166,6 +171,7 @@ public final class ResultStore implements Closeable {
 
     private List<Key> forget(long before) throws IOException {
         log.forgetBefore(before);
+        forgotten = true;
         merging.request();
         syncing.request();
         return List.of();
@@ -208,21 +214,29 @@ public final class ResultStore implements Closeable {
             List<Run.Info> runs = index.runs().stream().map(Run::info).toList();
             List<Part> parts = folder.commit(new Manifest(
                     entryIndex, log.end(), log.clock(), index.indexedTo(), merger.nextRunId(), log.infos(), runs));
+            forgotten = false;
             merging.request();
             return parts;
         });
     }
 
-    /** Visits the results saved at or after a time, oldest first, up to the last that was applied before this call. */
-    public void scan(long sinceMillis, Visitor visitor) throws IOException {
-        try (LogReader reader = log.readerNear(sinceMillis)) {
+    /** Visits the results, oldest first, up to the last that was applied before this call. */
+    void scan(Visitor visitor) throws IOException {
+        try (LogReader reader = log.reader(log.floor())) {
             for (Frame batch = reader.next(); batch != null; batch = reader.next()) {
                 ByteBuffer body = batch.body();
-                for (int at = 0; batch.time() >= sinceMillis && at < body.limit(); at += Records.size(body, at)) {
-                    visitor.visit(Records.key(body, at), Records.value(body, at), batch.time());
+                for (int at = 0; at < body.limit(); at += Records.size(body, at)) {
+                    if (!visitor.visit(Records.key(body, at), Records.value(body, at), batch.time())) {
+                        return;
+                    }
                 }
             }
         }
+    }
+
+    /** Whether files of forgotten results wait for a checkpoint to free them. */
+    public boolean wantsCheckpoint() {
+        return forgotten;
     }
 
     /** Reads and checks everything on disk, no faster than this. It takes long, so give it a thread of its own. */

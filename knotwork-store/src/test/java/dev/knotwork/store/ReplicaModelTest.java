@@ -113,9 +113,9 @@ class ReplicaModelTest {
         Set<Key> keep = new LinkedHashSet<>();
         random.ints(random.nextInt(600), 0, KEYS).forEach(number -> keep.add(key(number)));
         for (Key key : keep) {
+            clock = Math.max(clock, before);
             Saved saved = model.get(key);
             if (saved != null && saved.time < before) {
-                clock = Math.max(clock, before);
                 model.put(key, new Saved(saved.value, clock));
             }
         }
@@ -125,12 +125,8 @@ class ReplicaModelTest {
 
     private void compare(ResultStore store) throws IOException {
         Map<Key, Saved> scanned = new HashMap<>();
-        store.scan(0, (key, value, time) -> scanned.put(key, new Saved(ByteBuffer.wrap(value), time)));
+        store.scan((key, value, time) -> scanned.put(key, new Saved(ByteBuffer.wrap(value), time)) == null);
         assertThat(scanned).isEqualTo(model);
-        store.scan(clock - 100, (key, value, time) -> scanned.remove(key));
-        assertThat(scanned).hasSize((int) model.values().stream()
-                .filter(saved -> saved.time < clock - 100)
-                .count());
         assertThat(store.count()).isEqualTo(model.size());
         store.prefetch(LongStream.range(0, KEYS).mapToObj(Samples::key).toList());
         for (int number = 0; number < KEYS; number++) {

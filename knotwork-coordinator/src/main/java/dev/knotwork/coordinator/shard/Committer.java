@@ -117,18 +117,18 @@ final class Committer {
             // Nearly always no value lost, and then these are the stored ones without reading them back.
             boolean allWon = results.losses() == losses;
             commits.stream()
-                    .map(commit -> new Saved(commit.key(), allWon ? commit.value() : winner(commit.key())))
+                    .<Saved>mapMulti((commit, saved) -> {
+                        byte[] value = allWon ? commit.value() : results.get(commit.key());
+                        if (value != null) {
+                            saved.accept(new Saved(commit.key(), value));
+                        } else {
+                            // It lost to a value that has since been forgotten.
+                            add(commit, 0);
+                        }
+                    })
                     .gather(Gatherers.windowFixed(Endpoint.LOOK_AHEAD))
                     .forEach(onSaved);
         });
-    }
-
-    private byte[] winner(Key key) {
-        byte[] value = results.get(key);
-        if (value == null) {
-            throw new UncheckedIOException(new IOException("the result " + key + " was applied, but is not there"));
-        }
-        return value;
     }
 
     private static int size(Commit commit) {
