@@ -8,11 +8,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 
 /**
  * {@code knotwork run knotwork-bench.jar CORES [SHAPE...]} runs each shape on a new seed, checks its answer, and prints
  * a JSON line. A shape's bound is the greater of its longest chain and its work over the cores. Sizes grow with CORES,
- * so that each bound is about ten seconds.
+ * so that each bound is about ten seconds. The benchmarks of {@link WorkingDay} run only when they are named.
  */
 public final class Bench {
     private Bench() {}
@@ -50,9 +51,15 @@ public final class Bench {
         boolean allCorrect = true;
         try (Cluster cluster = Cluster.connect(Objects.requireNonNull(System.getenv("KNOTWORK_CLUSTER")))) {
             Map<String, LongFunction<Trial>> shapes = shapes(cores, cluster);
+            Map<String, Supplier<String>> day = WorkingDay.benchmarks(cores);
             for (String name : args.length > 1 ? List.of(args).subList(1, args.length) : shapes.keySet()) {
-                LongFunction<Trial> shape =
-                        Objects.requireNonNull(shapes.get(name), () -> "Pick from " + shapes.keySet());
+                if (day.containsKey(name)) {
+                    System.out.println(
+                            "{\"shape\":\"" + name + "\"," + day.get(name).get() + "}");
+                    continue;
+                }
+                LongFunction<Trial> shape = Objects.requireNonNull(
+                        shapes.get(name), () -> "Pick from " + shapes.keySet() + " and " + day.keySet());
                 allCorrect &= time(name, shape.apply(ThreadLocalRandom.current().nextLong()), cores, secondsPerMicro);
             }
         }
