@@ -3,7 +3,6 @@ package dev.knotwork.cli;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.coordinator.Coordinator;
 import dev.knotwork.coordinator.CoordinatorConfig;
-import dev.knotwork.hub.Hub;
 import dev.knotwork.hub.HubConfig;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.net.SocketLoop;
@@ -40,7 +39,7 @@ final class CoordinatorCommand extends NodeCommand {
         }
         String name = nameOr("coordinator-" + (all.indexOf(address) + 1));
         HubConfig hub = new HubConfig(name, address, all, false);
-        SocketLoop hubLoop = keep(SocketLoop.start("hub", credentials, loop -> new Hub(loop, hub)));
+        SocketLoop hubLoop = startHub(hub, credentials);
         keep(Coordinator.start(new CoordinatorConfig(name, place.listen(), address, all, dir, credentials), hubLoop));
         LOG.info("{} listens on {}, with its data in {}", name, place.listen(), dir);
     }

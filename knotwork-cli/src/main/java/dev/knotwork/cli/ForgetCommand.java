@@ -64,7 +64,8 @@ final class ForgetCommand implements Callable<Integer> {
         for (Status.Shard shard : status.shards()) {
             do {
                 steps.add(step(shard.number()));
-                out.println("Shard " + shard.number() + ": " + Units.count(steps.getLast().results()) + " results");
+                out.println("Shard " + shard.number() + ": "
+                        + Units.count(steps.getLast().results()) + " results");
                 out.flush();
             } while (!steps.getLast().last());
         }
@@ -78,7 +79,8 @@ final class ForgetCommand implements Callable<Integer> {
 
     /** Asks each coordinator in turn, until the one that leads the shard has taken a step. */
     private Forgotten step(int shard) throws InterruptedException {
-        long before = steps.isEmpty() ? Instant.now().toEpochMilli() : steps.getLast().beforeMillis();
+        long before =
+                steps.isEmpty() ? Instant.now().toEpochMilli() : steps.getLast().beforeMillis();
         List<String> arguments = List.of("" + shard, "" + age.toMillis(), "" + before);
         Map<Address, String> refusals = new LinkedHashMap<>();
         for (long start = System.nanoTime(); System.nanoTime() - start < PATIENCE.toNanos(); Thread.sleep(PAUSE)) {

@@ -1,6 +1,5 @@
 package dev.knotwork.cli;
 
-import dev.knotwork.hub.Hub;
 import dev.knotwork.hub.HubConfig;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.net.Listener;
@@ -26,7 +25,7 @@ final class HubCommand extends NodeCommand {
     void start(Credentials credentials) throws IOException {
         Address address = place.advertised();
         HubConfig config = new HubConfig(nameOr("hub@" + address), address, cluster.required(), true);
-        SocketLoop loop = keep(SocketLoop.start("hub", credentials, own -> new Hub(own, config)));
+        SocketLoop loop = startHub(config, credentials);
         keep(Listener.open(place.listen(), credentials, Map.of(Hello.HUB, loop)));
         LOG.info("{} listens on {}", config.name(), place.listen());
     }

@@ -1,13 +1,17 @@
 package dev.knotwork.cli;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.hub.Hub;
+import dev.knotwork.hub.HubConfig;
 import dev.knotwork.net.Credentials;
+import dev.knotwork.net.SocketLoop;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -72,6 +76,17 @@ abstract class NodeCommand implements Callable<Integer> {
     final synchronized <T extends AutoCloseable> T keep(T part) {
         parts.push(part);
         return part;
+    }
+
+    /** Starts a hub, which sends its workers on when the process is asked to stop. */
+    final SocketLoop startHub(HubConfig config, Credentials credentials) {
+        CompletableFuture<Hub> hub = new CompletableFuture<>();
+        SocketLoop loop = keep(SocketLoop.start("hub", credentials, own -> {
+            hub.complete(new Hub(own, config));
+            return hub.join();
+        }));
+        keep(() -> loop.execute(hub.join()::leave));
+        return loop;
     }
 
     private synchronized void stop() {

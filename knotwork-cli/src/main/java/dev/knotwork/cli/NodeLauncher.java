@@ -16,7 +16,8 @@ import java.util.Optional;
 
 /** Starts and stops the processes of a local cluster. */
 final class NodeLauncher {
-    private static final Duration TO_STOP = Duration.ofSeconds(15);
+    private static final Duration TO_DRAIN = Duration.ofSeconds(10);
+    private static final Duration TO_STOP = TO_DRAIN.plusSeconds(5);
 
     private final Machine machine;
     private final boolean temporary;
@@ -92,7 +93,7 @@ final class NodeLauncher {
                 switch (node.role()) {
                     case COORDINATOR -> List.of("--listen=" + node.address(), "--dir=" + node.dir());
                     case HUB -> List.of("--listen=" + node.address());
-                    case WORKER -> List.of("--slots=" + cluster.slots());
+                    case WORKER -> List.of("--slots=" + cluster.slots(), "--drain=" + TO_DRAIN.toSeconds() + "s");
                 });
         if (temporary) {
             arguments.add("--exit-with-parent");

@@ -11,8 +11,11 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -25,6 +28,13 @@ final class WorkerCommand extends NodeCommand {
     @Option(names = "--slots", paramLabel = "K", description = "Calls to run at once. Default: the machine's cores.")
     int slots = Runtime.getRuntime().availableProcessors();
 
+    @Option(
+            names = "--drain",
+            paramLabel = "TIME",
+            converter = Span.class,
+            description = "How long it may take to finish its calls when told to stop, such as 5m. Default: 30s.")
+    Duration drain = Duration.ofSeconds(30);
+
     @Override
     void start(Credentials credentials) throws IOException {
         ClusterShape.requireRange("--slots", slots, 1, ClusterShape.MAX_SLOTS);
@@ -32,8 +42,24 @@ final class WorkerCommand extends NodeCommand {
         String host = Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
         String name = nameOr(host + "-" + ProcessHandle.current().pid());
         WorkerConfig config = new WorkerConfig(name, addresses, slots, ownCommand(name, addresses));
-        keep(SocketLoop.start("worker", credentials, loop -> new Worker(loop, config)));
+        CompletableFuture<Worker> worker = new CompletableFuture<>();
+        SocketLoop loop = keep(SocketLoop.start("worker", credentials, own -> {
+            worker.complete(new Worker(own, config));
+            return worker.join();
+        }));
+        keep(() -> drain(worker.join(), loop));
         LOG.info("{} has {} slots, and works for {}", name, slots, addresses);
+    }
+
+    private void drain(Worker worker, SocketLoop loop) throws InterruptedException {
+        // A call can end the JVM too, by reflection or from a library. That is a crash, and must leave it suspect.
+        if (Thread.getAllStackTraces().keySet().stream()
+                .anyMatch(thread -> thread.getName().matches("SIG\\w+ handler"))) {
+            LOG.info("Finishing its calls, for at most {} s", drain.toSeconds());
+            CountDownLatch left = new CountDownLatch(1);
+            loop.execute(() -> worker.drain(drain, left::countDown));
+            left.await();
+        }
     }
 
     /** Starts another worker like this one, with the heap and the cores that {@code up} may have given it. */

@@ -1,12 +1,12 @@
 package dev.knotwork.coordinator;
 
-import dev.knotwork.store.Forget;
 import dev.knotwork.coordinator.shard.Results;
 import dev.knotwork.coordinator.shard.Shard;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.replication.Group;
 import dev.knotwork.replication.Replica;
 import dev.knotwork.store.CorruptStoreException;
+import dev.knotwork.store.Forget;
 import dev.knotwork.store.ResultStore;
 import dev.knotwork.values.Key;
 import java.io.IOException;

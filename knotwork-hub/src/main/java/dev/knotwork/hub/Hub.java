@@ -15,6 +15,7 @@ import dev.knotwork.protocol.NodeMessage.Directory;
 import dev.knotwork.protocol.NodeMessage.Following;
 import dev.knotwork.protocol.NodeMessage.HubReport;
 import dev.knotwork.protocol.NodeMessage.Leading;
+import dev.knotwork.protocol.NodeMessage.Leaving;
 import dev.knotwork.protocol.NodeMessage.Move;
 import dev.knotwork.protocol.NodeMessage.Poll;
 import dev.knotwork.protocol.NodeMessage.Polled;
@@ -83,6 +84,18 @@ public final class Hub implements Endpoint {
     /** How many keys are waited for here. */
     public int pendingKeys() {
         return claims.size();
+    }
+
+    /** Sends its workers to the other hubs, before it stops. They keep their calls. Call it on the loop's thread. */
+    public void leave() {
+        List<Address> others = new ArrayList<>(directory == null ? List.of() : directory.hubs());
+        others.remove(config.address());
+        for (Link worker : workers.staying()) {
+            workers.leaving(worker);
+            if (!others.isEmpty()) {
+                workers.dismiss(worker, nextOf(others));
+            }
+        }
     }
 
     @Override
@@ -180,6 +193,7 @@ public final class Hub implements Endpoint {
             }
             case Printed printed -> control.send(printed, Patience.LAZY);
             case Polled polled -> polls.polled(worker, polled.id());
+            case Leaving unused -> workers.leaving(worker);
             default -> {}
         }
     }

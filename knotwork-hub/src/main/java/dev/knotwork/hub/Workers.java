@@ -40,7 +40,7 @@ final class Workers {
             this.since = since;
         }
 
-        /** A worker without slots is another's child process, which tries suspect calls and takes no other work. */
+        /** A worker without slots is draining, or is another's child process, which only tries suspect calls. */
         boolean takesWork() {
             return !leaving && (report == null || report.slots() > 0);
         }
@@ -123,10 +123,15 @@ final class Workers {
     }
 
     void dismiss(Link link, Address hub) {
+        leaving(link);
+        link.send(new Move(hub), 0);
+    }
+
+    /** The close of its link will be no death. */
+    void leaving(Link link) {
         Member member = members.get(link);
         if (member != null) {
             member.leaving = true;
-            link.send(new Move(hub), 0);
         }
     }
 

@@ -43,7 +43,12 @@ public sealed interface NodeMessage extends Message {
             int liveCalls,
             long heapBytes,
             List<Usage> usage)
-            implements NodeMessage {}
+            implements NodeMessage {
+        /** The same from a worker that takes no more work. */
+        public Report withoutSlots() {
+            return new Report(worker, incarnation, 0, busyNanos, executions, liveCalls, heapBytes, usage);
+        }
+    }
 
     /** One worker's totals for one function in one run. */
     record Usage(long run, String function, long requests, long executions, long cpuNanos, long resultBytes) {}

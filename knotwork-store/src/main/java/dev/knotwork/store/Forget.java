@@ -1,13 +1,13 @@
 package dev.knotwork.store;
 
-import java.util.function.BiPredicate;
-import java.util.LinkedHashSet;
-import java.io.IOException;
 import dev.knotwork.values.Key;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -98,7 +98,9 @@ public final class Forget {
      */
     static List<byte[]> entries(long beforeMillis, Set<Key> keep) {
         List<byte[]> entries = new ArrayList<>();
-        keep.stream().gather(Gatherers.windowFixed(KEYS_PER_ENTRY)).forEachOrdered(keys -> entries.add(keepEntry(keys, beforeMillis)));
+        keep.stream()
+                .gather(Gatherers.windowFixed(KEYS_PER_ENTRY))
+                .forEachOrdered(keys -> entries.add(keepEntry(keys, beforeMillis)));
         entries.add(Frame.of(Frame.Kind.FORGET, 0, beforeMillis, ByteBuffer.allocate(0))
                 .toEntry());
         return entries;

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -90,6 +91,13 @@ public final class TestCluster implements AutoCloseable {
         List<ProcessHandle> processes = Stream.of(names).map(this::process).toList();
         processes.forEach(ProcessHandle::destroyForcibly);
         processes.forEach(process -> process.onExit().join());
+    }
+
+    /** Tells a node to stop, as {@code systemctl stop} does. The future completes when it has gone. */
+    public CompletableFuture<?> stop(String name) {
+        ProcessHandle process = process(name);
+        process.destroy();
+        return process.onExit();
     }
 
     public void killAll() throws IOException {

@@ -8,6 +8,7 @@ import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.Uplink;
 import dev.knotwork.values.Key;
 import dev.knotwork.worker.core.Scheduler;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -21,6 +22,11 @@ public final class Worker implements Endpoint {
                 loop, hello, config.cluster(), ThreadLocalRandom.current().nextLong());
         scheduler = new Scheduler(loop, uplink, made -> new SlotEngine(loop, uplink, made, config));
         Printing.capture();
+    }
+
+    /** See {@link Scheduler#drain}. Call it on the loop's thread. */
+    public void drain(Duration limit, Runnable then) {
+        scheduler.drain(limit.toNanos(), then);
     }
 
     @Override

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A worker's logic. The hub speaks to it as an {@link Endpoint}, and frames through the first four methods. */
 public final class Scheduler implements Endpoint {
@@ -31,6 +32,8 @@ public final class Scheduler implements Endpoint {
     private final Budget budget = new Budget();
     private Map<Long, Trader> runs = new LinkedHashMap<>();
     private long reportAt;
+    private @Nullable Drain drain;
+    private boolean left;
 
     /** Whether {@link Outbox#now} has been read in this turn. */
     private boolean inTurn;
@@ -85,6 +88,15 @@ public final class Scheduler implements Endpoint {
         if (trader != null) {
             trader.run.tasks.addAll(tasks.tasks());
         }
+    }
+
+    /**
+     * Takes no more work, gives up what it has not started, and leaves once the rest is saved or the time is up. It
+     * then runs an action, and is of no further use.
+     */
+    public void drain(long limitNanos, Runnable then) {
+        drain = new Drain(loop.now(), limitNanos, then);
+        report(false, 0);
     }
 
     @Override
@@ -175,12 +187,29 @@ public final class Scheduler implements Endpoint {
         long pause = reportAt - now;
         boolean anyBlocked = false;
         for (Trader trader : runs.values()) {
+            if (drain != null) {
+                trader.withdraw();
+            }
             pause = Math.min(pause, advance(trader));
             anyBlocked |= trader.run.load.blocked() > 0;
         }
         stalls.rescueLockHolders(anyBlocked);
         engine.dispatch();
+        if (drain != null && !left) {
+            pause = Math.min(pause, LEISURE_NANOS);
+            leaveIfDone(drain, now);
+        }
         return Math.min(now + pause, uplink.tick(now));
+    }
+
+    private void leaveIfDone(Drain drain, long now) {
+        boolean empty = runs.values().stream().allMatch(trader -> trader.run.isEmpty());
+        if (drain.isOver(now, uplink.isOpen(), empty)) {
+            left = true;
+            report(true, 0);
+            outbox.send(new NodeMessage.Leaving(), 0);
+            drain.then.run();
+        }
     }
 
     /** Gives one run its turn. Returns how long it can do without another. */
@@ -204,7 +233,11 @@ public final class Scheduler implements Endpoint {
 
     private void report(boolean everything, long patience) {
         if (uplink.isOpen()) {
-            engine.report(everything, calls.size(), message -> uplink.send(message, patience));
+            engine.report(everything, calls.size(), message -> {
+                uplink.send(
+                        drain != null && message instanceof NodeMessage.Report report ? report.withoutSlots() : message,
+                        patience);
+            });
         }
     }
 }

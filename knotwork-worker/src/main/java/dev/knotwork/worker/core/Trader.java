@@ -28,6 +28,9 @@ final class Trader {
     /** The last thief got nothing, so lambdas that have not been run may make no calls at all. */
     private boolean barren;
 
+    /** The worker is draining, so it wants nothing and keeps nothing. */
+    private boolean withdrawn;
+
     Trader(Run run, Engine engine, Outbox outbox) {
         this.run = run;
         this.engine = engine;
@@ -59,6 +62,15 @@ final class Trader {
         tell(0);
     }
 
+    /** Leaves the market as a taker, and hands back the tasks that have not started. */
+    void withdraw() {
+        withdrawn = true;
+        if (!run.tasks.isEmpty()) {
+            tell(0);
+            outbox.send(new WorkMessage.Tasks(run.id, run.give(Math.min(run.tasks.size(), MOST_WANTED))), 0);
+        }
+    }
+
     /** Tells the hub of any change that matters. Returns whether one is being held back. */
     boolean update() {
         barren &= run.backlog.queued == 0;
@@ -83,7 +95,7 @@ final class Trader {
     }
 
     private boolean isIdle() {
-        return inHand() < engine.idleSlots();
+        return !withdrawn && inHand() < engine.idleSlots();
     }
 
     private long inHand() {
@@ -96,7 +108,7 @@ final class Trader {
         boolean isShort = run.dealing
                 ? run.backlog.queued + run.backlog.untouched < run.window.size
                 : inHand() <= run.window.keep / 2 && (run.window.keep > 1 || run.load.running() == 0);
-        if (engine.quarantine().isHere() || !run.hasMemory() || stuckHere || !(isShort || isIdle())) {
+        if (engine.quarantine().isHere() || withdrawn || !run.hasMemory() || stuckHere || !(isShort || isIdle())) {
             return 0;
         }
         // Start small and double, so that the first worker to ask does not take a whole small run.
@@ -105,7 +117,7 @@ final class Trader {
     }
 
     private int spare(boolean withUntouched) {
-        long keep = engine.isStuck() ? 0 : run.window.keep + engine.idleSlots();
+        long keep = withdrawn || engine.isStuck() ? 0 : run.window.keep + engine.idleSlots();
         return Math.clamp(run.unstarted(withUntouched) - Math.max(keep, run.withheld()), 0, Integer.MAX_VALUE / 4096);
     }
 
