@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.net.SocketLoop;
 import dev.knotwork.protocol.Address;
+import dev.knotwork.worker.Restart;
 import dev.knotwork.worker.Worker;
 import dev.knotwork.worker.WorkerConfig;
 import java.io.IOException;
@@ -43,10 +44,14 @@ final class WorkerCommand extends NodeCommand {
         String name = nameOr(host + "-" + ProcessHandle.current().pid());
         WorkerConfig config = new WorkerConfig(name, addresses, slots, ownCommand(name, addresses));
         CompletableFuture<Worker> worker = new CompletableFuture<>();
-        SocketLoop loop = keep(SocketLoop.start("worker", credentials, own -> {
-            worker.complete(new Worker(own, config));
-            return worker.join();
-        }));
+        SocketLoop loop = keep(SocketLoop.start(
+                "worker",
+                credentials,
+                own -> {
+                    worker.complete(new Worker(own, config));
+                    return worker.join();
+                },
+                Restart::after));
         keep(() -> drain(worker.join(), loop));
         LOG.info("{} has {} slots, and works for {}", name, slots, addresses);
     }

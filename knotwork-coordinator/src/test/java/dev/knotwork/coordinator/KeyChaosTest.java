@@ -21,6 +21,7 @@ import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Poll;
 import dev.knotwork.protocol.NodeMessage.Polled;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.values.Key;
 import java.io.IOException;
 import java.util.HashMap;
@@ -59,7 +60,7 @@ class KeyChaosTest extends Scenario {
             if (last == null || last instanceof Watch) {
                 tell(random.nextInt(4) == 0 ? new Watch(key) : new Claim(key));
             } else if (!(last instanceof Commit) && random.nextInt(3) == 0) {
-                tell(new Release(key, random.nextBoolean()));
+                tell(new Release(key, random.nextBoolean() ? Suspicion.STRONG : Suspicion.NONE));
             }
         }
 
@@ -90,10 +91,10 @@ class KeyChaosTest extends Scenario {
                     seen.computeIfAbsent(saved.key(), unused -> new HashSet<>()).add(saved.value()[0]);
                     said.remove(saved.key());
                 }
-                case Granted granted when last == null -> tell(new Release(granted.key(), false));
+                case Granted granted when last == null -> tell(new Release(granted.key(), Suspicion.NONE));
                 case Granted granted when last instanceof Claim || last instanceof Watch -> compute(granted.key());
                 case Failed failed
-                when last instanceof Claim || last instanceof Watch -> tell(new Release(failed.key(), false));
+                when last instanceof Claim || last instanceof Watch -> tell(new Release(failed.key(), Suspicion.NONE));
                 default -> {}
             }
         }

@@ -19,6 +19,7 @@ import dev.knotwork.protocol.NodeMessage.Leading;
 import dev.knotwork.protocol.NodeMessage.Move;
 import dev.knotwork.protocol.RunMessage.Accepted;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Demand;
@@ -47,7 +48,7 @@ class KeyScenarioTest extends Scenario {
         stranger = worker(1);
         neighbour = worker(0);
         say(holder, new Claim(KEY));
-        assertThat(holder.take(KeyMessage.class)).containsExactly(new Granted(KEY, false));
+        assertThat(holder.take(KeyMessage.class)).containsExactly(new Granted(KEY, Suspicion.NONE));
     }
 
     @Test
@@ -68,7 +69,7 @@ class KeyScenarioTest extends Scenario {
     void aCallThatPassesBetweenThievesIsNotHot() throws IOException {
         for (Probe thief : List.of(neighbour, stranger, holder, neighbour)) {
             say(thief, new Claim(key(2)));
-            say(thief, new Release(key(2), false), new Watch(key(2)));
+            say(thief, new Release(key(2), Suspicion.NONE), new Watch(key(2)));
         }
         assertThat(query(Status.class, "status").hotKeys()).isEmpty();
     }
@@ -127,7 +128,7 @@ class KeyScenarioTest extends Scenario {
         say(neighbour, new Claim(KEY));
         holder.link.close();
         network.run(5);
-        assertThat(neighbour.take(Granted.class)).containsExactly(new Granted(KEY, true));
+        assertThat(neighbour.take(Granted.class)).containsExactly(new Granted(KEY, Suspicion.STRONG));
         assertThat(stranger.take(Granted.class)).isEmpty();
     }
 
@@ -137,7 +138,7 @@ class KeyScenarioTest extends Scenario {
         say(stranger, new Claim(KEY));
         holder.link.close();
         network.run(5);
-        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(KEY, true));
+        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(KEY, Suspicion.STRONG));
         say(stranger, new Commit(KEY, ONE));
         assertThat(neighbour.take(KeyMessage.class)).hasExactlyElementsOfTypes(Wait.class, Saved.class);
     }
@@ -147,10 +148,11 @@ class KeyScenarioTest extends Scenario {
         holder.link.close();
         network.run(60_000);
         say(stranger, new Claim(KEY));
-        say(stranger, new Release(KEY, false));
+        say(stranger, new Release(KEY, Suspicion.NONE));
         network.run(600_000);
         say(stranger, new Claim(KEY));
-        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(KEY, true), new Granted(KEY, false));
+        assertThat(stranger.take(Granted.class))
+                .containsExactly(new Granted(KEY, Suspicion.STRONG), new Granted(KEY, Suspicion.NONE));
     }
 
     @Test
@@ -158,7 +160,7 @@ class KeyScenarioTest extends Scenario {
         say(holder, new Watch(key(2)));
         say(neighbour, new Claim(key(2)));
         assertThat(holder.take(KeyMessage.class)).containsExactly(new Wait(key(2)));
-        assertThat(neighbour.take(KeyMessage.class)).containsExactly(new Granted(key(2), false));
+        assertThat(neighbour.take(KeyMessage.class)).containsExactly(new Granted(key(2), Suspicion.NONE));
     }
 
     @Test
@@ -170,7 +172,7 @@ class KeyScenarioTest extends Scenario {
         assertThat(stranger.take(KeyMessage.class)).hasExactlyElementsOfTypes(Wait.class, Failed.class);
         assertThat(holder.take(KeyMessage.class)).isEmpty();
         say(stranger, new Claim(KEY));
-        assertThat(stranger.take(KeyMessage.class)).containsExactly(new Granted(KEY, false));
+        assertThat(stranger.take(KeyMessage.class)).containsExactly(new Granted(KEY, Suspicion.NONE));
     }
 
     @Test
@@ -180,7 +182,7 @@ class KeyScenarioTest extends Scenario {
         network.after(MILLI / 4, () -> stranger.send(new Hold(KEY)));
         network.run(15);
         say(neighbour, new Claim(KEY));
-        assertThat(neighbour.take(KeyMessage.class)).containsExactly(new Granted(KEY, false));
+        assertThat(neighbour.take(KeyMessage.class)).containsExactly(new Granted(KEY, Suspicion.NONE));
     }
 
     @Test
@@ -198,7 +200,7 @@ class KeyScenarioTest extends Scenario {
         say(stranger, new Claim(key(2)));
         assertThat(stranger.take(Granted.class)).isEmpty();
         network.run(2000);
-        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(key(2), false));
+        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(key(2), Suspicion.NONE));
         say(holder, new Commit(KEY, ONE));
         assertThat(values(stranger)).containsExactly(1);
     }
@@ -221,7 +223,7 @@ class KeyScenarioTest extends Scenario {
         say(worker(1), new Hold(KEY));
         assertThat(stranger.take(Granted.class)).isEmpty();
         network.run(1000);
-        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(key(2), false));
+        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(key(2), Suspicion.NONE));
     }
 
     @Test
@@ -236,7 +238,7 @@ class KeyScenarioTest extends Scenario {
         say(worker(1), new Hold(key(2)));
         assertThat(neighbour.take(Granted.class)).isEmpty();
         network.run(1500);
-        assertThat(neighbour.take(Granted.class)).containsExactly(new Granted(key(3), false));
+        assertThat(neighbour.take(Granted.class)).containsExactly(new Granted(key(3), Suspicion.NONE));
     }
 
     @Test
@@ -270,7 +272,7 @@ class KeyScenarioTest extends Scenario {
         say(neighbour, new Claim(key(2)));
         assertThat(neighbour.take(KeyMessage.class)).containsExactly(new Wait(key(2)));
         network.run(2000);
-        assertThat(neighbour.take(KeyMessage.class)).containsExactly(new Granted(key(2), false));
+        assertThat(neighbour.take(KeyMessage.class)).containsExactly(new Granted(key(2), Suspicion.NONE));
         assertThat(values(holder)).hasSize(100);
     }
 
@@ -293,10 +295,10 @@ class KeyScenarioTest extends Scenario {
             say(client, message);
             assertThat(client.closed).as("after %s", message).isTrue();
         }
-        say(honest, new Release(KEY, true));
-        say(holder, new Release(KEY, false));
+        say(honest, new Release(KEY, Suspicion.STRONG));
+        say(holder, new Release(KEY, Suspicion.NONE));
         say(stranger, new Claim(KEY));
-        assertThat(stranger.take(KeyMessage.class)).containsExactly(new Granted(KEY, false));
+        assertThat(stranger.take(KeyMessage.class)).containsExactly(new Granted(KEY, Suspicion.NONE));
         assertThat(store().get(KEY)).isNull();
     }
 

@@ -25,6 +25,7 @@ import dev.knotwork.protocol.NodeMessage.Report;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.RunMessage.Printed;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.relay.Patience;
@@ -146,16 +147,17 @@ public final class Hub implements Endpoint {
         if (hello.service() != Hello.HUB) {
             upstream(hello).closed(link);
         } else if (hello.role() == Role.WORKER) {
-            boolean died = workers.closed(link);
-            if (died) {
+            Suspicion loss = workers.closed(
+                    link, directory == null ? 1 : directory.hubs().size(), loop.now());
+            if (loss != Suspicion.NONE) {
                 LOG.info("Lost worker {}: {}", hello.name(), reason);
             }
-            claims.closed(link, died, loop.now());
-            relays.closed(link);
+            claims.closed(link, loss, loop.now());
+            relays.closed(link, loss);
             polls.closed(link);
             reportSoon();
         } else {
-            claims.closed(link, false, loop.now());
+            claims.closed(link, Suspicion.NONE, loop.now());
             clients.closed(link);
         }
     }
@@ -188,7 +190,7 @@ public final class Hub implements Endpoint {
             case KeyMessage key -> claims.received(worker, key);
             case WorkMessage work -> relays.fromWorker(worker, work, loop.now());
             case Report report -> {
-                workers.reported(worker, report);
+                workers.reported(worker, report, loop.now());
                 control.send(report, Patience.LAZY);
             }
             case Printed printed -> control.send(printed, Patience.LAZY);

@@ -14,6 +14,7 @@ import dev.knotwork.protocol.KeyMessage.Saved;
 import dev.knotwork.protocol.KeyMessage.Wait;
 import dev.knotwork.protocol.KeyMessage.Watch;
 import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.relay.Claims;
 import dev.knotwork.protocol.relay.Patience;
 import dev.knotwork.protocol.relay.Pending;
@@ -83,11 +84,11 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         }
         Merged merged = get(message.key());
         switch (message) {
-            case Granted granted when merged == null -> sendUp(new Release(granted.key(), granted.suspect()), 0);
+            case Granted granted when merged == null -> sendUp(new Release(granted.key(), granted.suspicion()), 0);
             case Granted granted
             when merged != null -> {
                 merged.granted = true;
-                merged.suspect |= granted.suspect();
+                merged.suspicion = merged.suspicion.max(granted.suspicion());
                 settle(merged, 0);
                 answerAsker(merged);
             }
@@ -95,7 +96,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
             case Failed failed
             when merged != null -> {
                 if (deliver(merged, failed)) {
-                    sendUp(new Release(failed.key(), false), 0);
+                    sendUp(new Release(failed.key(), Suspicion.NONE), 0);
                 }
             }
             default -> {}
@@ -181,7 +182,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         Stance wanted =
                 merged.waiters() == 0 ? Stance.NONE : merged.find(Stance.CLAIM) == null ? Stance.WATCH : Stance.CLAIM;
         if (merged.granted || merged.told.isAbove(wanted)) {
-            sendUp(new Release(merged.key(), merged.suspect), patience);
+            sendUp(new Release(merged.key(), merged.suspicion), patience);
             merged.told = Stance.NONE;
             merged.granted = false;
         }

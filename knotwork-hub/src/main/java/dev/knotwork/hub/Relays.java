@@ -1,6 +1,7 @@
 package dev.knotwork.hub;
 
 import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Break;
@@ -36,8 +37,8 @@ final class Relays {
         }
     }
 
-    void closed(Link worker) {
-        relays.values().forEach(relay -> relay.closed(worker));
+    void closed(Link worker, Suspicion loss) {
+        relays.values().forEach(relay -> relay.closed(worker, loss));
     }
 
     void newLeader() {

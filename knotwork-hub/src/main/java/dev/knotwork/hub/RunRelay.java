@@ -1,6 +1,7 @@
 package dev.knotwork.hub;
 
 import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Demand;
@@ -106,8 +107,10 @@ final class RunRelay {
         due = 0;
     }
 
-    void closed(Link worker) {
-        sendUp(market.deal(market.closed(worker), null));
+    void closed(Link worker, Suspicion loss) {
+        List<Task> orphans =
+                market.closed(worker).stream().map(task -> task.after(loss)).toList();
+        sendUp(market.deal(orphans, null));
         due = 0;
     }
 

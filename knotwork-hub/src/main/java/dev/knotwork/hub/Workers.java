@@ -6,6 +6,7 @@ import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Move;
 import dev.knotwork.protocol.NodeMessage.Pace;
 import dev.knotwork.protocol.NodeMessage.Report;
+import dev.knotwork.protocol.Suspicion;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,12 +26,19 @@ final class Workers {
     /** A worker that comes back this soon could not reach the hub it was sent to, so it is not sent again. */
     private static final long SETTLE_NANOS = 15_000_000_000L;
 
+    /** A worker that has been silent this long was frozen or cut off. One that a call kills closes its link at once. */
+    private static final long FADED_NANOS = 3_000_000_000L;
+
+    /** With this many left, a cluster can risk a second worker on a call that may have killed one. */
+    private static final int AMPLE_WORKERS = 15;
+
     private final SequencedMap<Link, Member> members = new LinkedHashMap<>();
     private final Map<String, Long> movedAt = new HashMap<>();
     private long pace;
 
     private static final class Member {
         final long since;
+        long heardAt;
         boolean leaving;
 
         @Nullable
@@ -38,6 +46,7 @@ final class Workers {
 
         Member(long since) {
             this.since = since;
+            heardAt = since;
         }
 
         /** A worker without slots is draining, or is another's child process, which only tries suspect calls. */
@@ -53,18 +62,28 @@ final class Workers {
         }
     }
 
-    /** Returns whether the worker left unbidden. */
-    boolean closed(Link link) {
-        boolean died = isStaying(link);
-        members.remove(link);
+    /**
+     * Returns how much the worker's going says against its calls, which is nothing if it was sent away. Strong
+     * suspicion starts a process wherever they go next, so it is kept for a sudden end in a cluster that can ill afford
+     * another.
+     *
+     * @param hubs how many hubs the cluster's workers are spread over
+     */
+    Suspicion closed(Link link, int hubs, long now) {
+        Member member = members.remove(link);
         repace();
-        return died;
+        if (member == null || member.leaving) {
+            return Suspicion.NONE;
+        }
+        boolean sudden = now - member.heardAt < FADED_NANOS;
+        return sudden && count() * hubs < AMPLE_WORKERS ? Suspicion.STRONG : Suspicion.SLIGHT;
     }
 
-    void reported(Link link, Report report) {
+    void reported(Link link, Report report, long now) {
         Member member = members.get(link);
         if (member != null) {
             member.report = report;
+            member.heardAt = now;
         }
     }
 

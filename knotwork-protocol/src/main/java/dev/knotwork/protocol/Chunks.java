@@ -126,6 +126,6 @@ public final class Chunks implements ChunkStore {
 
     private void forget(Key key) {
         transfers.remove(key);
-        uplink.send(new KeyMessage.Release(key, false), 0);
+        uplink.send(new KeyMessage.Release(key, Suspicion.NONE), 0);
     }
 }

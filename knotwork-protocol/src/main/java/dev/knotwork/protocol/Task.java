@@ -12,10 +12,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param routine the name of a function, or of a client's lambda, in the bundle
  * @param depth how many calls are above it
+ * @param suspicion from the workers that were lost with a top-level call. A client's lambda has no key to bear it.
  */
 public record Task(
         Key bundle,
         String routine,
         byte[] arguments,
         int depth,
-        @Nullable Ticket ticket) {}
+        @Nullable Ticket ticket,
+        Suspicion suspicion) {
+
+    public Task(Key bundle, String routine, byte[] arguments, int depth, @Nullable Ticket ticket) {
+        this(bundle, routine, arguments, depth, ticket, Suspicion.NONE);
+    }
+
+    /** The same task after the loss of its worker. */
+    public Task after(Suspicion loss) {
+        return new Task(bundle, routine, arguments, depth, ticket, suspicion.plus(loss));
+    }
+}

@@ -13,6 +13,9 @@ final class TaskCodec {
     private static final int SAME_JOB = 1;
     private static final int NEW_JOB = 2;
 
+    /** Comes before a ticket's tag, with the task's suspicion, if it has any. */
+    private static final int SUSPECT = 3;
+
     private record Origin(Key bundle, String routine) {}
 
     private TaskCodec() {}
@@ -34,6 +37,10 @@ final class TaskCodec {
             previous = task;
             out.bytes(task.arguments());
             out.number(task.depth());
+            if (task.suspicion() != Suspicion.NONE) {
+                out.tag(SUSPECT);
+                out.number(task.suspicion().ordinal());
+            }
             job = writeTicket(task.ticket(), job, out);
         }
     }
@@ -77,12 +84,17 @@ final class TaskCodec {
             Origin origin = origins.get(number);
             byte[] arguments = in.bytes();
             int depth = in.integer();
-            int form = in.below(NEW_JOB + 1);
+            int form = in.below(SUSPECT + 1);
+            Suspicion suspicion = Suspicion.NONE;
+            if (form == SUSPECT) {
+                suspicion = Suspicion.read(in);
+                form = in.below(SUSPECT);
+            }
             if (form == NEW_JOB) {
                 job = in.number();
             }
             Ticket ticket = form == NO_TICKET ? null : new Ticket(job, in.integer());
-            tasks.add(new Task(origin.bundle(), origin.routine(), arguments, depth, ticket));
+            tasks.add(new Task(origin.bundle(), origin.routine(), arguments, depth, ticket, suspicion));
         }
         return tasks;
     }

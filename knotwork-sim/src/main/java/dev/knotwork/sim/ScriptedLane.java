@@ -43,7 +43,7 @@ final class ScriptedLane implements Lane {
 
     private void forward(Frame frame, long id) {
         Ask ask = new Ask(frame, id, Request.Waiter.NOBODY, outcome -> finish(frame, outcome));
-        post(() -> worker.scheduler.ask(ask));
+        post(worker.isHere() ? () -> worker.scheduler.insist(ask) : () -> worker.scheduler.ask(ask));
     }
 
     void resume(Runnable step) {

@@ -7,7 +7,7 @@ import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage;
-import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.Uplink;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.values.Key;
@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** A worker process: the real {@link Scheduler}, over an engine that runs scripts in simulated time. */
 final class ScriptedWorker implements Engine, Callee, Quarantine {
     private static final long CHILD_START_NANOS = 700 * MILLIS;
-    private static final long CHILD_RETIRE_NANOS = 15 * SECONDS;
+    private static final long CHILD_RETIRE_NANOS = 10 * SECONDS;
 
     final World world;
     final Node node;
@@ -56,8 +56,10 @@ final class ScriptedWorker implements Engine, Callee, Quarantine {
     private final ArrayDeque<Runnable> news = new ArrayDeque<>();
     private final SequencedMap<Key, Outcome> cache = new LinkedHashMap<>();
     private final List<WorkMessage.Tasks> toTry = new ArrayList<>();
+    private final Map<Long, Frame> onTrial = new LinkedHashMap<>();
+    private @Nullable ScriptedWorker parent;
     private @Nullable ScriptedWorker child;
-    private boolean listening;
+    private long trials;
     private boolean woken;
     private long usedBytes;
     private int liveCalls;
@@ -117,7 +119,6 @@ final class ScriptedWorker implements Engine, Callee, Quarantine {
 
     @Override
     public Lane lane(long run) {
-        listening = true;
         return new ScriptedLane(this);
     }
 
@@ -127,10 +128,7 @@ final class ScriptedWorker implements Engine, Callee, Quarantine {
         while (!news.isEmpty()) {
             news.remove().run();
         }
-        if (listening) {
-            toTry.forEach(scheduler::adopt);
-            toTry.clear();
-        }
+        toTry.removeIf(scheduler::adopt);
     }
 
     @Override
@@ -157,9 +155,15 @@ final class ScriptedWorker implements Engine, Callee, Quarantine {
     @Override
     public void report(boolean everything, int calls, Consumer<Message> hub) {
         liveCalls = calls;
-        busyAt = calls > 0 ? loop.now() : busyAt;
-        if (isChild && loop.now() - busyAt > CHILD_RETIRE_NANOS) {
-            node.after(0, node::kill);
+        onTrial.entrySet().stream()
+                .filter(trial -> trial.getValue().isClosed())
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(number -> endTrial(number, Outcome.ABANDONED.bytes));
+        busyAt = onTrial.isEmpty() ? busyAt : loop.now();
+        if (child != null && loop.now() - busyAt > CHILD_RETIRE_NANOS) {
+            node.after(0, child.node::kill);
+            child = null;
         }
         int offered = isChild ? 0 : slots();
         hub.accept(new NodeMessage.Report(node.name, incarnation, offered, 0, executions, calls, 0, List.of()));
@@ -179,19 +183,29 @@ final class ScriptedWorker implements Engine, Callee, Quarantine {
     }
 
     @Override
-    public void send(long run, Task task) {
+    public void run(Frame frame) {
         if (child == null || !child.node.isAlive()) {
             child = new ScriptedWorker(world, node.machine, true);
+            child.parent = this;
             child.node.pause();
             world.clock.after(CHILD_START_NANOS, child.node::resume);
         }
-        child.toTry.add(new WorkMessage.Tasks(run, List.of(task)));
+        onTrial.put(++trials, frame);
+        busyAt = loop.now();
+        child.toTry.add(new WorkMessage.Tasks(frame.runId(), List.of(frame.asTask(new Ticket(trials, 0)))));
         child.wake();
     }
 
     @Override
-    public byte @Nullable [] verdict(Key key) {
-        return null;
+    public void answer(WorkMessage.Answer answer) {
+        Objects.requireNonNull(parent).endTrial(answer.ticket().job(), answer.outcome());
+    }
+
+    private void endTrial(long number, byte[] outcome) {
+        Frame frame = onTrial.remove(number);
+        if (frame != null) {
+            post(() -> scheduler.finish(frame, outcome), true);
+        }
     }
 
     @Override

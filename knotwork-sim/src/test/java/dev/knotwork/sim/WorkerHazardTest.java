@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage;
 import java.util.List;
@@ -19,7 +20,7 @@ class WorkerHazardTest {
     private static final String TRIAL = "worker-0-trial";
 
     private static Message granted(long id, boolean suspect) {
-        return new KeyMessage.Granted(Program.keyOf(id), suspect);
+        return new KeyMessage.Granted(Program.keyOf(id), suspect ? Suspicion.STRONG : Suspicion.NONE);
     }
 
     private static List<Task> given(List<Message> messages) {
@@ -53,7 +54,7 @@ class WorkerHazardTest {
         hub.tell(WORKER, Puppet.task(0));
 
         assertThat(hub.tell(WORKER, new KeyMessage.Failed(Program.keyOf(0), Sum.FLAKE)))
-                .contains(new KeyMessage.Release(Program.keyOf(0), false));
+                .contains(new KeyMessage.Release(Program.keyOf(0), Suspicion.NONE));
     }
 
     @Test
@@ -69,7 +70,7 @@ class WorkerHazardTest {
         List<Message> sent = hub.tell(TRIAL);
         hub.tell(WORKER, granted(500, true));
 
-        assertThat(sent).contains(new KeyMessage.Claim(Program.keyOf(500)));
+        assertThat(sent).contains(new KeyMessage.Hold(Program.keyOf(500)));
     }
 
     @Test

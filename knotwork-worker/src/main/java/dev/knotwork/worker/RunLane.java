@@ -53,11 +53,16 @@ final class RunLane implements Lane {
     }
 
     private void queue(Queue<Strand> queue, Strand strand) {
-        queue.add(strand);
-        if (!listed) {
-            slots.list(this);
+        try {
+            queue.add(strand);
+            if (!listed) {
+                slots.list(this);
+            }
+            engine.queued();
+        } catch (Error halfDone) {
+            Restart.cause = halfDone;
+            throw halfDone;
         }
-        engine.queued();
     }
 
     @Nullable

@@ -31,7 +31,7 @@ final class SlotEngine implements Engine {
     private static final long CHORES_NANOS = 100_000_000;
 
     final Programs programs;
-    final @Nullable Dock dock = Dock.ofThisProcess();
+    final @Nullable Dock dock;
 
     /** This process runs one call at a time, so whatever goes wrong is that call's doing. */
     final boolean alone;
@@ -51,7 +51,6 @@ final class SlotEngine implements Engine {
     private @Nullable Thread schedulerThread;
     private int queuedInTurn;
     private long choresAt;
-    private boolean listening;
 
     SlotEngine(Loop loop, Uplink uplink, Scheduler scheduler, WorkerConfig config) {
         this.loop = loop;
@@ -59,16 +58,26 @@ final class SlotEngine implements Engine {
         name = config.name();
         chunks = new Chunks(loop, uplink);
         programs = new Programs(new CachedChunks(chunks));
-        quarantine = dock != null ? dock : new Trials(config.ownCommand());
+        dock = Dock.ofThisProcess(this::wakeScheduler);
+        Restart.standBy(dock != null);
+        quarantine = dock != null
+                ? dock
+                : new Trials(
+                        config.ownCommand(), (frame, outcome) -> post(ready -> ready.finish(frame, outcome), true));
         alone = dock != null && dock.oneAtATime;
         slots = alone ? new Slots(1, 0, this::wakeScheduler) : new Slots(config.slots(), 2, this::wakeScheduler);
     }
 
     /** Waking the scheduler costs more than a short call, so news waits for its next turn while slots have work. */
     void post(News news, boolean urgent) {
-        inbox.add(news);
-        if (urgent) {
-            wakeScheduler();
+        try {
+            inbox.add(news);
+            if (urgent) {
+                wakeScheduler();
+            }
+        } catch (Error halfDone) {
+            Restart.cause = halfDone;
+            throw halfDone;
         }
     }
 
@@ -85,12 +94,20 @@ final class SlotEngine implements Engine {
         for (News news; (news = inbox.poll()) != null; ) {
             news.tell(scheduler);
         }
+        if (dock != null) {
+            dock.handOver(scheduler);
+        }
         slots.watch();
         if (now >= choresAt) {
             choresAt = now + CHORES_NANOS;
             slots.unlistQuiet();
             chunks.expire(now);
             heap.look();
+            if (quarantine instanceof Trials trials) {
+                trials.watch();
+            } else if (dock != null) {
+                dock.showSignOfLife();
+            }
         }
     }
 
@@ -123,11 +140,6 @@ final class SlotEngine implements Engine {
 
     @Override
     public Lane lane(long run) {
-        if (dock != null && !listening) {
-            // Tasks that came before the hub had named the open runs would be dropped.
-            listening = true;
-            dock.listen(tasks -> post(ready -> ready.adopt(tasks), true));
-        }
         RunLane lane = new RunLane(this, slots, new RunRecord(run, slots.countWithReserves()));
         lanes.add(lane);
         return lane;
@@ -160,9 +172,6 @@ final class SlotEngine implements Engine {
         for (RunLane lane : lanes) {
             executions += lane.record.executions();
             lane.record.report(everything, usage, hub);
-        }
-        if (dock != null) {
-            dock.retireIfIdle(liveCalls);
         }
         int offered = dock == null ? slots.count() : 0;
         hub.accept(new NodeMessage.Report(

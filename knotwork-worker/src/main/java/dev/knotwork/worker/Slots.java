@@ -125,11 +125,7 @@ final class Slots {
 
         Slot(int index) {
             this.index = index;
-            thread = Thread.ofPlatform()
-                    .name("slot-" + index)
-                    .daemon()
-                    .stackSize(STACK_BYTES)
-                    .unstarted(this::run);
+            thread = Restart.essential("slot-" + index).stackSize(STACK_BYTES).unstarted(this::run);
         }
 
         boolean isStuck(long now) {

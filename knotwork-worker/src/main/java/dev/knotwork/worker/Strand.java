@@ -77,6 +77,8 @@ abstract class Strand implements Executor, Runnable {
     public final void run() {
         try {
             work();
+        } catch (Error unanswered) {
+            Restart.cause = unanswered;
         } finally {
             accountedFor = true;
         }

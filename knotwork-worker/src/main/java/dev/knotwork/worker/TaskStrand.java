@@ -1,6 +1,7 @@
 package dev.knotwork.worker;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.Outcomes;
 import dev.knotwork.worker.core.Frame;
@@ -22,16 +23,22 @@ final class TaskStrand extends Strand {
     void work() {
         try {
             Function function = programs.functionOf(task);
+            boolean onTrial = lane.engine.dock != null && task.ticket() != null;
             if (!function.routine.isKnot()) {
-                finish(lane, frame, Body.evaluate(this, function, task.arguments()));
+                if (task.suspicion() == Suspicion.STRONG && !onTrial) {
+                    lane.post(_ -> lane.engine.quarantine().run(frame));
+                } else {
+                    finish(lane, frame, Body.evaluate(this, function, task.arguments()));
+                }
                 return;
             }
-            if (task.ticket() != null) {
+            if (task.ticket() != null && !onTrial) {
                 function.tally(lane.record).add(slotIndex, Tally.Figure.REQUESTS, 1);
             }
             Request request = new Forwarded(frame, function, task.arguments());
-            lane.post(scheduler -> scheduler.ask(request));
+            lane.post(onTrial ? scheduler -> scheduler.insist(request) : scheduler -> scheduler.ask(request));
         } catch (RuntimeException | Error failure) {
+            tainted(failure);
             String reason = failure instanceof KnotworkException ? failure.getMessage() : null;
             finish(lane, frame, Outcomes.failure(reason != null ? reason : task.routine() + " cannot run: " + failure));
         }

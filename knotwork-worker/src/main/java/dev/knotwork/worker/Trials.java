@@ -1,135 +1,199 @@
 package dev.knotwork.worker;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.protocol.KeyMessage;
-import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.Task;
-import dev.knotwork.protocol.Wire;
+import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.Outcomes;
+import dev.knotwork.worker.core.Frame;
+import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.core.Quarantine;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tries suspect calls in a child process, so that one which kills its JVM does not go on to kill every worker.
+ * Tries suspects in a {@link Child} process, so that one which kills its JVM does not go on to kill every worker.
  *
- * <p>The child is a worker of its own (see {@link Dock}), and a suspect is lent to it as to a thief. If it dies, the
- * next child runs one call at a time and writes down which. Only a call that this child dies in is found guilty.
+ * <p>The first child runs them side by side. If it dies, the next runs one call at a time and writes down which. Only a
+ * call that this child dies in is found guilty. Verdicts are forgotten when no trial is open, so a later call tries
+ * again.
  */
 final class Trials implements Quarantine {
     private static final Logger LOG = LoggerFactory.getLogger(Trials.class);
-
-    /** More are dropped. Like any loan, they are claimed back and come here again. */
-    private static final int MOST_QUEUED = 100_000;
 
     /** A kill from outside says little about the call, unless it keeps happening, as it does for want of memory. */
     private static final int KILLS_FOR_GUILT = 10;
 
     private static final List<Integer> KILLED = List.of(128 + 9, 128 + 15);
 
+    /** After this many children in a row that got as far as no call, the suspects fail. */
+    private static final int MOST_FALSE_STARTS = 10;
+
+    private static final long IDLE_NANOS = 10_000_000_000L;
+
     private final List<String> command;
-    private final BlockingQueue<Message> queue = new LinkedBlockingQueue<>(MOST_QUEUED);
-    private final Map<Key, byte[]> verdicts = remembered();
-    private final Map<Key, Integer> kills = remembered();
+    private final BiConsumer<Frame, byte[]> finish;
 
-    Trials(List<String> command) {
+    /** By their numbers, which rise. The scheduler's budget bounds them, as it does all frames. */
+    private final ConcurrentNavigableMap<Long, Frame> open = new ConcurrentSkipListMap<>();
+
+    private final Semaphore news = new Semaphore(0);
+    private final Map<Key, byte[]> verdicts = new HashMap<>();
+    private final Map<Key, Integer> kills = new HashMap<>();
+    private long lastNumber;
+    private int falseStarts;
+    private volatile @Nullable Child child;
+
+    /** @param finish takes a frame and its outcome to the scheduler, from any thread */
+    Trials(List<String> command, BiConsumer<Frame, byte[]> finish) {
         this.command = command;
-        Thread.ofPlatform().name("trials").daemon().start(this::serve);
-    }
-
-    private static <V> Map<Key, V> remembered() {
-        return Caffeine.newBuilder()
-                .maximumSize(10_000)
-                .expireAfterWrite(Duration.ofMinutes(10))
-                .<Key, V>build()
-                .asMap();
+        this.finish = finish;
+        Restart.essential("trials").start(this::serve);
     }
 
     @Override
-    public boolean isHere() {
-        return false;
+    public void run(Frame frame) {
+        open.put(++lastNumber, frame);
+        news.release();
     }
 
-    @Override
-    public void send(long run, Task task) {
-        queue.offer(new WorkMessage.Tasks(run, List.of(task)));
-    }
-
-    @Override
-    public byte @Nullable [] verdict(Key key) {
-        return verdicts.get(key);
+    /** Call it now and then. The trials' own thread cannot watch, since a frozen child blocks it. */
+    void watch() {
+        Child current = child;
+        if (current != null) {
+            current.killIfSilent();
+        }
     }
 
     private void serve() {
-        boolean oneAtATime = false;
-        while (true) {
-            try {
-                oneAtATime = hold(queue.take(), oneAtATime);
-            } catch (IOException e) {
-                LOG.warn("Cannot start a process to try suspect calls in: {}", e.toString());
-            } catch (InterruptedException e) {
-                return;
-            }
-        }
-    }
-
-    /** Starts a child and feeds it until it ends. Returns whether it died. */
-    private boolean hold(Message first, boolean oneAtATime) throws IOException, InterruptedException {
-        Path notebook = Files.createTempFile("knotwork-trial", "");
         try {
-            ProcessBuilder builder = new ProcessBuilder(command).redirectOutput(Redirect.INHERIT);
-            builder.redirectError(Redirect.INHERIT).environment().put(Dock.NOTEBOOK, notebook.toString());
-            builder.environment().put(Dock.ONE_AT_A_TIME, String.valueOf(oneAtATime));
-            Process child = builder.start();
-            feed(child, first);
-            int status = child.waitFor();
-            Dock.Note note = Dock.read(notebook);
-            if (note.retired()) {
-                return false;
-            }
-            LOG.warn("The process that tries suspect calls ended with status {}", status);
-            if (note.key() != null
-                    && (!KILLED.contains(status) || kills.merge(note.key(), 1, Integer::sum) >= KILLS_FOR_GUILT)) {
-                verdicts.put(note.key(), note.verdict(status));
-            }
-            return true;
-        } finally {
-            Files.deleteIfExists(notebook);
-        }
-    }
-
-    private void feed(Process child, Message first) throws InterruptedException {
-        try (DataOutputStream pipe = new DataOutputStream(child.getOutputStream())) {
-            for (Map.Entry<Key, byte[]> verdict : verdicts.entrySet()) {
-                write(pipe, new KeyMessage.Failed(verdict.getKey(), verdict.getValue()));
-            }
-            for (Message next = first; child.isAlive(); next = queue.poll(50, TimeUnit.MILLISECONDS)) {
-                if (next != null) {
-                    write(pipe, next);
+            while (true) {
+                news.acquire();
+                boolean oneAtATime = open.values().stream().anyMatch(Frame::hasRunOutOfMemory);
+                while (anyOpen()) {
+                    tryInChild(oneAtATime);
+                    oneAtATime = true;
                 }
+                forget();
             }
-        } catch (IOException childIsGone) {
-            LOG.debug("The pipe to the child closed", childIsGone);
+        } catch (InterruptedException e) {
+            throw new IllegalStateException(e);
         }
     }
 
-    private static void write(DataOutputStream pipe, Message message) throws IOException {
-        byte[] bytes = Wire.encode(message);
-        pipe.writeInt(bytes.length);
-        pipe.write(bytes);
-        pipe.flush();
+    private void tryInChild(boolean oneAtATime) throws InterruptedException {
+        LOG.info("Trying {} suspect calls in a child process{}", open.size(), oneAtATime ? ", one at a time" : "");
+        try {
+            Child current =
+                    new Child(command, oneAtATime, answer -> end(answer.ticket().job(), answer.outcome()));
+            child = current;
+            if (feed(current, oneAtATime)) {
+                current.retire();
+                forget();
+            } else {
+                judge(current.notebook.read(), current.process.waitFor());
+            }
+        } catch (IOException e) {
+            LOG.warn("Cannot start a process to try suspect calls in: {}", e.toString());
+            falseStart(e.toString());
+            Thread.sleep(500);
+        } finally {
+            child = null;
+        }
+    }
+
+    /** Sends a child every trial, until it dies or is no longer needed. Returns whether it lives. */
+    private boolean feed(Child current, boolean oneAtATime) throws InterruptedException {
+        verdicts.forEach((key, failure) -> current.send(new KeyMessage.Failed(key, failure)));
+        long sent = 0;
+        long busyAt = System.nanoTime();
+        while (current.process.isAlive()) {
+            if (anyOpen()) {
+                busyAt = System.nanoTime();
+            } else if (oneAtATime || System.nanoTime() - busyAt > IDLE_NANOS) {
+                return true;
+            }
+            for (Map.Entry<Long, Frame> trial : open.tailMap(sent, false).entrySet()) {
+                sent = trial.getKey();
+                Frame frame = trial.getValue();
+                Task task = frame.asTask(new Ticket(sent, 0));
+                current.send(new WorkMessage.Tasks(frame.runId(), List.of(task)));
+            }
+            if (news.tryAcquire(50, TimeUnit.MILLISECONDS)) {
+                news.drainPermits();
+            }
+        }
+        return false;
+    }
+
+    private void judge(Notebook.@Nullable Note note, int status) {
+        LOG.warn("The process that tries suspect calls ended with status {}", status);
+        if (note == null) {
+            falseStart("it ended with status " + status);
+            return;
+        }
+        falseStarts = 0;
+        if (KILLED.contains(status) && kills.merge(note.key(), 1, Integer::sum) < KILLS_FOR_GUILT) {
+            return;
+        }
+        String harm = status == Dock.EXHAUSTED
+                ? "ran out of memory"
+                : "halted or crashed its JVM, with exit status " + status;
+        byte[] verdict = Outcomes.failure(
+                "A call of " + note.label() + " " + harm + ", even when it was run alone in a process of its own.");
+        verdicts.put(note.key(), verdict);
+        endAll(
+                (number, frame) -> note.key().equals(Dock.keyOf(number))
+                        || (frame.task() == null && note.key().equals(frame.key())),
+                verdict);
+    }
+
+    private void falseStart(String why) {
+        if (++falseStarts >= MOST_FALSE_STARTS) {
+            endAll(
+                    (_, _) -> true,
+                    Outcomes.failure(
+                            "A call may have killed a worker, and no process to try it in will start: " + why));
+        }
+    }
+
+    private void forget() {
+        verdicts.clear();
+        kills.clear();
+        falseStarts = 0;
+    }
+
+    /** Ends the trials that nobody waits for any more, and returns whether others are left. */
+    private boolean anyOpen() {
+        endAll((_, frame) -> frame.isClosed(), Outcome.ABANDONED.bytes);
+        return !open.isEmpty();
+    }
+
+    private void endAll(BiPredicate<Long, Frame> which, byte[] outcome) {
+        open.forEach((number, frame) -> {
+            if (which.test(number, frame)) {
+                end(number, outcome);
+            }
+        });
+    }
+
+    private void end(long number, byte[] outcome) {
+        Frame frame = open.remove(number);
+        if (frame != null) {
+            news.release();
+            finish.accept(frame, outcome);
+        }
     }
 }

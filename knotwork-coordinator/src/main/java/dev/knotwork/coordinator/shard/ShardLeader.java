@@ -12,6 +12,7 @@ import dev.knotwork.protocol.KeyMessage.Wait;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.relay.Claims;
 import dev.knotwork.protocol.relay.Pending;
 import dev.knotwork.replication.Group;
@@ -43,8 +44,10 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     /** Keys that have claimants, and wait for the hearing to end or for the disk to catch up. */
     private final Set<Pending> ungranted = new LinkedHashSet<>();
 
-    /** When the mark on each key runs out, soonest first. */
-    private final SequencedMap<Key, Long> suspects = new LinkedHashMap<>();
+    private record Mark(Suspicion suspicion, long until) {}
+
+    /** Those that run out soonest come first. */
+    private final SequencedMap<Key, Mark> suspects = new LinkedHashMap<>();
 
     private boolean hearing = true;
 
@@ -72,8 +75,8 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
         switch (message) {
             case Commit unused when committer.bytes() > FULL_BYTES -> link.close();
             case Release release
-            when release.suspect() -> {
-                markSuspect(release.key());
+            when release.suspicion() != Suspicion.NONE -> {
+                markSuspect(release.key(), release.suspicion());
                 received(link, release);
             }
             case KeyMessage key -> received(link, key);
@@ -84,7 +87,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     /** A hub's workers outlive it, and will repeat what they hold through another. */
     @Override
     public void closed(Link link, String reason) {
-        closed(link, false, loop.now());
+        closed(link, Suspicion.NONE, loop.now());
     }
 
     @Override
@@ -96,7 +99,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
             ungranted.clear();
             waiting.forEach(pending -> settle(pending, 0));
         }
-        while (!suspects.isEmpty() && suspects.firstEntry().getValue() <= now) {
+        while (!suspects.isEmpty() && suspects.firstEntry().getValue().until() <= now) {
             suspects.pollFirstEntry();
         }
         return hearing ? Math.min(next, hearingEnd) : next;
@@ -105,7 +108,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     @Override
     protected Pending create(Key key) {
         Pending pending = new Pending(key);
-        pending.suspect = suspects.containsKey(key);
+        pending.suspicion = suspicionOf(key);
         return pending;
     }
 
@@ -154,14 +157,20 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
         return !hearing && committer.bytes() < SLOW_BYTES;
     }
 
-    private void markSuspect(Key key) {
-        suspects.putLast(key, loop.now() + SUSPECT_NANOS);
+    private Suspicion suspicionOf(Key key) {
+        Mark mark = suspects.get(key);
+        return mark == null ? Suspicion.NONE : mark.suspicion();
+    }
+
+    private void markSuspect(Key key, Suspicion told) {
+        Suspicion suspicion = suspicionOf(key).max(told);
+        suspects.putLast(key, new Mark(suspicion, loop.now() + SUSPECT_NANOS));
         if (suspects.size() > MAX_SUSPECTS) {
             suspects.pollFirstEntry();
         }
         Pending pending = get(key);
         if (pending != null) {
-            pending.suspect = true;
+            pending.suspicion = suspicion;
         }
     }
 }

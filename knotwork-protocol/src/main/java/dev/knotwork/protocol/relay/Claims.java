@@ -14,6 +14,7 @@ import dev.knotwork.protocol.KeyMessage.Saved;
 import dev.knotwork.protocol.KeyMessage.Watch;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.NodeMessage.Heat;
+import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyTable;
 import java.util.ArrayDeque;
@@ -71,7 +72,7 @@ public abstract class Claims<P extends Pending> {
             case Commit commit -> commit(from, commit);
             case Watch watch -> ask(from, watch.key(), Stance.WATCH);
             case Hold hold -> hold(from, hold.key());
-            case Release release -> release(from, release.key(), release.suspect());
+            case Release release -> release(from, release.key(), release.suspicion());
             case Fail fail -> fail(from, fail);
             default -> {}
         }
@@ -80,10 +81,11 @@ public abstract class Claims<P extends Pending> {
     /**
      * Forgets a link that closed.
      *
-     * @param died what it held is marked suspect and granted at once. Otherwise it may be alive and still computing,
-     *     so what it held is reserved for a hearing.
+     * @param loss unless it is none, the link's end has died, so what it held gains this and is granted at once.
+     *     Otherwise it may be alive and still computing, so what it held is reserved for a hearing.
      */
-    public final void closed(Link link, boolean died, long now) {
+    public final void closed(Link link, Suspicion loss, long now) {
+        boolean died = loss != Suspicion.NONE;
         List<P> touched = new ArrayList<>();
         List<P> reserved = new ArrayList<>();
         for (P pending : table.values()) {
@@ -93,7 +95,7 @@ public abstract class Claims<P extends Pending> {
             }
             touched.add(pending);
             if (held && pending.isVacant()) {
-                pending.suspect |= died;
+                pending.suspicion = pending.suspicion.plus(loss);
                 pending.reserved = !died;
                 if (!died) {
                     reserved.add(pending);
@@ -151,7 +153,7 @@ public abstract class Claims<P extends Pending> {
         Link claimant = pending.find(Stance.CLAIM);
         if (claimant != null) {
             pending.holder = claimant;
-            sendDown(claimant, new Granted(pending.key(), pending.suspect));
+            sendDown(claimant, new Granted(pending.key(), pending.suspicion));
         }
         return claimant != null;
     }
@@ -187,7 +189,7 @@ public abstract class Claims<P extends Pending> {
             hot.count(key, pending.claimants() > 1 ? pending.requests : 0);
         }
         if (pending.holder == from && stance == Stance.CLAIM && pending.commit == null) {
-            sendDown(from, new Granted(key, pending.suspect));
+            sendDown(from, new Granted(key, pending.suspicion));
         } else {
             asked(pending, from);
         }
@@ -210,10 +212,12 @@ public abstract class Claims<P extends Pending> {
         }
     }
 
-    private void release(Link from, Key key, boolean suspect) {
+    private void release(Link from, Key key, Suspicion suspicion) {
         P pending = get(key);
         if (pending != null) {
-            pending.suspect |= suspect && pending.holder == from;
+            if (pending.holder == from) {
+                pending.suspicion = pending.suspicion.max(suspicion);
+            }
             pending.remove(from);
             settle(pending, Patience.upFrom(from));
         }

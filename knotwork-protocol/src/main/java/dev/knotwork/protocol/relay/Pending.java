@@ -2,6 +2,7 @@ package dev.knotwork.protocol.relay;
 
 import dev.knotwork.protocol.KeyMessage.Commit;
 import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyTable;
 import java.util.Arrays;
@@ -19,8 +20,8 @@ public class Pending extends KeyTable.Entry {
     /** The first value offered, on its way to disk. Nothing is granted after it. */
     public @Nullable Commit commit;
 
-    /** A holder died, and this call may be why. */
-    public boolean suspect;
+    /** It rises when a holder dies, since this call may be why. */
+    public Suspicion suspicion = Suspicion.NONE;
 
     /** Its holder left, and has a moment to turn up on another link before anyone else is granted it. */
     boolean reserved;

@@ -1,5 +1,6 @@
 package dev.knotwork.worker.core;
 
+import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.values.KeyTable;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,7 @@ final class Call extends KeyTable.Entry {
     Run run;
 
     State state = State.GONE;
-    boolean suspect;
+    Suspicion suspicion = Suspicion.NONE;
 
     /** When a lent call is claimed back. */
     long reclaimAt;

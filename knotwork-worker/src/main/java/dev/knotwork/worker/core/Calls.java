@@ -1,6 +1,7 @@
 package dev.knotwork.worker.core;
 
 import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyTable;
@@ -58,12 +59,9 @@ final class Calls {
         }
     }
 
-    /**
-     * The call, if this worker lent it. It has now come back as a task, so no thief has it. A suspect is left to fall
-     * due, or it would go round and round while its trial process is busy.
-     */
+    /** The call, if this worker lent it. It has now come back as a task, so no thief has it. */
     private static @Nullable Call returnedLoan(@Nullable Call call) {
-        return call != null && call.state == State.LENT && !call.suspect ? call : null;
+        return call != null && call.state == State.LENT ? call : null;
     }
 
     /** Attaches a request to its call, and returns the call as a task for another worker if it is new. */
@@ -83,12 +81,8 @@ final class Calls {
         Call call = Objects.requireNonNull(frame.call);
         frame.run.use(-Frame.BYTES);
         call.frame = null;
-        return lendHeld(call, frame.depth - 1);
-    }
-
-    private Task lendHeld(Call call, int depth) {
-        outbox.send(new KeyMessage.Release(call.key(), call.suspect), call.run);
-        return lend(call, depth);
+        outbox.send(new KeyMessage.Release(call.key(), call.suspicion), call.run);
+        return lend(call, frame.depth - 1);
     }
 
     private Task lend(Call call, int depth) {
@@ -157,7 +151,7 @@ final class Calls {
             }
             case KeyMessage.Granted granted
             when !ours -> {
-                call.suspect = granted.suspect();
+                call.suspicion = granted.suspicion();
                 start(call);
             }
             case KeyMessage.Wait _ when asked -> call.become(State.WAITING, call.run);
@@ -174,11 +168,11 @@ final class Calls {
                 chosen = other;
             }
         }
-        byte[] verdict = call.suspect || quarantine.isHere() ? quarantine.verdict(call.key()) : null;
+        byte[] verdict = quarantine.verdict(call.key());
         if (verdict != null) {
             fail(call, verdict);
-        } else if (call.suspect && !quarantine.isHere()) {
-            quarantine.send(chosen.frame.run.id, lendHeld(call, chosen.frame.depth));
+        } else if (call.suspicion == Suspicion.STRONG && !quarantine.isHere()) {
+            quarantine.run(hold(call, chosen.frame.run, chosen.frame.depth + 1));
         } else {
             start(call, chosen);
         }
@@ -189,11 +183,16 @@ final class Calls {
         end(call, new Outcome(call.key(), failure));
     }
 
-    private void start(Call call, Request request) {
-        Frame frame = new Frame(request.frame.run, request.frame.depth + 1, call, null);
-        frame.run.use(Frame.BYTES);
+    private Frame hold(Call call, Run run, int depth) {
+        Frame frame = new Frame(run, depth, call, null);
+        run.use(Frame.BYTES);
         call.frame = frame;
-        call.become(State.HELD, frame.run);
+        call.become(State.HELD, run);
+        return frame;
+    }
+
+    private void start(Call call, Request request) {
+        Frame frame = hold(call, request.frame.run, request.frame.depth + 1);
         if (request.waiter() == Waiter.LOCK_HOLDER) {
             request.runsItself = true;
             request.runHere(frame);
@@ -202,7 +201,7 @@ final class Calls {
         }
     }
 
-    /** Has a lock holder run the call that it waits for, whoever else is running it. The first commit wins. */
+    /** Runs the call that a request waits for, whoever else is running it. The first commit wins. */
     void takeOver(Call call, Request request) {
         Frame rival = call.frame;
         outbox.send(new KeyMessage.Hold(call.key()), call.run);
@@ -224,9 +223,9 @@ final class Calls {
                 call.result = outcome;
                 call.become(State.COMMITTING, call.run);
                 outbox.send(new KeyMessage.Commit(call.key(), outcome), call.run);
-            } else if (!abandoned && frame.outOfMemory) {
-                call.suspect = true;
-                quarantine.send(frame.run.id, lendHeld(call, frame.depth - 1));
+            } else if (frame.deservesTrial()) {
+                call.suspicion = Suspicion.STRONG;
+                quarantine.run(hold(call, frame.run, frame.depth).retrying());
             } else if (!abandoned) {
                 fail(call, outcome);
             } else if (call.waiters != null) {
@@ -275,7 +274,7 @@ final class Calls {
     }
 
     private void release(Call call, Outcome outcome) {
-        outbox.send(new KeyMessage.Release(call.key(), false), call.run);
+        outbox.send(new KeyMessage.Release(call.key(), Suspicion.NONE), call.run);
         end(call, outcome);
     }
 

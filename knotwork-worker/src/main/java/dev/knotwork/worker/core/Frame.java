@@ -1,6 +1,7 @@
 package dev.knotwork.worker.core;
 
 import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.Ticket;
 import dev.knotwork.values.Key;
 import java.util.LinkedHashSet;
 import java.util.Objects;
@@ -30,7 +31,10 @@ public final class Frame {
     /** It has ended, or nobody wants it any more, so it is to make no more requests. */
     volatile boolean closed;
 
-    volatile boolean outOfMemory;
+    private volatile boolean outOfMemory;
+
+    /** It takes the place of one that ran out of memory. */
+    private boolean retry;
 
     Frame(Run run, int depth, @Nullable Call call, @Nullable Task task) {
         this.run = run;
@@ -72,6 +76,32 @@ public final class Frame {
     /** Notes that it ran out of memory beside other calls. If it fails, it is tried again in {@link Quarantine}. */
     public void ranOutOfMemory() {
         outOfMemory = true;
+    }
+
+    /** Whether the attempt before this one ran out of memory. */
+    public boolean hasRunOutOfMemory() {
+        return retry;
+    }
+
+    /** Whether a failure is to be followed by another attempt, in {@link Quarantine}. */
+    boolean deservesTrial() {
+        return outOfMemory && !closed;
+    }
+
+    Frame retrying() {
+        retry = true;
+        return this;
+    }
+
+    public long runId() {
+        return run.id;
+    }
+
+    /** Its work, for another process to do. */
+    public Task asTask(Ticket ticket) {
+        return task != null
+                ? new Task(task.bundle(), task.routine(), task.arguments(), depth, ticket)
+                : new Task(callee().bundle(), callee().name(), arguments(), depth - 1, ticket);
     }
 
     void add(Group group) {

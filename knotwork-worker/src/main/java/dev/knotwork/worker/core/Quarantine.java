@@ -1,17 +1,24 @@
 package dev.knotwork.worker.core;
 
-import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.values.Key;
 import org.jspecify.annotations.Nullable;
 
-/** Where suspect calls run: those whose holder died, or ran out of memory. */
+/** Where suspects run: the frames that may have killed a worker, or have run out of memory beside others. */
 public interface Quarantine {
-    /** Whether this worker is itself the place. It then runs suspects, and asks its hub for no other work. */
-    boolean isHere();
+    /** Runs a frame in another process, and ends it with {@link Scheduler#finish}. The claim stays with this worker. */
+    void run(Frame frame);
 
-    /** Lends a suspect call to another process. */
-    void send(long run, Task task);
+    /** Whether this worker is itself that process. It then runs suspects, and asks its hub for no other work. */
+    default boolean isHere() {
+        return false;
+    }
 
-    /** The failure of a call that is known to kill its process. */
-    byte @Nullable [] verdict(Key key);
+    /** There: returns the outcome of a task that came by {@link Scheduler#adopt}. */
+    default void answer(Answer answer) {}
+
+    /** There: the failure of a call that is known to kill its process. */
+    default byte @Nullable [] verdict(Key key) {
+        return null;
+    }
 }

@@ -98,10 +98,6 @@ final class Run {
         plenty = (dealing || backlog.queued > 0) && width(backlog.deepest()) >= window.size;
         if (load.ready() + load.running() + asking + committing == 0 && expected == load.blocked()) {
             backlog.deepestFirst(this::unblock);
-            if (asking == 0 && !tasks.isEmpty() && engine.quarantine().isHere()) {
-                // Nobody else may run a suspect, and the frames that fill the budget may be waiting for it.
-                start(tasks.remove());
-            }
         }
     }
 
@@ -157,11 +153,15 @@ final class Run {
         return asking == 0;
     }
 
-    private void start(Task task) {
+    Frame frameFor(Task task) {
         Frame frame = new Frame(this, task.depth(), null, task);
         use(Frame.BYTES);
         taskFrames.add(frame);
-        lane.start(frame, false);
+        return frame;
+    }
+
+    void start(Task task) {
+        lane.start(frameFor(task), false);
         window.taskStarted();
         recentTasks++;
         expected++;
@@ -182,15 +182,15 @@ final class Run {
     }
 
     /**
-     * How many of those it keeps for itself. A trial process holds on to its tasks and claims unless it is stuck, since
-     * a thief would only hand a suspect to a trial process again, and perhaps to this one.
+     * How many of those it keeps for itself. A trial process holds on to its claims, since no thief could
+     * have those that its parent holds.
      */
     long withheld() {
         return lendsClaims() ? 0 : (long) tasks.size() + load.unstarted();
     }
 
     private boolean lendsClaims() {
-        return !engine.quarantine().isHere() || engine.isStuck();
+        return !engine.quarantine().isHere();
     }
 
     /** Gives away up to so many calls: first those with the most work beneath them, and last those it has claimed. */

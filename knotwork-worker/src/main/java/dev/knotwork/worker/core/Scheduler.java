@@ -10,6 +10,7 @@ import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Uplink;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.Outcomes;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,18 +76,35 @@ public final class Scheduler implements Endpoint {
             return;
         }
         if (task.ticket() != null && !frame.closed) {
-            outbox.send(new WorkMessage.Answer(frame.run.id, task.ticket(), outcome), frame.run);
+            WorkMessage.Answer answer = new WorkMessage.Answer(frame.run.id, task.ticket(), outcome);
+            if (frame.deservesTrial() && Outcomes.isFailure(outcome)) {
+                engine.quarantine().run(frame.run.frameFor(task).retrying());
+            } else if (engine.quarantine().isHere()) {
+                engine.quarantine().answer(answer);
+            } else {
+                outbox.send(answer, frame.run);
+            }
         }
         frame.run.taskFrames.remove(frame);
         frame.run.use(-Frame.BYTES);
         calls.close(frame);
     }
 
-    /** Takes tasks that did not come from the hub. */
-    public void adopt(WorkMessage.Tasks tasks) {
+    /** In {@link Quarantine}: starts tasks at once, so that no thief gets them. Returns whether their run is open. */
+    public boolean adopt(WorkMessage.Tasks tasks) {
         Trader trader = runs.get(tasks.run());
         if (trader != null) {
-            trader.run.tasks.addAll(tasks.tasks());
+            tasks.tasks().forEach(trader.run::start);
+        }
+        return trader != null;
+    }
+
+    /** In {@link Quarantine}: runs the call of an adopted task, whose claim is with the worker that sent it. */
+    public void insist(Request request) {
+        ask(request);
+        Call call = request.call;
+        if (call != null && call.frame == null && call.state != Call.State.COMMITTING) {
+            calls.takeOver(call, request);
         }
     }
 
@@ -127,7 +145,7 @@ public final class Scheduler implements Endpoint {
         switch (message) {
             case KeyMessage about -> {
                 if (!calls.received(about) && !engine.received(about) && about instanceof KeyMessage.Granted granted) {
-                    outbox.send(new KeyMessage.Release(granted.key(), granted.suspect()), 0);
+                    outbox.send(new KeyMessage.Release(granted.key(), granted.suspicion()), 0);
                 }
             }
             case WorkMessage.Tasks tasks -> {

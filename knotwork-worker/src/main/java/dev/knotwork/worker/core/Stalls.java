@@ -1,5 +1,6 @@
 package dev.knotwork.worker.core;
 
+import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.values.Outcomes;
 import java.util.ArrayDeque;
@@ -78,7 +79,7 @@ final class Stalls {
             if (call == null || call.state == Call.State.COMMITTING || request.runsItself) {
                 continue;
             }
-            boolean nearby = call.frame != null && call.frame.requests == null;
+            boolean nearby = call.frame != null && call.frame.requests == null && call.suspicion != Suspicion.STRONG;
             if (anyBlocked && outbox.now >= holder.since() + (nearby ? LOCK_NANOS : LONG_LOCK_NANOS)) {
                 calls.takeOver(call, request);
             } else {
