@@ -15,6 +15,7 @@ import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.RunMessage.Accepted;
 import dev.knotwork.protocol.RunMessage.Allowance;
 import dev.knotwork.protocol.RunMessage.Cancel;
+import dev.knotwork.protocol.RunMessage.Open;
 import dev.knotwork.protocol.RunMessage.Printed;
 import dev.knotwork.protocol.RunMessage.Refused;
 import dev.knotwork.protocol.RunMessage.Resync;
@@ -70,6 +71,28 @@ class RunScenarioTest extends Scenario {
         // This Demand crossed the three tasks on the wire.
         want(first, 4, 0);
         assertThat(indexes(first)).containsExactly(6);
+    }
+
+    @Test
+    void aHubThatTheClientHasLeftDoesNotTakeItsAnswersAway() {
+        want(first, 1, 0);
+        say(client, job(RUN, 0, 1, false));
+        client(1, RUN).link.close();
+        network.run(15);
+        say(first, answer(0, 0));
+        assertThat(client.take(Answer.class)).hasSize(1);
+    }
+
+    @Test
+    void aLateOpenOnTheClientsOldLinkDoesNotTakeItsAnswersAway() {
+        Probe again = client(0, RUN);
+        want(first, 1, 0);
+        say(again, job(RUN, 0, 1, false));
+        say(client, new Open(RUN, "model", "ann"));
+        client.link.close();
+        network.run(15);
+        say(first, answer(0, 0));
+        assertThat(again.take(Answer.class)).hasSize(1);
     }
 
     @Test

@@ -74,6 +74,7 @@ final class Clients {
     /** Returns false if a client may not send this. */
     boolean received(Link client, RunMessage message) {
         switch (message) {
+            case Open open when isSuperseded(client, open.run()) -> {}
             case Open open
             when routes.size() < MAX_RUNS || routes.containsKey(open.run()) -> {
                 routes.put(open.run(), new Route(client, open));
@@ -138,6 +139,12 @@ final class Clients {
             queries.values().forEach(asked -> asked.reply(false, NO_LEADER));
             queries.clear();
         }
+    }
+
+    /** Whether the run's client has come back on a later link, so that what this one says is old. */
+    private boolean isSuperseded(Link client, long run) {
+        Route route = routes.get(run);
+        return route != null && arrivals.getOrDefault(route.client(), 0L) > arrivals.getOrDefault(client, 0L);
     }
 
     private void close(Link client, long run) {

@@ -10,9 +10,11 @@ import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One run, as the control leader knows it. */
@@ -22,9 +24,8 @@ final class Run {
     final Tally tally = new Tally();
     final Map<Long, Job> jobs = new HashMap<>();
 
-    /** The hub through which its client is connected. */
-    @Nullable
-    Link client;
+    /** The hubs that say its client is with them. The last to say so may be one that the client has left. */
+    final Set<Link> clientHubs = new LinkedHashSet<>(2);
 
     /** Present while the run is open. */
     @Nullable
@@ -57,12 +58,12 @@ final class Run {
     }
 
     boolean isActive() {
-        return !isCancelled() && (client != null || !jobs.isEmpty());
+        return !isCancelled() && (!clientHubs.isEmpty() || !jobs.isEmpty());
     }
 
     void tell(Message message) {
-        if (client != null) {
-            sendDown(client, message);
+        for (Link hub : clientHubs) {
+            sendDown(hub, message);
         }
     }
 
@@ -149,7 +150,7 @@ final class Run {
         if (!isActive()) {
             return isCancelled() ? Status.State.CANCELLED : Status.State.FINISHED;
         }
-        return client != null ? Status.State.RUNNING : Status.State.DETACHED;
+        return clientHubs.isEmpty() ? Status.State.DETACHED : Status.State.RUNNING;
     }
 
     private void grow(long calls, long bytes) {

@@ -89,7 +89,7 @@ final class RunBook {
 
     void closed(Link hub) {
         all().forEach(run -> {
-            run.client = run.client == hub ? null : run.client;
+            run.clientHubs.remove(hub);
             if (run.dealer != null) {
                 run.dealer.closed(hub);
             }
@@ -102,7 +102,7 @@ final class RunBook {
             case Open request -> open(hub, request, run, now);
             case Submit submit -> submit(hub, submit, run, now);
             case Expect expect when run != null -> run.expected = expect.calls();
-            case Close unused when run != null && run.client == hub -> run.client = null;
+            case Close unused when run != null -> run.clientHubs.remove(hub);
             case Cancel unused when run != null -> cancel(run, () -> {});
             case Printed printed when run != null -> run.tally.print(printed.text());
             default -> {}
@@ -176,7 +176,7 @@ final class RunBook {
         Change.Header header =
                 new Change.Header(request.run(), shorten(request.name()), shorten(request.user()), 0, -1, false);
         Run run = known != null ? known : new Run(header, backlog, now);
-        run.client = hub;
+        run.clientHubs.add(hub);
         if (run.isCancelled()) {
             run.tell(new Cancel(run.id));
         } else if (run.dealer == null && !admit(run)) {
@@ -193,7 +193,7 @@ final class RunBook {
             hub.send(new Refused(submit.run(), submit.job(), "the cluster has " + open.size() + " open runs"), 0);
             return;
         }
-        run.client = hub;
+        run.clientHubs.add(hub);
         Job known = run.jobs.get(submit.job());
         if (known == null && !submit.tasks().isEmpty()) {
             accept(run, submit, now).ifPresent(reason -> run.tell(new Refused(run.id, submit.job(), reason)));
