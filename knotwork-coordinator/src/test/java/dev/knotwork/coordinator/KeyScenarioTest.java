@@ -66,6 +66,17 @@ class KeyScenarioTest extends Scenario {
     }
 
     @Test
+    void aClaimIsAnsweredThoughItsHubTellsTheNewLeaderOnlyOfAHolder() {
+        elect(-1);
+        network.run(15);
+        say(neighbour, new Claim(key(2)));
+        say(holder, new KeyMessage.Hold(key(2)));
+        elect(1);
+        network.run(15);
+        assertThat(neighbour.take(KeyMessage.class)).containsExactly(new Wait(key(2)));
+    }
+
+    @Test
     void aCallThatPassesBetweenThievesIsNotHot() throws IOException {
         for (Probe thief : List.of(neighbour, stranger, holder, neighbour)) {
             say(thief, new Claim(key(2)));

@@ -116,6 +116,10 @@ final class HubClaims extends Claims<HubClaims.Merged> {
                 } else {
                     settle(merged, 0);
                 }
+                if (merged.told != Stance.CLAIM && merged.told != Stance.WATCH) {
+                    // The new leader has been asked nothing, so no answer is coming from there.
+                    answerAsker(merged);
+                }
             }
         }
     }
