@@ -3,20 +3,21 @@ package dev.knotwork.sim;
 import static dev.knotwork.sim.Clock.MILLIS;
 import static dev.knotwork.sim.Clock.SECONDS;
 
-import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.values.Key;
+import dev.knotwork.worker.core.Frame;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
- * Times how long a call that a sound worker waits for is in no sound worker's hands, since the last fault of a server.
- * The time does not count without a sound majority, or while suspects wait for a slot in a busy trial process.
+ * Times how long a call that a sound worker waits for is in no sound worker's hands, or its claim has no answer.
+ *
+ * <p>The time starts over at each fault of a server. It does not count while the servers are too broken to be held to a
+ * limit, or while suspects wait for a slot in a busy trial process.
  */
 final class Orphans implements Network.Tap {
     private static final long SAMPLE_NANOS = 500 * MILLIS;
@@ -24,8 +25,8 @@ final class Orphans implements Network.Tap {
 
     private final World world;
 
-    /** What each worker has asked its hub for. */
-    private final Map<Node, Set<Key>> wanted = new LinkedHashMap<>();
+    /** What each worker has asked its hub for, and whether it has had a first answer. */
+    private final Map<SimLink, Map<Key, Boolean>> wanted = new LinkedHashMap<>();
 
     private Map<Key, Long> since = new HashMap<>();
     private long longest;
@@ -50,29 +51,31 @@ final class Orphans implements Network.Tap {
 
     @Override
     public void sent(SimLink link, Message message) {
-        if (message instanceof KeyMessage about && link.hello().role() == Hello.Role.WORKER) {
+        if (message instanceof KeyMessage about && world.workers.containsKey(link.node)) {
             switch (about) {
-                case KeyMessage.Claim _, KeyMessage.Watch _ -> wantedBy(link).add(about.key());
-                case KeyMessage.Release _, KeyMessage.Fail _ -> wantedBy(link).remove(about.key());
-                default -> {}
+                case KeyMessage.Claim _ -> wantedOn(link).put(about.key(), false);
+                case KeyMessage.Watch _ -> wantedOn(link).put(about.key(), true);
+                default -> wantedOn(link).remove(about.key());
             }
         }
     }
 
     @Override
     public void received(SimLink link, Message message) {
-        boolean settled = message instanceof KeyMessage.Saved || message instanceof KeyMessage.Failed;
-        if (settled && link.hello().role() == Hello.Role.WORKER) {
-            wantedBy(link).remove(((KeyMessage) message).key());
+        if (message instanceof KeyMessage about && world.workers.containsKey(link.node)) {
+            switch (about) {
+                case KeyMessage.Saved _, KeyMessage.Failed _ -> wantedOn(link).remove(about.key());
+                default -> wantedOn(link).replace(about.key(), true);
+            }
         }
     }
 
-    private Set<Key> wantedBy(SimLink link) {
-        return wanted.computeIfAbsent(link.node, _ -> new HashSet<>());
+    private Map<Key, Boolean> wantedOn(SimLink link) {
+        return wanted.computeIfAbsent(link, _ -> new HashMap<>());
     }
 
     private void sample() {
-        wanted.keySet().removeIf(node -> !node.isAlive());
+        wanted.keySet().removeIf(link -> !link.isOpen());
         Map<Key, Long> before = since;
         since = new HashMap<>();
         if (2 * world.coordinators.stream().filter(Machine::isSound).count() < world.coordinators.size()
@@ -80,21 +83,23 @@ final class Orphans implements Network.Tap {
                 || world.liveWorkers().stream().anyMatch(worker -> worker.isHere() && worker.isStuck())) {
             return;
         }
-        long now = world.clock.now();
-        List<ScriptedWorker> sound = world.liveWorkers().stream()
+        Set<Key> held = world.liveWorkers().stream()
                 .filter(worker -> worker.node.machine.isSound())
-                .toList();
-        for (ScriptedWorker worker : sound) {
-            Set<Key> keys = wanted.getOrDefault(worker.node, new HashSet<>());
-            keys.removeIf(key -> !worker.awaited.containsKey(key));
-            keys.forEach(key -> since.put(key, before.getOrDefault(key, now)));
-        }
-        for (ScriptedWorker worker : sound) {
-            worker.frames.stream().filter(frame -> frame.task() == null).forEach(frame -> since.remove(frame.key()));
-        }
-        since.forEach((key, time) -> {
-            longest = Math.max(longest, now - time);
-            Violation.unless(longest < LIMIT_NANOS, () -> "P4: key " + key + " has had no holder for 10 seconds");
-        });
+                .flatMap(worker -> worker.frames.stream())
+                .filter(frame -> frame.task() == null)
+                .map(Frame::key)
+                .collect(Collectors.toSet());
+        long now = world.clock.now();
+        wanted.forEach((link, keys) -> keys.forEach((key, answered) -> {
+            if (link.node.machine.isSound() && link.remote.isSound() && !(answered && held.contains(key))) {
+                long from = before.getOrDefault(key, now);
+                since.put(key, from);
+                longest = Math.max(longest, now - from);
+                Violation.unless(
+                        longest < LIMIT_NANOS,
+                        () -> "P4: for 10 s, " + link.node + " has had no " + (answered ? "holder" : "answer") + " for "
+                                + key);
+            }
+        }));
     }
 }

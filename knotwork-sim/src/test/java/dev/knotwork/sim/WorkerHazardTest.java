@@ -9,6 +9,7 @@ import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.sim.Script.Call;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -55,6 +56,17 @@ class WorkerHazardTest {
 
         assertThat(hub.tell(WORKER, new KeyMessage.Failed(Program.keyOf(0), Sum.FLAKE)))
                 .contains(new KeyMessage.Release(Program.keyOf(0), Suspicion.NONE));
+    }
+
+    @Test
+    void aCycleBrokenAtALockHolderEndsThoughItsThreadRunsTheCallee() {
+        Puppet hub = new Puppet(id -> Script.of(new Call(id + 1, id == 0)));
+        hub.tell(WORKER, Puppet.task(0, 1));
+        hub.tell(WORKER, granted(0, false));
+        hub.tell(WORKER, granted(1, false));
+
+        assertThat(hub.tell(WORKER, new WorkMessage.Break(Program.keyOf(0), Program.keyOf(1), "a cycle")))
+                .hasAtLeastOneElementOfType(KeyMessage.Fail.class);
     }
 
     @Test

@@ -194,7 +194,7 @@ final class Calls {
     private void start(Call call, Request request) {
         Frame frame = hold(call, request.frame.run, request.frame.depth + 1);
         if (request.waiter() == Waiter.LOCK_HOLDER) {
-            request.runsItself = true;
+            request.nested = frame;
             request.runHere(frame);
         } else {
             frame.run.lane.start(frame, request.waiter() == Waiter.BODY || call.waiters != request);
@@ -262,7 +262,9 @@ final class Calls {
     private void withdraw(Request request, Outcome outcome) {
         Call call = Objects.requireNonNull(request.call);
         detach(call, request, outcome);
-        if (call.waiters != null || call.state == State.COMMITTING) {
+        // A thread that is inside the callee cannot take its answer until that has unwound, to start again elsewhere.
+        boolean inside = request.nested != null && request.nested == call.frame;
+        if ((call.waiters != null && !inside) || call.state == State.COMMITTING) {
             return;
         }
         if (call.frame == null) {

@@ -32,8 +32,9 @@ public abstract class Request {
     /** When it may next be reported as stalled. */
     long reportAt;
 
-    /** Its own thread has been told to run the call. */
-    boolean runsItself;
+    /** The call's frame, if its own thread has been told to run that. */
+    @Nullable
+    Frame nested;
 
     protected Request(Frame frame, Callee callee, Key key, byte[] arguments) {
         this.frame = frame;

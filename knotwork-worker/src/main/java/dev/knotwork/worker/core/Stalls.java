@@ -76,7 +76,7 @@ final class Stalls {
             LockHolder holder = lockHolders.remove();
             Request request = holder.request();
             Call call = request.call;
-            if (call == null || call.state == Call.State.COMMITTING || request.runsItself) {
+            if (call == null || call.state == Call.State.COMMITTING || request.nested != null) {
                 continue;
             }
             boolean nearby = call.frame != null && call.frame.requests == null && call.suspicion != Suspicion.STRONG;
