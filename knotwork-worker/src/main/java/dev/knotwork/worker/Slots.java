@@ -3,6 +3,7 @@ package dev.knotwork.worker;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -118,7 +119,7 @@ final class Slots {
         /** When its present step began, or 0 between steps. */
         volatile long since;
 
-        private volatile long busyNanos;
+        private final AtomicLong busyNanos = new AtomicLong();
 
         /** The share of the lane that it chose last, which no other may be far below. */
         private long floor;
@@ -134,7 +135,7 @@ final class Slots {
         }
 
         long busyNanos(long now) {
-            long done = busyNanos;
+            long done = busyNanos.get();
             long began = since;
             return began == 0 ? done : done + now - began;
         }
@@ -177,7 +178,7 @@ final class Slots {
             if (tally != null) {
                 tally.add(index, Tally.Figure.NANOS, ended - began);
             }
-            busyNanos = busyNanos + (ended - began);
+            busyNanos.setRelease(busyNanos.getPlain() + ended - began);
             return ended;
         }
 

@@ -30,8 +30,7 @@ final class Call extends KeyTable.Entry {
     State state = State.GONE;
     Suspicion suspicion = Suspicion.NONE;
 
-    /** When a lent call is claimed back. */
-    long reclaimAt;
+    long lentAt;
 
     @Nullable
     Frame frame;

@@ -19,6 +19,8 @@ final class Calls {
     /** Long enough for a thief to have claimed a lent call. Claiming it too is harmless, only wasteful. */
     private static final long LOAN_NANOS = 1_500_000_000;
 
+    private static final long IDLE_LOAN_NANOS = 60_000_000;
+
     private final KeyTable<Call> table = new KeyTable<>();
     private final ArrayDeque<Call> loans = new ArrayDeque<>();
     private final ArrayDeque<Frame> closing = new ArrayDeque<>();
@@ -87,17 +89,22 @@ final class Calls {
 
     private Task lend(Call call, int depth) {
         call.become(State.LENT, call.run);
-        call.reclaimAt = outbox.now + LOAN_NANOS;
+        call.lentAt = outbox.now;
         loans.add(call);
         outbox.send(new KeyMessage.Watch(call.key()), call.run);
         return new Task(call.callee.bundle(), call.callee.name(), call.arguments, depth, null);
     }
 
-    /** Claims the lent calls that are overdue. If a thief holds one, this worker just becomes its stand-in. */
-    void reclaim() {
+    /**
+     * Claims the lent calls that are overdue. If a thief holds one, this worker just becomes its stand-in.
+     *
+     * @param idle it has nothing else to do, so it may as well run what a thief has not started, or never got
+     */
+    void reclaim(boolean idle) {
+        long loanNanos = idle ? IDLE_LOAN_NANOS : LOAN_NANOS;
         for (Call call; (call = loans.peek()) != null; loans.remove()) {
             if (call.state == State.LENT) {
-                if (call.reclaimAt > outbox.now) {
+                if (outbox.now < call.lentAt + loanNanos) {
                     return;
                 }
                 call.become(State.WAITING, call.run);

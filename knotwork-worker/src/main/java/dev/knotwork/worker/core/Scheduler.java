@@ -196,7 +196,7 @@ public final class Scheduler implements Endpoint {
         }
         engine.catchUp(now);
         budget.limit = engine.budget(budget.used);
-        calls.reclaim();
+        calls.reclaim(engine.idleSlots() > 0);
         if (now >= reportAt) {
             reportAt = now + REPORT_NANOS;
             stalls.report();
