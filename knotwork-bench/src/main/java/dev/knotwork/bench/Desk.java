@@ -13,10 +13,10 @@ import java.util.stream.LongStream;
 
 /** One user's run, which values books of positions, checks the answers, and knows how many calls that took. */
 final class Desk implements AutoCloseable {
-    private static final String ADDRESSES = Objects.requireNonNull(System.getenv("KNOTWORK_CLUSTER"));
     private static final Pattern EXECUTIONS = Pattern.compile("\"executions\":(\\d+)");
 
-    private final Cluster cluster = Cluster.connect(ADDRESSES);
+    private final String addresses = Objects.requireNonNull(System.getenv("KNOTWORK_CLUSTER"));
+    private final Cluster cluster = Cluster.connect(addresses);
 
     /** @param micros the work of each position */
     record Book(List<Long> positions, int micros) {
@@ -71,7 +71,7 @@ final class Desk implements AutoCloseable {
 
     /** Fails unless the run has started exactly this many bodies so far. */
     void requireExecutions(long expected) {
-        try (Session session = Session.connect(Address.parseAll(ADDRESSES), Credentials.find())) {
+        try (Session session = Session.connect(Address.parseAll(addresses), Credentials.find())) {
             String summary = session.query("run", cluster.runId());
             long executions = EXECUTIONS
                     .matcher(summary.substring(summary.indexOf("\"workers\":")))
