@@ -96,6 +96,15 @@ class RunScenarioTest extends Scenario {
     }
 
     @Test
+    void aDemandFromAnEarlierCountDoesNotStarveItsSender() {
+        // As when it was on its way while the run was opened anew, or the same coordinator began a new term.
+        want(first, 0, 15);
+        want(first, 2, 0);
+        say(client, job(RUN, 0, 2, false));
+        assertThat(first.takeTasks()).hasSize(2);
+    }
+
+    @Test
     void aLoneCallGoesWhereTheLastOneWent() {
         want(first, 1, 0);
         want(second, 1, 0);

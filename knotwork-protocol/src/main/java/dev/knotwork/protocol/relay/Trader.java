@@ -42,8 +42,8 @@ final class Trader {
     }
 
     void demand(Demand demand, long now) {
-        sent = Math.max(sent, demand.received());
-        long onItsWay = sent - demand.received();
+        // A Demand that crossed the start of this market counts tasks from an earlier one.
+        long onItsWay = Math.max(0, sent - demand.received());
         want = (int) Math.max(0, demand.want() - onItsWay);
         idle = demand.idle() && onItsWay == 0 && want > 0;
         spare = Math.max(0, demand.spare());
