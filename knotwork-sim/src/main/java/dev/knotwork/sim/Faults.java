@@ -16,6 +16,8 @@ final class Faults {
         KILL,
         /** The process dies and nobody is told. */
         POWER_LOSS,
+        /** A worker is told to drain, and stops when it has. Any other process is killed. */
+        STOP,
         PAUSE,
         /** The machines reach only each other. */
         PARTITION,
@@ -118,6 +120,20 @@ final class Faults {
                 victim.powered &= kind == Kind.KILL;
                 victim.kill();
                 yield victim::restart;
+            }
+            case STOP -> {
+                ScriptedWorker worker = victim.nodes.isEmpty() ? null : world.workers.get(victim.nodes.getFirst());
+                if (worker == null) {
+                    victim.kill();
+                } else {
+                    worker.drain(clock.spread(10 * MILLIS, 10 * SECONDS));
+                }
+                yield () -> {
+                    if (worker != null && worker.node.isAlive()) {
+                        victim.kill();
+                    }
+                    victim.restart();
+                };
             }
             case PAUSE -> {
                 List<Node> nodes = List.copyOf(victim.nodes);

@@ -41,8 +41,13 @@ final class Machine {
 
     /** Whether it is running, and no fault is upon it. */
     boolean isSound() {
+        return isReachable() && delay == 0;
+    }
+
+    /** Whether it is sound but for any delay, and so is not lost. */
+    boolean isReachable() {
         boolean running = !nodes.isEmpty() && !nodes.getFirst().isPaused();
-        return running && sides == 0 && mute + deaf == 0 && cutFrom.isEmpty() && delay == 0;
+        return running && sides == 0 && mute + deaf == 0 && cutFrom.isEmpty();
     }
 
     /** Ends its processes. Their connections close, unless the power has gone. */

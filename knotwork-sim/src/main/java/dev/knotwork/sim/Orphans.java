@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
  * Times how long a call that a sound worker waits for is in no sound worker's hands, or its claim has no answer.
  *
  * <p>The time starts over at each fault of a server. It does not count while the servers are too broken to be held to a
- * limit, or while suspects wait for a slot in a busy trial process.
+ * limit.
  */
 final class Orphans implements Network.Tap {
     private static final long SAMPLE_NANOS = 500 * MILLIS;
@@ -79,12 +79,11 @@ final class Orphans implements Network.Tap {
         Map<Key, Long> before = since;
         since = new HashMap<>();
         if (2 * world.coordinators.stream().filter(Machine::isSound).count() < world.coordinators.size()
-                || world.servers().stream().anyMatch(server -> server.delay > 0 || !server.cutFrom.isEmpty())
-                || world.liveWorkers().stream().anyMatch(worker -> worker.isHere() && worker.isStuck())) {
+                || world.servers().stream().anyMatch(server -> server.delay > 0 || !server.cutFrom.isEmpty())) {
             return;
         }
         Set<Key> held = world.liveWorkers().stream()
-                .filter(worker -> worker.node.machine.isSound())
+                .filter(worker -> worker.node.machine.isReachable())
                 .flatMap(worker -> worker.frames.stream())
                 .filter(frame -> frame.task() == null)
                 .map(Frame::key)

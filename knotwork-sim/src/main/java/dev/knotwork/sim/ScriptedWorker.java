@@ -95,6 +95,10 @@ final class ScriptedWorker implements Engine, Callee, Quarantine {
         }
     }
 
+    void drain(long limitNanos) {
+        loop.execute(() -> scheduler.drain(limitNanos, () -> node.after(MILLIS, node.machine::kill)));
+    }
+
     long usedBytes() {
         return usedBytes;
     }
