@@ -41,6 +41,10 @@ public final class Valuation {
     static double position(Model model, long id, int scenario) {
         double[] discount = numberedCurve(model, Firm.discountCurve(model, id), scenario);
         double[] forward = numberedCurve(model, Firm.forwardCurve(model, id), scenario);
+        return price(model, id, scenario, discount, forward);
+    }
+
+    static double price(Model model, long id, int scenario, double[] discount, double[] forward) {
         double value = fraction(work(model, mix(id, scenario), Firm.POSITION_WEIGHT)) - 0.5;
         for (int i = 0; i < Firm.CURVE_POINTS; i++) {
             value += discount[i] * (forward[i] - 0.5);
@@ -48,7 +52,7 @@ public final class Valuation {
         return value;
     }
 
-    private static double[] numberedCurve(Model model, int number, int scenario) {
+    static double[] numberedCurve(Model model, int number, int scenario) {
         return curve(model, number % Firm.CURRENCIES, number / Firm.CURRENCIES, scenario);
     }
 
