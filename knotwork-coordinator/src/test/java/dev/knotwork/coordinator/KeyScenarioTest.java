@@ -204,15 +204,27 @@ class KeyScenarioTest extends Scenario {
     }
 
     @Test
-    void aNewLeaderHearsTheHolderOutBeforeItGrants() {
+    void aNewLeaderGrantsAsSoonAsEveryHubHasRepeatedWhatItHolds() {
         say(stranger, new Claim(KEY));
+        elect(1);
+        say(stranger, new Claim(key(2)));
+        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(key(2), Suspicion.NONE));
+    }
+
+    @Test
+    void aNewLeaderHearsTheHolderOutBeforeItGrantsIfItsHubHasJustGone() {
+        say(stranger, new Claim(KEY));
+        hubs.getFirst().kill();
+        network.run(5);
         elect(1);
         network.run(5);
         say(stranger, new Claim(key(2)));
         assertThat(stranger.take(Granted.class)).isEmpty();
+        Probe moved = worker(1);
+        say(moved, new KeyMessage.Hold(KEY));
         network.run(2000);
         assertThat(stranger.take(Granted.class)).containsExactly(new Granted(key(2), Suspicion.NONE));
-        say(holder, new Commit(KEY, ONE));
+        say(moved, new Commit(KEY, ONE));
         assertThat(values(stranger)).containsExactly(1);
     }
 

@@ -20,6 +20,7 @@ import dev.knotwork.protocol.NodeMessage.Move;
 import dev.knotwork.protocol.NodeMessage.Poll;
 import dev.knotwork.protocol.NodeMessage.Polled;
 import dev.knotwork.protocol.NodeMessage.Query;
+import dev.knotwork.protocol.NodeMessage.Repeated;
 import dev.knotwork.protocol.NodeMessage.Reply;
 import dev.knotwork.protocol.NodeMessage.Report;
 import dev.knotwork.protocol.RunMessage;
@@ -268,11 +269,16 @@ public final class Hub implements Endpoint {
         control.dialer.dial(latest.coordinators());
         while (shards.size() < latest.shards()) {
             int shard = shards.size();
-            shards.add(new Upstream(loop, hello(shard), latest.coordinators(), () -> claims.repeat(shard)));
+            shards.add(new Upstream(loop, hello(shard), latest.coordinators(), () -> newShardLeader(shard)));
         }
         shards.forEach(shard -> shard.dialer.dial(latest.coordinators()));
         workers.tellAll(latest);
         clients.tellAll(latest);
+    }
+
+    private void newShardLeader(int shard) {
+        claims.repeat(shard);
+        shards.get(shard).send(new Repeated(), 0);
     }
 
     private void newControlLeader() {

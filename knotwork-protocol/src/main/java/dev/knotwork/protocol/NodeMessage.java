@@ -24,6 +24,9 @@ public sealed interface NodeMessage extends Message {
     /** Down, from a shard or the control group: I lead, and have applied all that is committed. Repeat your state. */
     record Leading(long term) implements NodeMessage {}
 
+    /** Up, from a hub to a shard that said Leading: that was all of my state. */
+    record Repeated() implements NodeMessage {}
+
     /** Down, from a shard or the control group: I no longer lead, and have forgotten what you told me. */
     record Following() implements NodeMessage {}
 

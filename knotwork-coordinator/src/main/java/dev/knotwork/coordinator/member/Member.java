@@ -33,6 +33,7 @@ public abstract class Member<L extends Endpoint> implements Endpoint {
     public void opened(Link link) {
         if (link.hello().role() == Hello.Role.HUB) {
             hubs.add(link);
+            hubsChanged();
             greet(link);
         }
     }
@@ -53,8 +54,11 @@ public abstract class Member<L extends Endpoint> implements Endpoint {
 
     @Override
     public void closed(Link link, String reason) {
-        if (hubs.remove(link) && leader != null) {
-            leader.closed(link, reason);
+        if (hubs.remove(link)) {
+            hubsChanged();
+            if (leader != null) {
+                leader.closed(link, reason);
+            }
         }
     }
 
@@ -62,6 +66,9 @@ public abstract class Member<L extends Endpoint> implements Endpoint {
     public long tick(long now) {
         return leader == null ? Long.MAX_VALUE : leader.tick(now);
     }
+
+    /** A hub has come or gone, whether or not this member leads. */
+    protected void hubsChanged() {}
 
     protected final void begin(long term, L leader) {
         this.term = term;

@@ -24,6 +24,7 @@ public final class Shard extends Member<ShardLeader> {
     private final int number;
     private final Supplier<Status.Coordinator> host;
     private final InstantSource calendar;
+    private long hubsChangedAt;
 
     /**
      * @param host the state of the coordinator that it is on
@@ -34,11 +35,17 @@ public final class Shard extends Member<ShardLeader> {
         this.number = number;
         this.host = host;
         this.calendar = calendar;
+        this.hubsChangedAt = loop.now();
     }
 
     /** Starts to lead, with all that was committed applied to {@code results}. Call it on the loop's thread. */
     public void lead(long term, Group group, Results results) {
-        begin(term, new ShardLeader(loop, group, results, calendar));
+        begin(term, new ShardLeader(loop, group, results, calendar, new Hearing(loop.now(), hubsChangedAt)));
+    }
+
+    @Override
+    protected void hubsChanged() {
+        hubsChangedAt = loop.now();
     }
 
     @Override

@@ -12,6 +12,7 @@ import dev.knotwork.protocol.KeyMessage.Wait;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.Repeated;
 import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.relay.Claims;
 import dev.knotwork.protocol.relay.Pending;
@@ -39,7 +40,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     private final Loop loop;
     private final Results results;
     private final Committer committer;
-    private final long hearingEnd;
+    private final Hearing hearing;
 
     /** Keys that have claimants, and wait for the hearing to end or for the disk to catch up. */
     private final Set<Pending> ungranted = new LinkedHashSet<>();
@@ -49,13 +50,13 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     /** Those that run out soonest come first. */
     private final SequencedMap<Key, Mark> suspects = new LinkedHashMap<>();
 
-    private boolean hearing = true;
+    private boolean heard;
 
-    ShardLeader(Loop loop, Group group, Results results, InstantSource calendar) {
+    ShardLeader(Loop loop, Group group, Results results, InstantSource calendar, Hearing hearing) {
         this.loop = loop;
         this.results = results;
         this.committer = new Committer(new Appends(loop, group), calendar, results, this::deliverAll);
-        this.hearingEnd = loop.now() + HEARING_NANOS;
+        this.hearing = hearing;
     }
 
     long results() {
@@ -63,7 +64,9 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     }
 
     @Override
-    public void opened(Link link) {}
+    public void opened(Link link) {
+        hearing.greeted(link);
+    }
 
     @Override
     public void expect(List<Key> keys) {
@@ -80,6 +83,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
                 received(link, release);
             }
             case KeyMessage key -> received(link, key);
+            case Repeated unused -> hearing.heard(link);
             default -> {}
         }
     }
@@ -87,13 +91,14 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     /** A hub's workers outlive it, and will repeat what they hold through another. */
     @Override
     public void closed(Link link, String reason) {
+        hearing.lost(link);
         closed(link, Suspicion.NONE, loop.now());
     }
 
     @Override
     public long tick(long now) {
         long next = Math.min(super.tick(now), committer.tick(now));
-        hearing = now < hearingEnd;
+        heard = heard || now >= hearing.end();
         if (mayGrant() && !ungranted.isEmpty()) {
             List<Pending> waiting = List.copyOf(ungranted);
             ungranted.clear();
@@ -102,7 +107,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
         while (!suspects.isEmpty() && suspects.firstEntry().getValue().until() <= now) {
             suspects.pollFirstEntry();
         }
-        return hearing ? Math.min(next, hearingEnd) : next;
+        return heard ? next : Math.min(next, hearing.end());
     }
 
     @Override
@@ -154,7 +159,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     }
 
     private boolean mayGrant() {
-        return !hearing && committer.bytes() < SLOW_BYTES;
+        return heard && committer.bytes() < SLOW_BYTES;
     }
 
     private Suspicion suspicionOf(Key key) {
