@@ -1,5 +1,7 @@
 package dev.knotwork.values;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.KnotworkException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 public final class Content {
     /** How many chunks one reader or writer keeps in flight. */
     static final int WINDOW = 16;
+
+    /** The very arrays that have matched their keys, so that a store's cached chunk is hashed once and not per read. */
+    private static final Cache<byte[], Key> VERIFIED =
+            Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
     private Content() {}
 
@@ -40,7 +46,7 @@ public final class Content {
     }
 
     static byte[] verified(Key key, byte[] chunk) {
-        if (!Key.ofContent(chunk).equals(key)) {
+        if (!key.equals(VERIFIED.get(chunk, Key::ofContent))) {
             throw new KnotworkException("Chunk " + key + " is damaged: its bytes do not match its digest");
         }
         return chunk;

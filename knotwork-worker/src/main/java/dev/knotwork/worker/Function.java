@@ -19,6 +19,9 @@ final class Function implements Callee {
      */
     private record Shared(Function owner, Object result) {}
 
+    /** Marks a result that has been downloaded, and that each caller decodes for itself. */
+    private static final Object COPIED = new Object();
+
     final Routine routine;
     final CallDispatcher dispatcher;
     private final KeyCache<Outcome> cache;
@@ -89,7 +92,7 @@ final class Function implements Callee {
     @Nullable
     Object deliver(Outcome outcome, Strand caller) throws Throwable {
         try {
-            if (!Outcomes.isSpilled(outcome.bytes)) {
+            if (!Outcomes.isSpilled(outcome.bytes) || outcome.decoded == COPIED) {
                 return decode(outcome);
             }
             // One caller downloads a large result while the others wait, holding nothing.
@@ -117,6 +120,8 @@ final class Function implements Callee {
         if (worthCaching && result != null && routine.signature().isShareable(result)) {
             outcome.decoded =
                     new Shared(this, Outcomes.isSpilled(outcome.bytes) ? new SoftReference<>(result) : result);
+        } else if (worthCaching && Outcomes.isSpilled(outcome.bytes)) {
+            outcome.decoded = COPIED;
         }
         return result;
     }
