@@ -26,6 +26,8 @@ public final class Bench {
         shapes.put("grid", seed -> Graphs.direct(new Graph.Grid(seed, (int) Math.sqrt(1000.0 * cores), 10_000)));
         shapes.put("chain", seed -> Graphs.direct(new Graph.Chain(seed, 2000, 5000)));
         shapes.put("hop", seed -> Graphs.direct(new Graph.Chain(seed, 5000, 0)));
+        shapes.put("fork-join", seed -> Recursions.forkJoin(seed, 10_000 * cores, 1000));
+        shapes.put("lambdas", seed -> Recursions.lambdas(seed, 10_000 * cores, 1000));
         shapes.put("hot", seed -> LargeValues.hotResults(seed, 20 * cores, 5000));
         shapes.put("vectors", seed -> LargeValues.vectors(seed, 50 * cores, 2000));
         shapes.put("ref", seed -> LargeValues.sharedRef(seed, 100 * cores, 1000));

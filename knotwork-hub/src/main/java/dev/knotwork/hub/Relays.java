@@ -9,6 +9,7 @@ import dev.knotwork.protocol.WorkMessage.Demand;
 import dev.knotwork.protocol.WorkMessage.Give;
 import dev.knotwork.protocol.WorkMessage.OpenRun;
 import dev.knotwork.protocol.WorkMessage.Runs;
+import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.protocol.WorkMessage.Stalled;
 import dev.knotwork.protocol.WorkMessage.Tasks;
 import dev.knotwork.protocol.relay.Patience;
@@ -57,6 +58,7 @@ final class Relays {
                 with(demand.run(), relay -> relay.demand(worker, demand, now));
             }
             case Tasks tasks -> with(tasks.run(), relay -> relay.fromWorker(worker, tasks.tasks()));
+            case Scatter scatter -> control.send(scatter, 0);
             case Stalled stalled -> control.send(stalled, Patience.LAZY);
             default -> {}
         }
@@ -66,6 +68,7 @@ final class Relays {
         switch (message) {
             case Tasks tasks -> with(tasks.run(), relay -> relay.fromControl(tasks.tasks()));
             case Give give -> with(give.run(), relay -> relay.give(give.count()));
+            case Scatter scatter -> workers.scatter(scatter);
             case Runs open -> open(open);
             case Break broken -> workers.tellAll(broken);
             default -> {}

@@ -7,6 +7,8 @@ import dev.knotwork.protocol.NodeMessage.Move;
 import dev.knotwork.protocol.NodeMessage.Pace;
 import dev.knotwork.protocol.NodeMessage.Report;
 import dev.knotwork.protocol.Suspicion;
+import dev.knotwork.protocol.WorkMessage.Scatter;
+import dev.knotwork.protocol.relay.Owners;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -108,6 +110,16 @@ final class Workers {
 
     Stream<Report> reports() {
         return members.values().stream().filter(Member::takesWork).flatMap(member -> Stream.ofNullable(member.report));
+    }
+
+    void scatter(Scatter scatter) {
+        Owners owners = new Owners(1L << 40);
+        members.forEach((link, member) -> {
+            if (member.report != null && member.takesWork()) {
+                owners.add(link, member.report.slots());
+            }
+        });
+        owners.send(scatter);
     }
 
     void tellAll(Message message) {

@@ -30,6 +30,12 @@ public sealed interface WorkMessage extends Message {
     /** Down, to be run, even beyond what was wanted; or up, given away with their tickets. */
     record Tasks(long run, List<Task> tasks) implements WorkMessage {}
 
+    /**
+     * Up to the control leader, and then down to the worker that owns each call's hash: lent calls that are to be
+     * spread evenly, whoever wants them. It is outside the market, and not counted in a Demand.
+     */
+    record Scatter(long run, List<Task> tasks) implements WorkMessage {}
+
     /** Up from a worker, and down from the control leader to the run's client: a top-level call's outcome. */
     record Answer(long run, Ticket ticket, byte[] outcome) implements WorkMessage {}
 

@@ -19,6 +19,10 @@ enum Scenario {
     QUIET,
     CHAIN,
     GRID,
+    WAVEFRONT,
+    LOPSIDED,
+    ONE_MAP,
+    GATE,
     CYCLE;
 
     void play(Trial trial) {
@@ -36,6 +40,10 @@ enum Scenario {
             case QUIET -> Scale.quiet(trial);
             case CHAIN -> Scale.underTinyBudget(trial, 1, Programs.chain(10_000, 10 * MICROS));
             case GRID -> Scale.underTinyBudget(trial, 8, Programs.grid(100, 10 * MICROS));
+            case WAVEFRONT -> Balance.wavefront(trial);
+            case LOPSIDED -> Balance.lopsided(trial);
+            case ONE_MAP -> Balance.oneMap(trial);
+            case GATE -> Balance.gate(trial);
             case CYCLE -> Scale.cycle(trial);
         }
     }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The quick set. A failure's message has the command that replays it. */
 class SimulatorTest {
@@ -66,6 +68,13 @@ class SimulatorTest {
     @Test
     void aGridFinishesUnderATinyBudget() {
         assertThat(play(Scenario.GRID, 1, 0).figures).containsEntry("executions", 10_000L);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"WAVEFRONT", "LOPSIDED", "GATE"})
+    void oneCallIsSharedEvenly(Scenario scenario) {
+        Number off = play(scenario, 1, 8).figures.get("percent by which a worker's executions are off the mean");
+        assertThat(off.intValue()).isLessThanOrEqualTo(15);
     }
 
     @Test

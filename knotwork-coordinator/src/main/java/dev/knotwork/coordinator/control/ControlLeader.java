@@ -12,6 +12,7 @@ import dev.knotwork.protocol.NodeMessage.Report;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Demand;
+import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.protocol.WorkMessage.Stalled;
 import dev.knotwork.protocol.WorkMessage.Tasks;
 import dev.knotwork.protocol.relay.Polls;
@@ -68,6 +69,7 @@ final class ControlLeader implements Endpoint {
             case Demand demand -> runs.withDealer(demand.run(), dealer -> dealer.demand(link, demand, now));
             case Tasks tasks ->
                 runs.withDealer(tasks.run(), dealer -> dealer.given(link, tasks.tasks(), fleet::hasWorkers));
+            case Scatter scatter -> fleet.scatter(scatter);
             case RunMessage run -> runs.received(link, run, now);
             case Stalled stalled -> stalled.edges().forEach(edge -> stalls.add(link, edge, now));
             case Report report -> {

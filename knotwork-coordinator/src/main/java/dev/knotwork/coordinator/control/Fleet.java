@@ -8,6 +8,8 @@ import dev.knotwork.protocol.NodeMessage.HubReport;
 import dev.knotwork.protocol.NodeMessage.Move;
 import dev.knotwork.protocol.NodeMessage.Report;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.WorkMessage.Scatter;
+import dev.knotwork.protocol.relay.Owners;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -86,6 +88,12 @@ final class Fleet {
 
     void tellAll(Message message) {
         links.forEach(hub -> hub.send(message, 0));
+    }
+
+    void scatter(Scatter scatter) {
+        Owners owners = new Owners(0);
+        hubs.forEach((link, report) -> owners.add(link, report.slots()));
+        owners.send(scatter);
     }
 
     boolean hasWorkers(Link hub) {

@@ -64,6 +64,8 @@ final class Call extends KeyTable.Entry {
     private void count(int change) {
         if (state == State.ASKED) {
             run.asking += change;
+        } else if (state == State.HELD) {
+            run.held += change;
         } else if (state == State.COMMITTING && result != null) {
             run.committing += change;
             run.use((long) change * result.length);

@@ -98,13 +98,13 @@ final class Calls {
     /**
      * Claims the lent calls that are overdue. If a thief holds one, this worker just becomes its stand-in.
      *
-     * @param idle it has nothing else to do, so it may as well run what a thief has not started, or never got
+     * @param idleSlots these have nothing else to do, so each may as well run what a thief has not started, or never got
      */
-    void reclaim(boolean idle) {
-        long loanNanos = idle ? IDLE_LOAN_NANOS : LOAN_NANOS;
+    void reclaim(int idleSlots) {
         for (Call call; (call = loans.peek()) != null; loans.remove()) {
             if (call.state == State.LENT) {
-                if (outbox.now < call.lentAt + loanNanos) {
+                boolean early = idleSlots-- > 0 && !call.run.isSurging();
+                if (outbox.now < call.lentAt + (early ? IDLE_LOAN_NANOS : LOAN_NANOS)) {
                     return;
                 }
                 call.become(State.WAITING, call.run);
@@ -226,6 +226,7 @@ final class Calls {
         boolean current = call.frame == frame;
         if (current) {
             call.frame = null;
+            frame.run.window.callEnded();
             if (!Outcomes.isFailure(outcome)) {
                 call.result = outcome;
                 call.become(State.COMMITTING, call.run);

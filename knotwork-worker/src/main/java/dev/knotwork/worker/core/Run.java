@@ -1,6 +1,8 @@
 package dev.knotwork.worker.core;
 
+import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.WorkMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -15,6 +17,9 @@ final class Run {
     /** Down to this depth, chains are too short to matter to the budget. */
     private static final int SHALLOW = 16;
 
+    /** With more than this ready to run, a worker is not racing ahead of its slots. */
+    private static final long LITTLE_WORK_NANOS = 5_000_000;
+
     final long id;
     final Lane lane;
     final Window window;
@@ -25,10 +30,15 @@ final class Run {
     private final Calls calls;
     private final Outbox outbox;
     private final Budget budget;
+    private final Surge surge;
 
-    /** How many of its calls are in these two states. */
+    /** The calls that this turn spreads over all the workers, or null if it claims them itself. */
+    private @Nullable Gift scattered;
+
+    /** How many of its calls are in these three states. */
     int asking;
 
+    int held;
     int committing;
 
     /** The lane's load at the start of this turn. */
@@ -59,6 +69,7 @@ final class Run {
         lane = engine.lane(id);
         load = lane.load();
         window = new Window(engine.slots());
+        surge = new Surge(engine.slots());
         window.update(load, outbox, true, false);
     }
 
@@ -70,6 +81,11 @@ final class Run {
     /** Whether it has nothing at all to do here. */
     boolean isEmpty() {
         return usedBytes == 0 && tasks.isEmpty() && backlog.isEmpty() && load.ready() + load.running() == 0;
+    }
+
+    /** Whether it has been taking on work too fast. Top-level calls are dealt evenly, so they do not count. */
+    boolean isSurging() {
+        return surge.isHigh() && !dealing;
     }
 
     boolean hasMemory() {
@@ -85,8 +101,13 @@ final class Run {
     /** Opens requests, and then tasks, until the window is full. */
     void fill() {
         expected = load.ready() + load.blocked();
+        surge.update(Math.max(0, held - load.ready() - load.running()), window.callNanos(), outbox.now);
         if (!backlog.isEmpty()) {
+            scattered = shouldScatter() ? new Gift(Submit.MAX_TASKS) : null;
             backlog.deepestFirst(this::fillFrom);
+            if (scattered != null && !scattered.tasks.isEmpty()) {
+                outbox.send(new WorkMessage.Scatter(id, scattered.tasks), 0);
+            }
         }
         if (outbox.now >= recentUntil) {
             recentUntil = outbox.now + 2 * outbox.roundTrip;
@@ -99,6 +120,21 @@ final class Run {
         if (load.ready() + load.running() + asking + committing == 0 && expected == load.blocked()) {
             backlog.deepestFirst(this::unblock);
         }
+    }
+
+    /** How long it can do without a turn, if no news comes. */
+    long pause() {
+        long pause = window.patience > 0 ? window.patience : Scheduler.LEISURE_NANOS;
+        boolean paced = !tasks.isEmpty() && recentTasks >= window.sizeInTasks();
+        return paced ? Math.min(pause, recentUntil - outbox.now) : pause;
+    }
+
+    /** Scattered calls lose their depth-first order, so it is done only while memory is ample. */
+    private boolean shouldScatter() {
+        return isSurging()
+                && window.nanosFor(load.ready()) < LITTLE_WORK_NANOS
+                && budget.used < budget.limit / 4
+                && !engine.quarantine().isHere();
     }
 
     /** How many more steps may be opened at a depth. */
@@ -118,7 +154,12 @@ final class Run {
     private boolean fillFrom(Group group) {
         int depth = group.frame.depth;
         while (!group.queued.isEmpty() && room(depth) > 0) {
-            calls.open(backlog.takeFirst(group));
+            if (scattered != null && scattered.hasRoom()) {
+                scattered.add(calls.lend(backlog.takeFirst(group)));
+                expected++;
+            } else {
+                calls.open(backlog.takeFirst(group));
+            }
         }
         int room = room(depth);
         if (room > 0) {

@@ -154,6 +154,12 @@ public final class Scheduler implements Endpoint {
                     trader.take(tasks.tasks());
                 }
             }
+            case WorkMessage.Scatter scatter -> {
+                Trader trader = runs.get(scatter.run());
+                if (trader != null) {
+                    trader.run.tasks.addAll(scatter.tasks());
+                }
+            }
             case WorkMessage.Give give -> {
                 Trader trader = runs.get(give.run());
                 if (trader != null) {
@@ -196,7 +202,7 @@ public final class Scheduler implements Endpoint {
         }
         engine.catchUp(now);
         budget.limit = engine.budget(budget.used);
-        calls.reclaim(engine.idleSlots() > 0);
+        calls.reclaim(engine.idleSlots());
         if (now >= reportAt) {
             reportAt = now + REPORT_NANOS;
             stalls.report();
@@ -246,7 +252,7 @@ public final class Scheduler implements Endpoint {
         if (newsHeldBack) {
             return Trader.IDLE_NEWS_NANOS;
         }
-        return empty ? Long.MAX_VALUE : run.window.patience > 0 ? run.window.patience : LEISURE_NANOS;
+        return empty ? Long.MAX_VALUE : run.pause();
     }
 
     private void report(boolean everything, long patience) {

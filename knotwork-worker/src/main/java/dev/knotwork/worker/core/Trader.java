@@ -11,12 +11,20 @@ final class Trader {
 
     private static final int MOST_WANTED = 4096;
 
+    /** How long a batch of tasks is taken as a sign that as many again are to be had. */
+    private static final long SUPPLY_NANOS = 100_000_000;
+
     final Run run;
     private final Engine engine;
     private final Outbox outbox;
 
     private long receivedOnLink;
     private long receivedEver;
+
+    /** The largest recent batch. A steal takes at most half, so its victim had as many left. */
+    private int supply;
+
+    private long supplyUntil;
 
     /** What the hub believes. */
     private int toldWant;
@@ -49,6 +57,10 @@ final class Trader {
         run.tasks.addAll(tasks);
         receivedOnLink += tasks.size();
         receivedEver += tasks.size();
+        if (2 * tasks.size() >= supply()) {
+            supply = Math.max(supply(), tasks.size());
+            supplyUntil = outbox.now + SUPPLY_NANOS;
+        }
         toldWant = Math.max(0, toldWant - tasks.size());
     }
 
@@ -107,8 +119,13 @@ final class Trader {
         boolean stuckHere = engine.isStuck() && run.load.running() > 0;
         boolean isShort = run.dealing
                 ? run.backlog.queued + run.backlog.untouched < run.window.size
-                : inHand() <= run.window.keep / 2 && (run.window.keep > 1 || run.load.running() == 0);
-        if (engine.quarantine().isHere() || withdrawn || !run.hasMemory() || stuckHere || !(isShort || isIdle())) {
+                : inHand() <= Math.max(run.window.keep / 2, supply() - 1) && (keep() > 1 || run.load.running() == 0);
+        if (engine.quarantine().isHere()
+                || withdrawn
+                || !run.hasMemory()
+                || stuckHere
+                || run.isSurging()
+                || !(isShort || isIdle())) {
             return 0;
         }
         // Start small and double, so that the first worker to ask does not take a whole small run.
@@ -117,8 +134,17 @@ final class Trader {
     }
 
     private int spare(boolean withUntouched) {
-        long keep = withdrawn || engine.isStuck() ? 0 : run.window.keep + engine.idleSlots();
+        long keep = withdrawn || engine.isStuck() ? 0 : keep() + engine.idleSlots();
         return Math.clamp(run.unstarted(withUntouched) - Math.max(keep, run.withheld()), 0, Integer.MAX_VALUE / 4096);
+    }
+
+    /** While tasks come in large batches it stays a batch ahead, and does not pass them on as soon as they arrive. */
+    private int keep() {
+        return Math.max(run.window.keep, 2 * (supply() - 1));
+    }
+
+    private int supply() {
+        return outbox.now < supplyUntil ? supply : 0;
     }
 
     private static int magnitude(int count) {

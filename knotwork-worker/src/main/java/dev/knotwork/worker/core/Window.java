@@ -13,6 +13,9 @@ final class Window {
 
     private static final int MOST_STEPS = 4 * AMPLE_STEPS;
 
+    /** Until calls end, short steps may be only their beginnings. So the window starts here, and grows as they end. */
+    private static final int FIRST_STEPS = 32;
+
     /** A shorter wait costs more in timers than it saves. */
     private static final long LEAST_PATIENCE_NANOS = 200_000;
 
@@ -26,6 +29,8 @@ final class Window {
     private double nanos = 1_000_000;
     private double steps = 1;
     private double tasks = 1;
+    private double calls = 1;
+    private long proven;
     private long seenNanos;
     private long seenSteps;
 
@@ -45,10 +50,26 @@ final class Window {
     /** A claim was answered without bringing work, which makes it a step that costs nothing. */
     void askedInVain() {
         steps++;
+        proven++;
     }
 
     void taskStarted() {
         tasks++;
+    }
+
+    void callEnded() {
+        calls++;
+        proven++;
+    }
+
+    /** The work done for each call that has ended. */
+    double callNanos() {
+        return nanos / calls;
+    }
+
+    /** How long the slots take over so many steps. */
+    long nanosFor(int count) {
+        return (long) (count * nanos / steps / slots);
     }
 
     /** How many tasks it takes to fill the window. */
@@ -69,11 +90,13 @@ final class Window {
             nanos /= 2;
             steps /= 2;
             tasks /= 2;
+            calls /= 2;
         }
         double step = Math.max(100, nanos / steps);
         double ample = slots * Math.min(AMPLE_NANOS / step, AMPLE_STEPS);
         double hidden = 2.0 * slots * outbox.roundTrip / step;
-        size = slots + (int) Math.min(Math.max(ample, hidden), (double) MOST_STEPS * slots);
+        long most = Math.min((long) MOST_STEPS * slots, (long) FIRST_STEPS * slots + 2 * proven);
+        size = slots + (int) Math.min(Math.max(ample, hidden), (double) most);
         keep = (int) Math.min(4.0 * slots * outbox.bestRoundTrip / step, size);
         double inHand = idle ? 0 : plenty ? ample : Math.min(ample, load.ready());
         patience = (long) (inHand * step / slots / 4);

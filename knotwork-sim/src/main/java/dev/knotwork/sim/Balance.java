@@ -1,0 +1,78 @@
+package dev.knotwork.sim;
+
+import static dev.knotwork.sim.Clock.MICROS;
+import static dev.knotwork.sim.Clock.MILLIS;
+import static dev.knotwork.sim.Clock.SECONDS;
+
+import dev.knotwork.sim.Script.Call;
+import dev.knotwork.sim.Script.Each;
+import dev.knotwork.sim.Script.Fork;
+import dev.knotwork.sim.Script.Join;
+import dev.knotwork.sim.Script.Work;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+
+/** How well one top-level call keeps 32 slots on one machine busy, when it is hard to share out. */
+final class Balance {
+    private static final int SLOTS = 32;
+
+    private Balance() {}
+
+    /** Every cell of a shared grid has begun long before any can do its work. */
+    static void wavefront(Trial trial) {
+        play(trial, Programs.grid(120, 10 * MILLIS), 120 * 120 * 10 * MILLIS);
+    }
+
+    /** Each call forks nine tenths of its leaves. A call's number holds its first leaf and how many it has. */
+    static void lopsided(Trial trial) {
+        int leaves = 60_000;
+        Program tree = id -> {
+            long count = leaves - (id >>> 32);
+            long small = Math.max(1, count / 10);
+            long large = id + (small << 32);
+            return count == 1
+                    ? Script.of(new Work(MILLIS))
+                    : Script.of(
+                            new Work(MILLIS),
+                            new Fork(large, true),
+                            new Call(id + ((count - small) << 32) + (count - small), false),
+                            new Join());
+        };
+        play(trial, tree, (2 * leaves - 1) * MILLIS);
+    }
+
+    /** One worker has all the items, and each is short. */
+    static void oneMap(Trial trial) {
+        play(trial, Programs.tree(300_000, 1, 320 * MICROS), 300_000 * 320 * MICROS);
+    }
+
+    /** All the items wait for one slow call, and only then do their work. */
+    static void gate(Trial trial) {
+        int items = 10_000;
+        Program gated = id -> id == 0
+                ? Script.of(new Each(Programs.range(1, items), true))
+                : id <= items
+                        ? Script.of(new Call(items + 1L, false), new Work(10 * MILLIS))
+                        : Script.of(new Work(100 * MILLIS));
+        play(trial, gated, items * 10 * MILLIS);
+    }
+
+    private static void play(Trial trial, Program program, long workNanos) {
+        int workers = trial.workers(4);
+        int slots = Math.max(1, SLOTS / workers);
+        World world = trial.start(new Shape(workers, slots, 0, 150 * MICROS, 1L << 30, 10_000), program);
+        world.submit(List.of(0L));
+        long took = world.finish(600 * SECONDS);
+        trial.note("percent of the slots' time used", 100 * workNanos / ((long) workers * slots * took));
+        LongSummaryStatistics executions = world.liveWorkers().stream()
+                .mapToLong(worker -> worker.executions)
+                .summaryStatistics();
+        double mean = executions.getAverage();
+        double furthest = Math.max(executions.getMax() - mean, mean - executions.getMin());
+        trial.note("percent by which a worker's executions are off the mean", Math.round(100 * furthest / mean));
+        trial.note(
+                "entries a second in the log of one shard",
+                world.groups.getFirst().log.size() * SECONDS / took);
+        world.drain(600 * SECONDS);
+    }
+}
