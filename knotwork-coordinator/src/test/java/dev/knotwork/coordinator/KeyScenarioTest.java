@@ -281,7 +281,7 @@ class KeyScenarioTest extends Scenario {
             holder.link.send(new Commit(key(i), ONE), 40 * MILLI);
             network.run(1);
         }
-        network.run(20);
+        network.run(2 * 40 + 20);
         assertThat(values(holder)).hasSize(5);
         assertThat(shardLog.entries).isEqualTo(1);
     }
