@@ -19,6 +19,7 @@
     <module>knotwork-hub</module>
     <module>knotwork-coordinator</module>
     <module>knotwork-session</module>
+    <module>knotwork-web</module>
     <module>knotwork-client</module>
     <module>knotwork-stress</module>
     <module>knotwork-cli</module>

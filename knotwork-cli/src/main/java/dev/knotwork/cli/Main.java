@@ -38,6 +38,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             DownCommand.class,
             StatusCommand.class,
             ForgetCommand.class,
+            HealthCommand.class,
+            WebCommand.class,
             CoordinatorCommand.class,
             HubCommand.class,
             WorkerCommand.class,

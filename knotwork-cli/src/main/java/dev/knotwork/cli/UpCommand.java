@@ -37,6 +37,7 @@ final class UpCommand implements Callable<Integer> {
                 file.count(Role.HUB),
                 file.count(Role.WORKER),
                 file.slots());
+        System.err.println(WebCommand.HINT);
         System.out.println("export KNOTWORK_CLUSTER=" + file.address());
         System.out.println("export " + Credentials.VARIABLE + "=" + quoted(file.credentials()));
         return 0;

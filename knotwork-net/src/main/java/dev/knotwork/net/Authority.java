@@ -26,12 +26,14 @@ final class Authority {
     private static final int UTC_TIME = 0x17;
     private static final int LONG_TIME = 0x18;
     private static final int SEQUENCE = 0x30;
+    private static final int DNS_NAME = 0x82;
     private static final int VERSION = 0xa0;
     private static final int EXTENSIONS = 0xa3;
 
     private static final byte[] TRUE = der(BOOLEAN, new byte[] {-1});
     private static final byte[] ECDSA_SHA256 = der(SEQUENCE, oid("2a8648ce3d040302"));
     private static final byte[] BASIC_CONSTRAINTS = oid("551d13");
+    private static final byte[] OTHER_NAMES = oid("551d11");
     private static final byte[] KEY_USAGE = oid("551d0f");
     private static final byte[] EXTENDED_KEY_USAGE = oid("551d25");
     private static final byte[] MAY_SERVE = oid("2b06010505070301");
@@ -70,9 +72,12 @@ final class Authority {
 
     /** Only a node's certificate is good for a server, which is how the two kinds are told apart. */
     byte[] issue(boolean node, PublicKey key) throws GeneralSecurityException {
+        String kind = node ? "node" : "client";
         return sign(
-                node ? "node" : "client",
+                kind,
                 key,
+                // Knotwork ignores this name, but curl and Prometheus verify no server that lacks one.
+                extension(OTHER_NAMES, der(SEQUENCE, der(DNS_NAME, ("knotwork-" + kind).getBytes(UTF_8)))),
                 extension(BASIC_CONSTRAINTS, der(SEQUENCE)),
                 extension(KEY_USAGE, SIGNS_DATA),
                 extension(

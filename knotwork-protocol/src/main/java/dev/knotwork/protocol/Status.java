@@ -27,7 +27,14 @@ public record Status(
      * @param catchingUp some group cannot count on it yet, as after the loss of its disk
      */
     public record Coordinator(
-            String name, String address, boolean up, boolean catchingUp, long freeDiskBytes, long totalDiskBytes) {}
+            String name, String address, boolean up, boolean catchingUp, long freeDiskBytes, long totalDiskBytes) {
+        private static final long MAX_RESERVE_BYTES = 4L << 30;
+
+        /** Accepted calls need room to finish in: a twentieth of the disk, or 4 GB on a large one. */
+        public boolean lacksDisk() {
+            return freeDiskBytes < Math.min(totalDiskBytes / 20, MAX_RESERVE_BYTES);
+        }
+    }
 
     /**
      * @param leader the name of the coordinator that leads it, or empty if none is known to

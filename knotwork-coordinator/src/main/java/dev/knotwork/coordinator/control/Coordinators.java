@@ -27,9 +27,6 @@ import java.util.stream.Stream;
 final class Coordinators implements Endpoint {
     private static final long POLL_NANOS = 1_000_000_000;
 
-    /** Accepted calls need room to finish in: a twentieth of the disk, or this much on a large one. */
-    private static final long MAX_RESERVE_BYTES = 4L << 30;
-
     private final List<Address> addresses;
     private final List<Dialer> dialers;
     private final Set<Link> links = new LinkedHashSet<>();
@@ -92,7 +89,7 @@ final class Coordinators implements Endpoint {
     Optional<String> lowDisk() {
         return reports.values().stream()
                 .map(ShardReport::coordinator)
-                .filter(host -> host.freeDiskBytes() < Math.min(host.totalDiskBytes() / 20, MAX_RESERVE_BYTES))
+                .filter(Status.Coordinator::lacksDisk)
                 .findFirst()
                 .map(host -> "coordinator " + host.name() + " has only " + (host.freeDiskBytes() >> 20)
                         + " MB of disk left, so free some or give it a larger one");

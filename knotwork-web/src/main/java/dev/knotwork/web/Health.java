@@ -1,0 +1,52 @@
+package dev.knotwork.web;
+
+import dev.knotwork.protocol.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** @param problems a sentence for each thing that is wrong, the worst first */
+public record Health(Level level, List<String> problems) {
+    public enum Level {
+        /** Every coordinator votes, so it is safe to stop one. Every shard has a leader, and calls can run. */
+        HEALTHY,
+        /** A majority leads every group, but something needs an operator or is still recovering. */
+        DEGRADED,
+        /** There is no answer, or some results can be neither read nor saved. */
+        UNAVAILABLE
+    }
+
+    public static Health of(Status status) {
+        List<String> problems = new ArrayList<>();
+        status.shards().stream()
+                .filter(shard -> shard.leader().isEmpty())
+                .forEach(shard -> problems.add("Shard " + shard.number() + " has no leader."));
+        Level ifAny = problems.isEmpty() ? Level.DEGRADED : Level.UNAVAILABLE;
+        for (Status.Coordinator node : status.coordinators()) {
+            String who = (node.name().isEmpty() ? "The coordinator" : node.name()) + " at " + node.address();
+            if (!node.up()) {
+                problems.add(who + " is down.");
+            } else if (node.catchingUp()) {
+                problems.add(who + " is catching up, and does not vote yet.");
+            }
+            if (node.lacksDisk()) {
+                problems.add(who + " is short of disk, so new calls are refused.");
+            }
+        }
+        if (status.workers().isEmpty()) {
+            problems.add("No worker is connected, so calls wait.");
+        }
+        return new Health(problems.isEmpty() ? Level.HEALTHY : ifAny, List.copyOf(problems));
+    }
+
+    public static Health unanswered(String why) {
+        return new Health(Level.UNAVAILABLE, List.of(why));
+    }
+
+    /** The level in one word, and then a line for each problem. */
+    public String text() {
+        StringBuilder text = new StringBuilder(level.name().toLowerCase(Locale.ROOT)).append('\n');
+        problems.forEach(problem -> text.append(problem).append('\n'));
+        return text.toString();
+    }
+}

@@ -1,0 +1,15 @@
+package dev.knotwork.web;
+
+import dev.knotwork.protocol.RunSummary;
+import dev.knotwork.protocol.Status;
+import java.util.List;
+
+/** The questions that are put to a cluster. Each may block, and throws {@code KnotworkException} if it has no answer. */
+public interface Source {
+    Status status();
+
+    /** The open runs, and the latest that have ended. */
+    List<Status.Run> runs();
+
+    RunSummary run(String id);
+}

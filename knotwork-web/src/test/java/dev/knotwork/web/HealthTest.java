@@ -1,0 +1,47 @@
+package dev.knotwork.web;
+
+import static dev.knotwork.web.MadeUpCluster.GB;
+import static dev.knotwork.web.MadeUpCluster.coordinator;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class HealthTest {
+    private final MadeUpCluster cluster = new MadeUpCluster(2);
+
+    private String verdict() {
+        return Health.of(cluster.status()).text();
+    }
+
+    @Test
+    void aWholeClusterIsHealthy() {
+        assertThat(verdict()).isEqualTo("healthy\n");
+    }
+
+    @Test
+    void everyCoordinatorMustVote() {
+        cluster.coordinators.set(0, coordinator(1, false, false, 0));
+        cluster.coordinators.set(3, coordinator(4, true, true, 900 * GB));
+
+        assertThat(verdict().lines())
+                .containsExactly(
+                        "degraded",
+                        "coordinator-1 at 10.2.0.1:7400 is down.",
+                        "coordinator-4 at 10.2.0.4:7400 is catching up, and does not vote yet.");
+    }
+
+    @Test
+    void aShardWithoutALeaderMakesItUnavailable() {
+        cluster.leaders.set(2, "");
+
+        assertThat(verdict().lines()).containsExactly("unavailable", "Shard 2 has no leader.");
+    }
+
+    @Test
+    void aClusterThatCannotRunNewCallsIsNotHealthy() {
+        cluster.coordinators.set(1, coordinator(2, true, false, 3 * GB));
+        cluster.workers.clear();
+
+        assertThat(verdict()).startsWith("degraded").contains("coordinator-2", "short of disk", "No worker");
+    }
+}

@@ -1,0 +1,124 @@
+package dev.knotwork.web;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.protocol.RunSummary;
+import dev.knotwork.protocol.RunSummary.Totals;
+import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.Status.State;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+
+/** A large cluster in the middle of its night, which a test may change as it goes. */
+final class MadeUpCluster implements Source {
+    static final long GB = 1_000_000_000;
+    static final String NIGHTLY = "5f1c09aa7be24d10";
+    static final String SMALL = "c47d2210e9b3aa05";
+
+    final AtomicInteger asked = new AtomicInteger();
+    final List<Status.Coordinator> coordinators = new CopyOnWriteArrayList<>();
+    final List<String> leaders = new CopyOnWriteArrayList<>();
+    final List<String> workers = new CopyOnWriteArrayList<>();
+
+    /** Goes wherever a user chooses the text. */
+    volatile String usersText = "";
+
+    volatile String outage = "";
+
+    private final long started = System.nanoTime();
+
+    MadeUpCluster(int size) {
+        for (int n = 1; n <= 5; n++) {
+            coordinators.add(coordinator(n, true, false, (1300 - 17 * n) * GB));
+            leaders.add("coordinator-" + n);
+        }
+        IntStream.rangeClosed(1, size).forEach(n -> workers.add("grid-" + n));
+    }
+
+    static Status.Coordinator coordinator(int n, boolean up, boolean catchingUp, long free) {
+        return new Status.Coordinator(
+                "coordinator-" + n, "10.2.0." + n + ":7400", up, catchingUp, free, up ? 2000 * GB : 0);
+    }
+
+    @Override
+    public Status status() {
+        asked.incrementAndGet();
+        List<Status.Run> open = runs().subList(2, 5);
+        double seconds = 3700 + (System.nanoTime() - started) / 1e9;
+        Random random = new Random(1);
+        List<Status.Worker> fleet = new ArrayList<>();
+        for (String name : workers) {
+            double load = random.nextInt(25) == 0 ? random.nextDouble() : 1 - Math.abs(random.nextGaussian()) * 0.06;
+            fleet.add(new Status.Worker(
+                    name,
+                    "hub-" + (1 + fleet.size() % 10),
+                    1,
+                    load,
+                    (long) (seconds * load * 1e9),
+                    (long) (seconds * load * 660),
+                    200 + random.nextInt(900),
+                    GB / 2 + random.nextLong(GB)));
+        }
+        List<Status.HotKey> hot = IntStream.rangeClosed(1, 20)
+                .mapToObj(n -> new Status.HotKey(key(random), 20_000 / n, 10))
+                .toList();
+        return new Status(
+                "coordinator-2",
+                List.copyOf(coordinators),
+                IntStream.range(0, 5)
+                        .mapToObj(n -> new Status.Shard(n, leaders.get(n), (long) (seconds * 99_000), 9 * GB, 31_000))
+                        .toList(),
+                IntStream.rangeClosed(1, 10)
+                        .mapToObj(n -> new Status.Hub(
+                                "hub-" + n, "", true, 80, 1, (long) (seconds * 160_000), (long) (seconds * 70_000)))
+                        .toList(),
+                fleet,
+                open,
+                hot,
+                List.of(
+                        new Status.Stall(
+                                NIGHTLY,
+                                "Model.value",
+                                "Curves.fit" + usersText,
+                                hot.get(0).key(),
+                                41),
+                        new Status.Stall(SMALL, "Model.hedge" + usersText, "Model.greeks", key(random), 3.2)));
+    }
+
+    @Override
+    public List<Status.Run> runs() {
+        if (!outage.isEmpty()) {
+            throw new KnotworkException(outage);
+        }
+        return List.of(
+                new Status.Run("1", "credit.jar --book emea", "mara", State.CANCELLED, 900, 410, 900, 52, 0),
+                new Status.Run("2", "rates.jar 2027-01-04", "jonas", State.FINISHED, 2000, 2000, 2000, 14.2, 0),
+                new Status.Run(
+                        NIGHTLY, "nightly.jar", "batch", State.RUNNING, 34_060_000, 34_000_000, 80_000_000, 3700, 9200),
+                new Status.Run("3", "backtest.jar", "ito", State.DETACHED, 52_000, 47_100, 0, 611, 70),
+                new Status.Run(SMALL, "whatif.jar" + usersText, "priya" + usersText, State.RUNNING, 400, 88, 0, 9, 12));
+    }
+
+    @Override
+    public RunSummary run(String id) {
+        Status.Run run = runs().stream()
+                .filter(it -> it.id().equals(id))
+                .findFirst()
+                .orElseThrow(() -> new KnotworkException("The cluster knows no run " + id + "."));
+        List<Totals> functions = id.equals(NIGHTLY)
+                ? List.of(
+                        new Totals("Model.price", 9 * GB, 1_500_000_000, 2_250_000 * GB, 12 * GB),
+                        new Totals("Model.value", 300_000_000, 240_000_000, 360_000 * GB, 2 * GB),
+                        new Totals("Curves.fit", 2 * GB, 84_000, 90_000 * GB, 7 * GB))
+                : List.of(new Totals("Model.hedge" + usersText, 400, 100, GB, 800));
+        return new RunSummary(run, functions, List.of());
+    }
+
+    private static String key(Random random) {
+        return HexFormat.of().toHexDigits(random.nextLong()) + HexFormat.of().toHexDigits(random.nextLong());
+    }
+}

@@ -1,0 +1,164 @@
+package dev.knotwork.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.list;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.By;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
+
+/** The page in Chromium. It leaves pictures in {@code target}, for a person to look at after changing the page. */
+class PageTest {
+    private static ChromeDriver browser;
+
+    private final MadeUpCluster cluster = new MadeUpCluster(800);
+
+    @AutoClose
+    private Dashboard dashboard;
+
+    @BeforeAll
+    static void startBrowser() {
+        Optional<File> chromium = onPath("chromium");
+        Optional<File> driver = onPath("chromedriver");
+        assumeTrue(chromium.isPresent() && driver.isPresent(), "chromium and chromedriver are not installed");
+        ChromeOptions options = new ChromeOptions()
+                .setBinary(chromium.get())
+                .addArguments("--headless", "--window-size=1440,1300", "--disable-gpu", "--disable-quic")
+                .addArguments(
+                        "--no-first-run",
+                        "--disable-background-networking",
+                        "--disable-component-update",
+                        "--disable-sync");
+        if (System.getProperty("user.name").equals("root")) {
+            options.addArguments("--no-sandbox");
+        }
+        browser = new ChromeDriver(
+                new ChromeDriverService.Builder()
+                        .usingDriverExecutable(driver.get())
+                        .build(),
+                options);
+    }
+
+    @AfterAll
+    static void stopBrowser() {
+        if (browser != null) {
+            browser.quit();
+        }
+    }
+
+    @BeforeEach
+    void serve() throws IOException {
+        dashboard = new Dashboard(DashboardTest.ANY_PORT, new Gate.ByToken(Token.random(), "127.0.0.1"), cluster);
+    }
+
+    @Test
+    void itShowsEightHundredWorkersAndWhatTheyAreDoing() throws IOException {
+        cluster.coordinators.set(3, MadeUpCluster.coordinator(4, true, true, 120 * MadeUpCluster.GB));
+        browser.get(dashboard.page().toString());
+
+        awaitText("#functions", "Model.price", "83%", "1.5 ms");
+        assertThat(text("#runs")).contains("nightly.jar", "42%", "34M of 80M", "1 h 23 min", "≥ 26 s");
+        assertThat(text("#coordinators")).contains("catching up", "120 GB free", "control");
+        assertThat(text("#stalled")).contains("Model.value", "Curves.fit", "41 s");
+        assertThat(text("#hot")).contains("Curves.fit", "20,000");
+        assertThat(browser.findElements(By.cssSelector(".cell"))).hasSize(800);
+        assertThat(find(".cell").getSize().getWidth()).isGreaterThanOrEqualTo(12);
+        assertThat(find("#workers").getSize().getHeight()).isLessThan(500);
+
+        new Actions(browser).moveToElement(find("[data-name='grid-777']")).perform();
+        awaitText("#pointed", "grid-777", "of 1 slot");
+        cluster.workers.remove("grid-800");
+        awaitText("#workers", "just gone (1)");
+        keepPicture("800-workers");
+
+        find("#find").sendKeys("GRID-12");
+        assertThat(browser.findElements(By.cssSelector(".cell:not(.faded)"))).hasSize(11);
+        assertThat(browser.executeScript("return performance.getEntriesByType('resource').map(it => it.name)"))
+                .asInstanceOf(list(String.class))
+                .allMatch(url -> url.startsWith(dashboard.page().toString()));
+    }
+
+    @Test
+    void usersTextStaysText() throws IOException {
+        String markup = "\"'><img id=planted src=x><script>document.title='ran'</script>&amp;";
+        cluster.usersText = markup + "W".repeat(500);
+        cluster.workers.subList(12, 800).clear();
+        cluster.workers.add(cluster.usersText);
+        browser.get(dashboard.page().toString());
+        awaitText("#runs", markup);
+
+        find("#runs a[href='#" + MadeUpCluster.SMALL + "']").click();
+
+        awaitText("#functions", "Model.hedge" + markup);
+        Stream.of("#stalled", "#hot", "#workers")
+                .forEach(part -> assertThat(text(part)).contains(markup));
+        assertThat(browser.findElements(By.cssSelector("#planted, body script")))
+                .isEmpty();
+        assertThat(browser.getTitle()).isEqualTo("Knotwork");
+        assertThat(browser.executeScript("return document.documentElement.scrollWidth <= innerWidth"))
+                .isEqualTo(true);
+        keepPicture("long-names");
+    }
+
+    @Test
+    void itSaysWhenItCannotSeeTheCluster() throws IOException {
+        cluster.outage = "Cannot connect to the cluster.";
+        browser.get(dashboard.page().toString());
+        awaitText("#problems", cluster.outage);
+        assertThat(find("main").isDisplayed()).isFalse();
+
+        cluster.outage = "";
+        awaitText("#level", "Healthy");
+        assertThat(find("#problems").isDisplayed()).isFalse();
+
+        cluster.outage = "The cluster has no leader.";
+        awaitText("#problems", cluster.outage, "out of date");
+        assertThat(browser.getTitle()).startsWith("Unavailable");
+        keepPicture("no-majority");
+
+        dashboard.close();
+        awaitText("#problems", "lost its server");
+    }
+
+    private static WebElement find(String selector) {
+        return browser.findElement(By.cssSelector(selector));
+    }
+
+    private static String text(String selector) {
+        return find(selector).getDomProperty("textContent");
+    }
+
+    private static void awaitText(String selector, String... parts) {
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(() -> assertThat(text(selector)).contains(parts));
+    }
+
+    private static void keepPicture(String name) throws IOException {
+        Files.write(Path.of("target", name + ".png"), browser.getScreenshotAs(OutputType.BYTES));
+    }
+
+    private static Optional<File> onPath(String program) {
+        return Stream.of(System.getenv("PATH").split(File.pathSeparator))
+                .map(dir -> new File(dir, program))
+                .filter(File::canExecute)
+                .findFirst();
+    }
+}
