@@ -68,6 +68,7 @@ public final class Hub implements Endpoint {
     private final Workers workers = new Workers();
     private final Polls polls = new Polls(workers::staying, POLL_NANOS);
     private final Clients clients;
+    private final Outages outages;
     private final Relays relays;
     private @Nullable Directory directory;
     private long nextReport;
@@ -79,6 +80,7 @@ public final class Hub implements Endpoint {
         this.config = config;
         this.control = new Upstream(loop, hello(Hello.CONTROL), config.coordinators(), this::newControlLeader);
         this.clients = new Clients(control);
+        this.outages = new Outages(control);
         this.relays = new Relays(control, workers);
         this.moves = config.name().hashCode();
     }
@@ -103,6 +105,7 @@ public final class Hub implements Endpoint {
     @Override
     public void opened(Link link) {
         if (link.hello().service() != Hello.HUB) {
+            outages.opened(link, loop.now());
             return;
         }
         if (directory != null) {
@@ -146,6 +149,7 @@ public final class Hub implements Endpoint {
     public void closed(Link link, String reason) {
         Hello hello = link.hello();
         if (hello.service() != Hello.HUB) {
+            outages.closed(link, reason, loop.now());
             upstream(hello).closed(link);
         } else if (hello.role() == Role.WORKER) {
             Suspicion loss = workers.closed(
@@ -180,6 +184,7 @@ public final class Hub implements Endpoint {
         }
         if (now >= nextReport) {
             nextReport = now + REPORT_NANOS;
+            outages.tick(now, outage == 0);
             report();
         }
         next = Math.min(next, Math.min(claims.tick(now), relays.tick(now)));

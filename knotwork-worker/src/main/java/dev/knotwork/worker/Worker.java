@@ -1,5 +1,6 @@
 package dev.knotwork.worker;
 
+import dev.knotwork.protocol.Absence;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
@@ -11,12 +12,19 @@ import dev.knotwork.worker.core.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A worker: the {@link Scheduler}'s decisions, carried out on real threads by a {@link SlotEngine}. */
 public final class Worker implements Endpoint {
+    private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+
+    private final Loop loop;
     private final Scheduler scheduler;
+    private final Absence hub = new Absence("link to a hub", LOG::warn, LOG::info);
 
     public Worker(Loop loop, WorkerConfig config) {
+        this.loop = loop;
         Hello hello = new Hello(Hello.Role.WORKER, config.name(), Hello.HUB);
         Uplink uplink = new Uplink(
                 loop, hello, config.cluster(), ThreadLocalRandom.current().nextLong());
@@ -31,6 +39,7 @@ public final class Worker implements Endpoint {
 
     @Override
     public void opened(Link link) {
+        hub.present(loop.now());
         scheduler.opened(link);
     }
 
@@ -46,11 +55,13 @@ public final class Worker implements Endpoint {
 
     @Override
     public void closed(Link link, String reason) {
+        hub.missing(loop.now(), reason);
         scheduler.closed(link, reason);
     }
 
     @Override
     public long tick(long now) {
+        hub.tick(now);
         return scheduler.tick(now);
     }
 }

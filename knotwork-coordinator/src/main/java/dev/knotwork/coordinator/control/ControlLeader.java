@@ -85,7 +85,7 @@ final class ControlLeader implements Endpoint {
 
     @Override
     public void closed(Link link, String reason) {
-        fleet.closed(link);
+        fleet.closed(link, reason);
         runs.closed(link);
         polls.closed(link);
     }

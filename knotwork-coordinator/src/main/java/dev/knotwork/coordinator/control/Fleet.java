@@ -22,9 +22,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The hubs and workers that the control leader knows of. It keeps the workers spread over the hubs. */
 final class Fleet {
+    private static final Logger LOG = LoggerFactory.getLogger(Fleet.class);
     private static final long CHECK_NANOS = 100_000_000;
 
     /** How long moved workers get to arrive and be reported, before the counts are believed again. */
@@ -72,9 +75,16 @@ final class Fleet {
         }
     }
 
-    void closed(Link hub) {
+    void closed(Link hub, String reason) {
         links.remove(hub);
-        hubs.remove(hub);
+        HubReport last = hubs.remove(hub);
+        if (last != null && last.hub().separate()) {
+            LOG.warn(
+                    "Lost hub {}, which had {} workers: {}",
+                    last.hub().name(),
+                    last.hub().workers(),
+                    reason);
+        }
     }
 
     void reported(Link hub, HubReport report) {
