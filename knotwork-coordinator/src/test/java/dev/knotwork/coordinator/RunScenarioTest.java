@@ -275,6 +275,20 @@ class RunScenarioTest extends Scenario {
     }
 
     @Test
+    void aWaitThatGoesOnIsListedBeforeAnOlderOneThatHasEnded() throws IOException {
+        Stalled lasting = new Stalled(List.of(new Edge(RUN, key(3), "parent", key(4), "lasting")));
+        say(first, new Stalled(List.of(new Edge(RUN, key(1), "parent", key(2), "ended"))));
+        network.run(500);
+        say(first, lasting);
+        network.run(4000);
+        say(first, lasting);
+        network.run(100);
+        assertThat(query(Status.class, "status").stalled())
+                .extracting(Status.Stall::child)
+                .containsExactly("lasting", "ended");
+    }
+
+    @Test
     void aLongCycleAcrossHubsIsBrokenOnceAndAChainIsNot() throws IOException {
         List<Edge> chain = IntStream.range(0, 20_000)
                 .mapToObj(i -> new Edge(RUN, key(i), "f" + i, key(i + 1), "f" + (i + 1)))

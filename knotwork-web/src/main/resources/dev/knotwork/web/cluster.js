@@ -7,6 +7,11 @@ import { bytes, count, time } from './units.js';
 /** The page warns well before the cluster turns calls away. */
 const LOW_DISK_SHARE = 0.1;
 
+/** A shorter wait has been reported only once, and has most likely ended since. */
+const STALLED_SECONDS = 3;
+
+let functions = new Map();
+
 export function showCoordinators({ coordinators, shards, controlLeader }) {
   const rows = coordinators.map(node => {
     const [kind, state] = !node.up ? ['unavailable', 'down'] : node.catchingUp ? ['degraded', 'catching up'] : ['healthy', 'voting'];
@@ -27,17 +32,21 @@ export function showCoordinators({ coordinators, shards, controlLeader }) {
 
 export function showStalled({ stalled, runs }) {
   const names = new Map(runs.map(run => [run.id, nameOf(run)]));
-  const rows = stalled.map(stall => h('tr',
+  const lasting = stalled.filter(stall => stall.seconds >= STALLED_SECONDS);
+  const alike = Map.groupBy(lasting, stall => JSON.stringify([stall.run, stall.parent, stall.child]));
+  const rows = [...alike.values()].map(([stall, ...more]) => h('tr',
     h('td.wide', clipped('div.code', stall.parent), h('div.clipped', h('span.quiet', '↳ '), h('span.code', { title: stall.child }, stall.child))),
     h('td.number',
+      more.length > 0 && h('span.tag', `×${more.length + 1}`),
       h('b', time(stall.seconds)),
       h('small.user.clipped', h('a', { href: `#${stall.run}`, title: `It waits for key ${stall.childKey}` }, names.get(stall.run) ?? stall.run)))));
   show('stalled', table(['Call, and what it waits for', '>For'], rows, 'No call is stalled.'));
 }
 
-/** Only a key travels to a hub, so its function is known only while some call is stalled on it. */
+/** Only a key travels to a hub, so its function is known only once some call has stalled on it. */
 export function showHotKeys({ hotKeys, stalled }) {
-  const functions = new Map(stalled.map(stall => [stall.childKey, stall.child]));
+  stalled.forEach(stall => functions.set(stall.childKey, stall.child));
+  functions = new Map(hotKeys.map(hot => [hot.key, functions.get(hot.key)]));
   const rows = hotKeys.map(hot => h('tr',
     h('td.wide.code.clipped', { title: hot.key }, functions.get(hot.key) ?? hot.key.slice(0, 16)),
     h('td.bar.short', bar(hot.requests, hotKeys[0].requests, 'Requests')),

@@ -96,13 +96,16 @@ final class Stalls {
         return edges > 0 ? nextSearch : Long.MAX_VALUE;
     }
 
-    /** The longest waits of the runs that pass a test, one for each call that is waited for. */
+    /**
+     * The longest waits of the runs that pass a test, one for each call that is waited for. Nobody reports that a wait
+     * has ended, so it counts only up to its last report.
+     */
     List<Status.Stall> longest(Predicate<Long> active) {
         Set<Key> listed = new HashSet<>();
         return graph.values().stream()
                 .flatMap(waits -> waits.values().stream())
                 .filter(stall -> active.test(stall.edge.run()))
-                .sorted(Comparator.comparingLong(stall -> stall.since))
+                .sorted(Comparator.comparingLong(stall -> stall.since - stall.reported))
                 .filter(stall -> listed.add(stall.edge.child()))
                 .limit(LISTED)
                 .map(stall -> new Status.Stall(
