@@ -3,8 +3,8 @@ package dev.knotwork.protocol.relay;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage.Scatter;
+import dev.knotwork.values.Key;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +34,7 @@ public final class Owners {
     public void send(Scatter scatter) {
         Map<Link, List<Task>> shares = new LinkedHashMap<>();
         for (Task task : slots == 0 ? List.<Task>of() : scatter.tasks()) {
-            int slot = new SplittableRandom(salt + Arrays.hashCode(task.arguments())).nextInt(slots);
+            int slot = new SplittableRandom(salt + Key.ofContent(task.arguments()).low()).nextInt(slots);
             shares.computeIfAbsent(byFirstSlot.floorEntry(slot).getValue(), _ -> new ArrayList<>())
                     .add(task);
         }
