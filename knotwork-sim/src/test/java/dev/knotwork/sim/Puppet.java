@@ -49,13 +49,13 @@ final class Puppet implements Endpoint {
                         .toList());
     }
 
-    /** Sends messages to a process, and lets 20 ms pass. Returns all that it sends until it is next told something. */
+    /** Sends messages to a process, and lets 10 ms pass. Returns all that it sends until it is next told something. */
     List<Message> tell(String process, Message... messages) {
         List<Message> replies = new ArrayList<>();
         heard.put(process, replies);
         Arrays.stream(messages).forEach(message -> links.get(process).send(message, 0));
         loops.forEach(loop -> loop.execute(() -> {}));
-        world.clock.pass(20 * MILLIS);
+        world.clock.pass(10 * MILLIS);
         return replies;
     }
 

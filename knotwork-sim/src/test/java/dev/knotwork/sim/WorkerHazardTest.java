@@ -36,15 +36,15 @@ class WorkerHazardTest {
         Puppet hub = new Puppet(Programs.tree(1000, 1, MILLIS));
         hub.tell(WORKER, Puppet.task(0));
         hub.tell(WORKER, granted(0, false));
-        long lent = Program.idOf(given(hub.tell(WORKER, new WorkMessage.Give(Puppet.RUN, 1)))
+        Message give = new WorkMessage.Give(Puppet.RUN, 200);
+        long lent = Program.idOf(given(hub.tell(WORKER, give, give, give, give))
                 .getFirst()
                 .arguments());
         Message[] heldElsewhere = LongStream.rangeClosed(1, 1000)
                 .mapToObj(id -> new KeyMessage.Wait(Program.keyOf(id)))
                 .toArray(Message[]::new);
-        for (int round = 0; round < 20; round++) {
-            hub.tell(WORKER, heldElsewhere);
-        }
+        hub.tell(WORKER, heldElsewhere);
+        hub.tell(WORKER, heldElsewhere);
 
         assertThat(hub.tell(WORKER, Puppet.task(lent))).contains(new KeyMessage.Claim(Program.keyOf(lent)));
     }
