@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.knotwork.BusyException;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.Ref;
+import dev.knotwork.values.LostFields;
 import dev.knotwork.values.Outcomes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -84,7 +85,11 @@ class ExceptionTest {
 
     @Test
     void anUnsupportedFieldIsLeftOutUnlessTheMessageNeedsIt() {
-        assertThat(trip.rethrow(new Breach(1, new Object())).detail).isNull();
+        Breach twice = trip.rethrow(trip.rethrow(new Breach(1, new Object())));
+        assertThat(twice.detail).isNull();
+        assertThat(LostFields.refusalOf(twice, "detail")).hasMessageContainingAll("detail", "Breach");
+        assertThat(LostFields.refusalOf(trip.rethrow(new Breach(1, "kept")), "detail"))
+                .isNull();
         byte[] outcome = trip.here.encodeThrown(new Wordy(), "f()");
         assertThat(Outcomes.isFailure(outcome)).isTrue();
         assertThat(trip.thrownBy(outcome)).hasMessageContainingAll("f() threw", "many words", "Wordy.words");

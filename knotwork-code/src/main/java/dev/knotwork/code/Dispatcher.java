@@ -32,6 +32,9 @@ public interface Dispatcher {
     /** This thread takes (+1) or gives up (-1) a lock in the program's code. */
     void locking(int change);
 
+    /** This thread has met a failure of circumstance that no call threw, and the program may catch it. */
+    default void mishap(Throwable failure) {}
+
     /** Stands for {@code System.exit}, {@code Runtime.exit} and {@code Runtime.halt}. It does not return. */
     void exit(int status, boolean halt);
 }

@@ -1,6 +1,8 @@
 package dev.knotwork.code;
 
 import dev.knotwork.Fork;
+import dev.knotwork.KnotworkException;
+import dev.knotwork.values.LostFields;
 import java.lang.invoke.CallSite;
 import java.lang.invoke.ConstantCallSite;
 import java.lang.invoke.MethodHandles;
@@ -82,6 +84,22 @@ public final class Hooks {
     public static void entering(@Nullable Object monitor) {
         if (monitor != null) {
             DISPATCHER.locking(1);
+        }
+    }
+
+    /** Begins each handler that could catch the JVM's want of memory or stack. */
+    public static void caught(Throwable thrown) {
+        if (thrown instanceof VirtualMachineError) {
+            DISPATCHER.mishap(thrown);
+        }
+    }
+
+    /** Comes before a read of an exception's field, whose value may have been left behind on another machine. */
+    public static void reading(@Nullable Throwable exception, String field) {
+        KnotworkException refusal = exception == null ? null : LostFields.refusalOf(exception, field);
+        if (refusal != null) {
+            DISPATCHER.mishap(refusal);
+            throw refusal;
         }
     }
 

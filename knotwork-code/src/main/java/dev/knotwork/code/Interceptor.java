@@ -1,6 +1,8 @@
 package dev.knotwork.code;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_String;
+import static java.lang.constant.ConstantDescs.CD_Throwable;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
 
@@ -11,6 +13,7 @@ import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
@@ -29,7 +32,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Rewrites one method's code so that its branches, locks, initialization and exits go through {@link Hooks}. */
+/** Rewrites one method's code so that its branches, locks, initialization, mishaps and exits go through {@link Hooks}. */
 final class Interceptor implements CodeTransform {
     /** What to write in place of one instruction. */
     interface Edit {
@@ -38,6 +41,15 @@ final class Interceptor implements CodeTransform {
 
     private static final String LOCK = "java/util/concurrent/locks/Lock";
     private static final String MAP = "java/util/Map";
+    private static final String THROWABLE = "java/lang/Throwable";
+
+    /** The types under which a handler could catch the JVM's want of memory or stack. */
+    private static final Set<String> CATCH_ALLS = Set.of(
+            THROWABLE,
+            "java/lang/Error",
+            "java/lang/VirtualMachineError",
+            "java/lang/OutOfMemoryError",
+            "java/lang/StackOverflowError");
 
     /** The types that declare each instance method that {@link Hooks} stands in for, by the method's name. */
     private static final Map<String, String> RECEIVERS = Map.ofEntries(
@@ -85,6 +97,14 @@ final class Interceptor implements CodeTransform {
                     edits.putIfAbsent(
                             at, out -> out.invokestatic(Emit.HOOKS, call.name().stringValue(), hook));
                 }
+            } else if (instruction instanceof FieldInstruction read && readsException(read)) {
+                edits.put(
+                        at,
+                        out -> out.dup()
+                                .loadConstant(read.name().stringValue())
+                                .invokestatic(
+                                        Emit.HOOKS, "reading", MethodTypeDesc.of(CD_void, CD_Throwable, CD_String))
+                                .with(read));
             } else if (instruction.opcode() == Opcode.MONITORENTER) {
                 edits.put(
                         at,
@@ -94,6 +114,31 @@ final class Interceptor implements CodeTransform {
             }
         }
         planMonitorExits(code);
+        code.handlers.stream()
+                .filter(handler -> handler.catchType()
+                        .filter(type -> CATCH_ALLS.contains(type.asInternalName()))
+                        .isPresent())
+                .map(handler -> code.position(handler.handler()))
+                .distinct()
+                .forEach(at -> insertBefore(
+                        code,
+                        at,
+                        out -> out.dup().invokestatic(Emit.HOOKS, "caught", MethodTypeDesc.of(CD_void, CD_Throwable))));
+    }
+
+    private boolean readsException(FieldInstruction access) {
+        return access.opcode() == Opcode.GETFIELD
+                && !access.typeSymbol().isPrimitive()
+                && classes.isBundled(access.owner().asInternalName())
+                && classes.ancestors(access.owner().asInternalName()).contains(THROWABLE);
+    }
+
+    private void insertBefore(Listing code, int at, Edit first) {
+        Edit rest = edits.getOrDefault(at, out -> write(out, code.instructions.get(at)));
+        edits.put(at, out -> {
+            first.write(out);
+            rest.write(out);
+        });
     }
 
     private void planLambda(Listing code, int at, Lambda lambda, Deferring deferring) {
@@ -131,12 +176,7 @@ final class Interceptor implements CodeTransform {
         for (int at = 0; at < code.instructions.size(); at++) {
             if (code.instructions.get(at).opcode() == Opcode.MONITOREXIT) {
                 joins = joins == null ? joins(code) : joins;
-                int counted = joins.contains(at + 1) ? at : at + 1;
-                Edit rest = edits.getOrDefault(counted, out -> write(out, code.instructions.get(counted)));
-                edits.put(counted, out -> {
-                    Emit.count(out, "locking", -1);
-                    rest.write(out);
-                });
+                insertBefore(code, joins.contains(at + 1) ? at : at + 1, out -> Emit.count(out, "locking", -1));
             }
         }
     }

@@ -68,6 +68,9 @@ final class Weaver {
         ClassTransform methods = (out, element) -> {
             if (element instanceof MethodModel method && method.code().isPresent()) {
                 weave(out, method, new Interceptor(classes, deferring, method));
+            } else if (element instanceof MethodModel method && Classes.isKnot(method)) {
+                throw new KnotworkException("@Knot is on " + Member.of(method).label()
+                        + ", which has no body. Put it on a static method that has one.");
             } else {
                 out.with(element);
             }

@@ -179,6 +179,14 @@ class WeaverTest {
     }
 
     @Test
+    void aMethodWithNoBodyIsRefused() {
+        Program program = Sample.of(
+                        "interface Face { @Knot int f(); } static int test() { Face a = () -> 1; return a.f(); }")
+                .load(new Recorder());
+        assertThatThrownBy(() -> Sample.test(program.loader())).hasStackTraceContaining("f(), which has no body");
+    }
+
+    @Test
     void anInstanceMethodIsRefused() {
         Program program = Sample.of("@Knot int f() { return 1; } static int test() { return new Model().f(); }")
                 .load(new Recorder());

@@ -20,6 +20,9 @@ final class Throwables {
     /** How many causes and suppressed exceptions one outcome can hold. */
     static final int MAX_THROWABLES = 1000;
 
+    /** Stands for the encoding of a field of an unsupported type. */
+    private static final byte[] LOST = {};
+
     private static final Field DETAIL = RawObjects.field(Throwable.class, "detailMessage");
 
     /** A class's own fields, whether it computes its message, and how to make one. */
@@ -89,7 +92,7 @@ final class Throwables {
         return Thrown.writeAll(new Encoder(values, kind), all);
     }
 
-    /** A field of an unsupported type is left null, unless the message depends on it. */
+    /** A field of an unsupported type is left out, unless the message depends on it. */
     private void checkMessages(List<Thrown> all, String field) {
         List<Throwable> copies = rebuild(values, all, List.of());
         try {
@@ -126,8 +129,10 @@ final class Throwables {
                 try {
                     fields.put(name, encodeField(value instanceof Class<?> type ? new ClassName(type) : value));
                 } catch (Refusal refusal) {
-                    leftOut = name + ", and " + refusal.getMessage();
+                    leaveOut(name, field, name + ", and " + refusal.getMessage(), fields);
                 }
+            } else if (LostFields.refusalOf(throwable, field.getName()) != null) {
+                fields.put(name, LOST);
             }
         });
         String message = throwable.getMessage();
@@ -141,6 +146,15 @@ final class Throwables {
                 Arrays.stream(throwable.getSuppressed()).map(this::positionOf).toList(),
                 fields,
                 links);
+    }
+
+    /** Only the program's own code is checked for reads of a lost field. */
+    private void leaveOut(String name, Field field, String why, Map<String, byte[]> fields) {
+        if (field.getDeclaringClass().getModule().isNamed()) {
+            throw new Refusal("it has the field " + why);
+        }
+        leftOut = why;
+        fields.put(name, LOST);
     }
 
     private byte[] encodeField(Object value) {
@@ -166,6 +180,10 @@ final class Throwables {
             Thrown thrown = all.get(i);
             Throwable throwable = made.get(i);
             thrown.fields().forEach((name, encoded) -> {
+                if (encoded.length == 0) {
+                    LostFields.add(throwable, fieldOf(throwable, name));
+                    return;
+                }
                 Object value = Depth.<@Nullable Object>walk(() -> new Decoder(values, encoded).read(Slot.ANY));
                 set(throwable, name, value instanceof ClassName named ? named.type() : value);
             });
@@ -179,10 +197,14 @@ final class Throwables {
     }
 
     private static void set(Throwable throwable, String name, @Nullable Object value) {
+        RawObjects.set(fieldOf(throwable, name), throwable, value);
+    }
+
+    private static Field fieldOf(Throwable throwable, String name) {
         Field field = LAYOUTS.get(throwable.getClass()).fields.get(name);
         if (field == null) {
             throw new Refusal("this version of its class has no field " + name);
         }
-        RawObjects.set(field, throwable, value);
+        return field;
     }
 }

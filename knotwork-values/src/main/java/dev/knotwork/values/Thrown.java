@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param message what {@code getMessage} said
  * @param detail what was given to {@code Throwable}'s constructor
  * @param cause a position, or -1
- * @param fields the encodings of its own fields, by owner and name
+ * @param fields the encodings of its own fields, by owner and name. That of a {@link LostFields lost} one is empty.
  * @param links those of its own fields that hold throwables
  */
 record Thrown(
@@ -71,7 +71,9 @@ record Thrown(
         writeEach(out, fields.entrySet(), field -> {
             out.writeString(field.getKey());
             out.writeBytes(field.getValue());
-            Envelope.names(field.getValue()).forEach(out::keepAlive);
+            if (field.getValue().length > 0) {
+                Envelope.names(field.getValue()).forEach(out::keepAlive);
+            }
         });
         writeEach(out, links.entrySet(), link -> {
             out.writeString(link.getKey());
