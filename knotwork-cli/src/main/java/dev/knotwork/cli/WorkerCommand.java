@@ -74,7 +74,8 @@ final class WorkerCommand extends NodeCommand {
                 .toList();
         List<String> command = new ArrayList<>(Jvm.command(Role.WORKER, sizes));
         String list = addresses.stream().map(Address::toString).collect(joining(","));
-        command.addAll(List.of("worker", "--name=" + name, "--cluster=" + list, "--slots=" + slots));
+        String childName = name.substring(0, Math.min(name.length(), 90)) + ".child";
+        command.addAll(List.of("worker", "--name=" + childName, "--cluster=" + list, "--slots=" + slots));
         return command;
     }
 }

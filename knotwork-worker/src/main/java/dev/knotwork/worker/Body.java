@@ -14,6 +14,15 @@ final class Body extends Strand {
     private static final byte[] EXHAUSTED =
             Outcomes.failure("A call ran out of memory or stack, with none left to describe it.");
 
+    /** Unwinds a body, and so frees its locks, to run it again. A pure function cannot tell. */
+    static final class StartOver extends KnotworkException {
+        private static final long serialVersionUID = 1;
+
+        StartOver() {
+            super("A Fork was joined under a lock. Join it before taking the lock.");
+        }
+    }
+
     Body(RunLane lane, Frame frame) {
         super(lane, frame);
     }
@@ -53,6 +62,7 @@ final class Body extends Strand {
     static byte[] evaluate(Strand strand, Function function, byte[] arguments) {
         Signature signature = function.routine.signature();
         Thread.currentThread().setContextClassLoader(function.dispatcher.loader);
+        strand.function = function;
         try {
             for (int attempt = 1; ; attempt++) {
                 KnotworkException before = function.dispatcher.lastStray;
@@ -60,10 +70,15 @@ final class Body extends Strand {
                 Throwable thrown = null;
                 try {
                     result = function.routine.runBody(signature.decodeArguments(arguments));
-                } catch (KnotworkException | Error failure) {
-                    throw failure;
                 } catch (Throwable own) {
                     thrown = own;
+                }
+                if (strand.taint instanceof StartOver && attempt < ATTEMPTS) {
+                    strand.taint = null;
+                    continue;
+                }
+                if (thrown instanceof KnotworkException || thrown instanceof Error) {
+                    throw thrown;
                 }
                 KnotworkException stray = function.dispatcher.lastStray;
                 if (stray != before && stray != null && strand.taint == null) {
@@ -81,7 +96,9 @@ final class Body extends Strand {
             if (thrown instanceof OutOfMemoryError && strand.taint == null) {
                 strand.tainted(thrown);
             }
-            return function.encodeThrown(thrown, strand.taint, arguments);
+            return strand.frame.isClosed()
+                    ? Outcome.ABANDONED.bytes
+                    : function.encodeThrown(thrown, strand.taint, arguments);
         }
     }
 }

@@ -37,6 +37,7 @@ final class Branches extends Group {
     private final RunLane lane;
     private final @Nullable ClassLoader loader = Thread.currentThread().getContextClassLoader();
     private final @Nullable Tally tally;
+    private final @Nullable Function owner;
     private final @Nullable Object[] items;
     private final java.util.function.Function<@Nullable Object, ?> lambda;
     private final boolean deferring;
@@ -63,10 +64,15 @@ final class Branches extends Group {
         this.deferring = deferring;
         lane = parent.lane;
         tally = parent.tally;
+        owner = parent.function;
         endings = new AtomicReferenceArray<>(items.length);
         callees = new Function[items.length];
         unfinished = new AtomicInteger(items.length);
         limit = new AtomicInteger(items.length);
+    }
+
+    boolean isFinished() {
+        return unfinished.get() == 0;
     }
 
     /** Lets other strands start on the items. */
@@ -179,6 +185,7 @@ final class Branches extends Group {
             @Override
             void work() {
                 tally = Branches.this.tally;
+                function = owner;
                 Thread.currentThread().setContextClassLoader(loader);
                 queuedTurns.decrementAndGet();
                 new Turn(this).take();

@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Where one program's calls arrive on a worker. */
 final class CallDispatcher implements Dispatcher {
-    static final int MAX_DEPTH = 50_000;
-
     /** The latest refusal of a call from a thread that is no strand. */
     volatile @Nullable KnotworkException lastStray;
 
@@ -63,9 +61,9 @@ final class CallDispatcher implements Dispatcher {
             throw new KnotworkException(function.label() + " was called from a class initializer. In place of the"
                     + " static field, call the function where its value is needed: it runs only once.");
         }
-        if (strand.frame.depth() >= MAX_DEPTH) {
-            throw new KnotworkException("Calls are nested too deep at " + function.label() + ": the depth limit is "
-                    + MAX_DEPTH + ". Does the recursion ever end?");
+        if (strand.frame.depth() >= Heap.MAX_DEPTH) {
+            throw new KnotworkException(Outcome.TOO_DEEP + " at " + function.label() + ": the depth limit is "
+                    + Heap.MAX_DEPTH + ". Does the recursion ever end?");
         }
         function.tally(strand.lane.record).add(strand.slotIndex, Tally.Figure.REQUESTS, 1);
         return function.routine.signature().encodeArguments(arguments);
@@ -90,7 +88,8 @@ final class CallDispatcher implements Dispatcher {
     @Override
     public Fork<?> fork(Supplier<?> branch, boolean deferring) {
         Strand strand = Strand.current();
-        if (strand == null || !mayBranch(strand)) {
+        Function forker = strand == null ? null : strand.function;
+        if (strand == null || forker == null || forker.joinsUnderLock || !mayBranch(strand)) {
             return Knotwork.<@Nullable Object>fork(() -> complete(branch.get()));
         }
         Branches branches = new Branches(strand, new Object[1], _ -> branch.get(), deferring);
@@ -105,6 +104,10 @@ final class CallDispatcher implements Dispatcher {
                     Strand joiner = Strand.current();
                     if (joiner == null) {
                         throw stray("A Fork was joined from a parallel stream or another thread. Join it outside.");
+                    }
+                    if (joiner.locks > 0 && !branches.isFinished()) {
+                        forker.joinsUnderLock = true;
+                        throw joiner.tainted(new Body.StartOver());
                     }
                     known = branches.run(joiner);
                     result = known;
@@ -141,6 +144,14 @@ final class CallDispatcher implements Dispatcher {
         Strand strand = Strand.current();
         if (strand != null) {
             strand.locks = Math.max(0, strand.locks + change);
+        }
+    }
+
+    @Override
+    public void mishap(Throwable failure) {
+        Strand strand = Strand.current();
+        if (strand != null) {
+            strand.tainted(failure);
         }
     }
 

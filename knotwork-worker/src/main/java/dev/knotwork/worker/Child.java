@@ -12,6 +12,7 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -21,12 +22,13 @@ import java.util.function.Consumer;
 final class Child {
     private static final long START_NANOS = 60_000_000_000L;
 
-    /** A child that is frozen must not keep its parent's claims for much longer than a frozen worker keeps its own. */
-    private static final long SILENCE_NANOS = 5_000_000_000L;
+    /** A frozen child is killed after twice this, which is as long as a frozen worker keeps its claims. */
+    private static final long SILENCE_NANOS = 2_000_000_000L;
 
     final Process process;
     final Notebook notebook;
     private final Pipe pipe;
+    private volatile Duration cpu = Duration.ZERO;
     private volatile long deadline = System.nanoTime() + START_NANOS;
 
     /** Returns once the process has connected. The files by which they meet are gone by then. */
@@ -73,9 +75,15 @@ final class Child {
         pipe.send(message);
     }
 
+    /** One that is silent but uses CPU is collecting garbage, which takes long when its heap is full. */
     void killIfSilent() {
         if (System.nanoTime() - deadline > 0) {
-            process.destroyForcibly();
+            Duration before = cpu;
+            cpu = process.info().totalCpuDuration().orElse(Duration.ZERO);
+            deadline = System.nanoTime() + SILENCE_NANOS;
+            if (cpu.equals(before)) {
+                process.destroyForcibly();
+            }
         }
     }
 

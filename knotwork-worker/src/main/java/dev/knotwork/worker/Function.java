@@ -29,6 +29,9 @@ final class Function implements Callee {
     /** Most functions are never called twice with the same arguments, and would only churn the cache. */
     private volatile boolean worthCaching;
 
+    /** It has been seen to join a fork under a lock that the branch may need, so its forks run where they are made. */
+    volatile boolean joinsUnderLock;
+
     private volatile @Nullable Tally lastTally;
 
     Function(Routine routine, CallDispatcher dispatcher, KeyCache<Outcome> cache) {

@@ -16,6 +16,9 @@ final class Heap {
     static final long RESULT_CACHE_BYTES = MAX_BYTES / 12;
     static final long CHUNK_CACHE_BYTES = MAX_BYTES / 12;
 
+    /** One chain of calls may outgrow the budget, so on a small heap it is kept to about a quarter of that. */
+    static final int MAX_DEPTH = (int) Math.min(50_000, MAX_BYTES / 12_000_000 * 1000);
+
     private static final long CALLS_BYTES = MAX_BYTES / 3;
     private static final long LEAST_CALLS_BYTES = 64 * 1024;
     private static final double NEARLY_FULL = 0.75;

@@ -34,6 +34,10 @@ abstract class Strand implements Executor, Runnable {
     @Nullable
     Tally tally;
 
+    /** The function, or the client's lambda, whose code it is running. */
+    @Nullable
+    Function function;
+
     /** The turn of a {@code map} or {@code fork} that it is in the middle of. */
     Branches.@Nullable Turn turn;
 

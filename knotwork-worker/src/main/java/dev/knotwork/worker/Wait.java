@@ -44,6 +44,7 @@ final class Wait extends Request implements Strand.Awaited, SlotEngine.News {
     private static void runNested(Strand strand, Frame body) {
         Frame frame = strand.frame;
         Tally tally = strand.tally;
+        Function function = strand.function;
         Branches.Turn turn = strand.turn;
         Throwable taint = strand.taint;
         strand.frame = body;
@@ -54,6 +55,7 @@ final class Wait extends Request implements Strand.Awaited, SlotEngine.News {
         } finally {
             strand.frame = frame;
             strand.tally = tally;
+            strand.function = function;
             strand.turn = turn;
             strand.taint = taint;
         }

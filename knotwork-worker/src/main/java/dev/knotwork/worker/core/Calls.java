@@ -117,6 +117,7 @@ final class Calls {
     private @Nullable Call attach(Request request) {
         Frame frame = request.frame;
         Outcome known = frame.closed || !request.isNeeded() ? Outcome.ABANDONED : request.callee.recall(request.key);
+        known = known == null ? frame.tooDeep : known;
         if (known != null) {
             answer(request, known);
             return null;
@@ -272,7 +273,7 @@ final class Calls {
         detach(call, request, outcome);
         // A thread that is inside the callee cannot take its answer until that has unwound, to start again elsewhere.
         boolean inside = request.nested != null && request.nested == call.frame;
-        if ((call.waiters != null && !inside) || call.state == State.COMMITTING) {
+        if ((call.waiters != null && !inside) || call.state == State.COMMITTING || call.state == State.GONE) {
             return;
         }
         if (call.frame == null) {
@@ -291,13 +292,25 @@ final class Calls {
     private void end(Call call, Outcome outcome) {
         table.remove(call);
         call.become(State.GONE, call.run);
+        boolean tooDeep = call.waiters != null && outcome.isTooDeep();
         for (Request request; (request = call.waiters) != null; ) {
             detach(call, request, outcome);
+            if (tooDeep) {
+                giveUp(request.frame, outcome);
+            }
         }
         Frame overtaken = call.frame;
         if (overtaken != null) {
             call.frame = null;
             close(overtaken);
+        }
+    }
+
+    /** In endless recursion that branches, waiting for the other branches to reach the limit too would take for ever. */
+    private void giveUp(Frame frame, Outcome tooDeep) {
+        frame.tooDeep = tooDeep;
+        for (Request request; (request = frame.requests) != null; ) {
+            refuse(request, tooDeep);
         }
     }
 

@@ -31,6 +31,10 @@ public final class Frame {
     /** It has ended, or nobody wants it any more, so it is to make no more requests. */
     volatile boolean closed;
 
+    /** One of its calls went too deep, and all its others are given the same failure. */
+    @Nullable
+    Outcome tooDeep;
+
     private volatile boolean outOfMemory;
 
     /** It takes the place of one that ran out of memory. */

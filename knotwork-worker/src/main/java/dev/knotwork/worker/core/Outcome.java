@@ -10,6 +10,9 @@ public final class Outcome extends Keyed {
     /** Unwinds a thread whose result nobody wants any more. It never leaves the worker. */
     public static final Outcome ABANDONED = new Outcome(new Key(0, 0), Outcomes.failure("The call was abandoned."));
 
+    /** Begins the message of a call that is refused for its depth. */
+    public static final String TOO_DEEP = "Calls are nested too deep";
+
     public final byte[] bytes;
 
     /** Where the engine keeps a decoded result that callers may share. */
@@ -18,5 +21,9 @@ public final class Outcome extends Keyed {
     public Outcome(Key key, byte[] bytes) {
         super(key);
         this.bytes = bytes;
+    }
+
+    boolean isTooDeep() {
+        return Outcomes.isFailure(bytes) && Outcomes.describe(bytes).contains(TOO_DEEP);
     }
 }

@@ -24,6 +24,7 @@ final class Stalls {
     private final Calls calls;
     private final Outbox outbox;
     private final ArrayDeque<LockHolder> lockHolders = new ArrayDeque<>();
+    private long rescuingUntil;
 
     Stalls(Calls calls, Outbox outbox) {
         this.calls = calls;
@@ -80,7 +81,10 @@ final class Stalls {
                 continue;
             }
             boolean nearby = call.frame != null && call.frame.requests == null && call.suspicion != Suspicion.STRONG;
-            if (anyBlocked && outbox.now >= holder.since() + (nearby ? LOCK_NANOS : LONG_LOCK_NANOS)) {
+            // Where workers have just had to free each other's locks once, they will have to again.
+            boolean again = call.frame == null && outbox.now < rescuingUntil;
+            if (anyBlocked && outbox.now >= holder.since() + (nearby || again ? LOCK_NANOS : LONG_LOCK_NANOS)) {
+                rescuingUntil = nearby ? rescuingUntil : outbox.now + LONG_LOCK_NANOS;
                 calls.takeOver(call, request);
             } else {
                 lockHolders.add(holder);
