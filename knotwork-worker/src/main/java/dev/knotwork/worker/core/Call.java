@@ -31,6 +31,7 @@ final class Call extends KeyTable.Entry {
     Suspicion suspicion = Suspicion.NONE;
 
     long lentAt;
+    boolean routed;
 
     @Nullable
     Frame frame;
