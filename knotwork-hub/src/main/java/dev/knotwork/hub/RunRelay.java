@@ -1,6 +1,5 @@
 package dev.knotwork.hub;
 
-import dev.knotwork.protocol.Experiment;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.Task;
@@ -93,10 +92,6 @@ final class RunRelay {
     }
 
     void fromWorker(Link worker, List<Task> tasks) {
-        if (Experiment.OWNER) {
-            market.route(tasks);
-            return;
-        }
         boolean asked = market.gave(worker, tasks.size());
         List<Task> rest = market.takeBack(worker, tasks);
         if (owed > 0) {

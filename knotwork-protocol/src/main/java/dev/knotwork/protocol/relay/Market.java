@@ -104,18 +104,6 @@ public final class Market {
         return orphans;
     }
 
-    /** Sends each call to the child that its arguments hash to. */
-    public void route(List<Task> tasks) {
-        List<Link> owners = List.copyOf(traders.keySet());
-        Map<Link, List<Task>> shares = new LinkedHashMap<>();
-        for (Task task : tasks) {
-            int hash = (java.util.Arrays.hashCode(task.arguments()) * 0x9E3779B9) >>> 8;
-            shares.computeIfAbsent(owners.get(hash % owners.size()), _ -> new ArrayList<>())
-                    .add(task);
-        }
-        shares.forEach((owner, share) -> send(owner, run, share, owner.patience() / 2));
-    }
-
     /** Deals to idle children only, and returns the rest. */
     public List<Task> dealToIdle(List<Task> tasks) {
         return spread(tasks, trader -> trader.idle ? trader.want : 0);

@@ -31,7 +31,6 @@ final class Call extends KeyTable.Entry {
     Suspicion suspicion = Suspicion.NONE;
 
     long lentAt;
-    boolean routed;
 
     @Nullable
     Frame frame;

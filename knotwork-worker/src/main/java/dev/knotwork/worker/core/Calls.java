@@ -1,6 +1,5 @@
 package dev.knotwork.worker.core;
 
-import dev.knotwork.protocol.Experiment;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.Task;
@@ -57,12 +56,6 @@ final class Calls {
             call = returnedLoan(request.call);
         }
         if (call != null) {
-            call.routed = Experiment.OWNER && request.frame.task() == null;
-            if (call.routed) {
-                call.run.routed.add(lend(call, request.frame.depth));
-                call.become(State.ASKED, call.run);
-                return;
-            }
             call.become(State.ASKED, call.run);
             outbox.claim(call);
         }
@@ -70,7 +63,7 @@ final class Calls {
 
     /** The call, if this worker lent it. It has now come back as a task, so no thief has it. */
     private static @Nullable Call returnedLoan(@Nullable Call call) {
-        return call != null && (call.state == State.LENT || call.routed) ? call : null;
+        return call != null && call.state == State.LENT ? call : null;
     }
 
     /** Attaches a request to its call, and returns the call as a task for another worker if it is new. */

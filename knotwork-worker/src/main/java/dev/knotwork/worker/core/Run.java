@@ -1,6 +1,5 @@
 package dev.knotwork.worker.core;
 
-import dev.knotwork.protocol.Experiment;
 import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage;
@@ -26,7 +25,6 @@ final class Run {
     final Window window;
     final Backlog backlog = new Backlog();
     final ArrayDeque<Task> tasks = new ArrayDeque<>();
-    final List<Task> routed = new ArrayList<>();
     final Set<Frame> taskFrames = new LinkedHashSet<>();
     private final Engine engine;
     private final Calls calls;
@@ -87,7 +85,7 @@ final class Run {
 
     /** Whether it has been taking on work too fast. Top-level calls are dealt evenly, so they do not count. */
     boolean isSurging() {
-        return !Experiment.OWNER && surge.isHigh() && !dealing;
+        return surge.isHigh() && !dealing;
     }
 
     boolean hasMemory() {

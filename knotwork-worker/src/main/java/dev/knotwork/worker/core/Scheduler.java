@@ -243,10 +243,6 @@ public final class Scheduler implements Endpoint {
         if (!empty) {
             run.measure();
             run.fill();
-            if (!run.routed.isEmpty()) {
-                outbox.send(new WorkMessage.Tasks(run.id, List.copyOf(run.routed)), run);
-                run.routed.clear();
-            }
         }
         boolean newsHeldBack = uplink.isOpen() && trader.update();
         if (!empty && run.window.patience == 0 && outbox.lastPatience > 0 && engine.idleSlots() > 0) {

@@ -1,6 +1,5 @@
 package dev.knotwork.worker.core;
 
-import dev.knotwork.protocol.Experiment;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage;
 import java.util.List;
@@ -55,10 +54,6 @@ final class Trader {
     }
 
     void take(List<Task> tasks) {
-        if (Experiment.OWNER && !tasks.isEmpty() && tasks.getFirst().ticket() == null) {
-            tasks.forEach(task -> run.lane.start(run.frameFor(task), false));
-            return;
-        }
         run.tasks.addAll(tasks);
         receivedOnLink += tasks.size();
         receivedEver += tasks.size();
@@ -139,9 +134,6 @@ final class Trader {
     }
 
     private int spare(boolean withUntouched) {
-        if (Experiment.OWNER) {
-            return 0;
-        }
         long keep = withdrawn || engine.isStuck() ? 0 : keep() + engine.idleSlots();
         return Math.clamp(run.unstarted(withUntouched) - Math.max(keep, run.withheld()), 0, Integer.MAX_VALUE / 4096);
     }

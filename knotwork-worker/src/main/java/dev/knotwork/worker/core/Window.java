@@ -1,7 +1,5 @@
 package dev.knotwork.worker.core;
 
-import dev.knotwork.protocol.Experiment;
-
 /**
  * How much of one run's work to have claimed and ready: enough to hide the round trips and fill the frames to the hub,
  * and no more, since a claim that sits in a queue stalls its waiters everywhere. All sizes are counts of steps.
@@ -107,9 +105,6 @@ final class Window {
         }
         if (patience < LEAST_PATIENCE_NANOS) {
             patience = 0;
-        }
-        if (Experiment.FIXED_PATIENCE_NANOS >= 0) {
-            patience = Experiment.FIXED_PATIENCE_NANOS;
         }
     }
 }
