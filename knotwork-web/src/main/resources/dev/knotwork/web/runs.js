@@ -25,7 +25,7 @@ function row(run, chosen) {
   const openEnded = run.state === 'RUNNING' && run.expected < run.accepted;
   const size = run.state === 'RUNNING' ? Math.max(run.accepted, run.expected) : run.accepted;
   return h(`tr.${run.state.toLowerCase()}`, { 'aria-current': chosen },
-    h('td.wide.clipped', h('a', { href: `#${run.id}`, title: `${run.name} (${run.id})` }, nameOf(run))),
+    h('td.wide', h('a.clipped', { href: `#${run.id}`, title: `${run.name} (${run.id})` }, nameOf(run))),
     h('td', clipped('div.user', run.user)),
     h('td.bar', bar(run.finished, size, 'Progress')),
     h('td.number', percent(size ? run.finished / size : 0)),
