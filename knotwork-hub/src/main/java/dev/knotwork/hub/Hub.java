@@ -53,8 +53,8 @@ public final class Hub implements Endpoint {
     /** How long an election may take before clients are told of it. */
     private static final long OUTAGE_NANOS = 5_000_000_000L;
 
-    /** After this long without a leader it may be the hub that is cut off, so those below it try another. */
-    private static final long STRANDED_NANOS = 6_000_000_000L;
+    /** After this long without a leader it may be the hub that is cut off, so those below it try another. A cut takes 4 seconds to notice, and their calls must move within 10. */
+    private static final long STRANDED_NANOS = 3_000_000_000L;
 
     /** The most keys that may be pending before clients get to add no more. Workers bound their own. */
     private static final int MAX_KEYS = 2_000_000;
@@ -106,6 +106,7 @@ public final class Hub implements Endpoint {
     public void opened(Link link) {
         if (link.hello().service() != Hello.HUB) {
             outages.opened(link, loop.now());
+            upstream(link.hello()).opened(link);
             return;
         }
         if (directory != null) {
@@ -303,6 +304,10 @@ public final class Hub implements Endpoint {
     private void evacuate(long now) {
         List<Address> others = new ArrayList<>(directory == null ? config.coordinators() : directory.coordinators());
         others.remove(config.address());
+        // A coordinator that this hub reaches is on its side of any cut, and so is probably stranded too.
+        if (!others.stream().allMatch(control::reaches)) {
+            others.removeIf(control::reaches);
+        }
         if (!others.isEmpty()) {
             workers.stayingSince(now - STRANDED_NANOS).forEach(worker -> workers.dismiss(worker, nextOf(others)));
             for (Link client : clients.presentSince(now - STRANDED_NANOS)) {

@@ -7,9 +7,11 @@ import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.relay.Dialer;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A hub's links to the members of one Raft group, and which of them it takes for the leader. */
@@ -19,6 +21,7 @@ final class Upstream {
     private final Loop loop;
     private final Runnable onNewLeader;
     private final Map<Link, Long> terms = new LinkedHashMap<>();
+    private final Set<Link> open = new HashSet<>();
     private @Nullable Link leader;
     private long lostAt;
 
@@ -61,7 +64,16 @@ final class Upstream {
         }
     }
 
+    void opened(Link link) {
+        open.add(link);
+    }
+
+    boolean reaches(Address coordinator) {
+        return open.stream().anyMatch(link -> coordinator.equals(dialer.addressOf(link)));
+    }
+
     void closed(Link link) {
+        open.remove(link);
         dialer.closed(link);
         following(link);
     }

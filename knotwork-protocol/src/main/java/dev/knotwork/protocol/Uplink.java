@@ -2,8 +2,11 @@ package dev.knotwork.protocol;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -12,13 +15,21 @@ import org.jspecify.annotations.Nullable;
 public final class Uplink {
     private static final long RETRY_NANOS = 200_000_000;
 
+    /** How long an address that could not be reached, or whose link broke, is avoided. Each try can take seconds. */
+    private static final long AVOID_NANOS = 15_000_000_000L;
+
     private final Loop loop;
     private final Hello hello;
     private final Random random;
     private final List<Address> seeds;
     private final List<Address> untried = new ArrayList<>();
     private final Set<Address> known = new LinkedHashSet<>();
+    private final Map<Address, Long> failedAt = new HashMap<>();
     private @Nullable Link link;
+
+    /** Where the link leads, until that hub sends this node on. */
+    private @Nullable Address address;
+
     private boolean open;
     private long nextRound;
 
@@ -43,12 +54,16 @@ public final class Uplink {
 
     public void opened() {
         open = true;
+        failedAt.remove(address);
         untried.clear();
     }
 
     public void closed() {
         open = false;
         link = null;
+        if (address != null) {
+            failedAt.put(address, loop.now());
+        }
     }
 
     /** Acts on a message about the link itself, and ignores any other. */
@@ -61,7 +76,14 @@ public final class Uplink {
                 known.addAll(directory.hubs());
             }
             case NodeMessage.Move move -> {
-                untried.add(move.hub());
+                // A hub keeps a worker that comes straight back, whereas another would send it on again.
+                if (address != null) {
+                    untried.add(address);
+                }
+                if (!isAvoided(move.hub())) {
+                    untried.add(move.hub());
+                }
+                address = null;
                 from.close();
             }
             case NodeMessage.Pace pace -> from.pace(pace.nanos());
@@ -81,8 +103,15 @@ public final class Uplink {
             nextRound = now + RETRY_NANOS;
             untried.addAll(known);
             Collections.shuffle(untried, random);
+            untried.sort(Comparator.comparing(it -> !isAvoided(it)));
         }
-        link = loop.connect(untried.removeLast(), hello);
+        address = untried.removeLast();
+        link = loop.connect(address, hello);
         return Long.MAX_VALUE;
+    }
+
+    private boolean isAvoided(Address hub) {
+        failedAt.values().removeIf(time -> loop.now() - time > AVOID_NANOS);
+        return failedAt.containsKey(hub);
     }
 }

@@ -23,6 +23,7 @@ import org.apache.ratis.util.function.CheckedSupplier;
 /** Passes peers' requests to Ratis, and holds back each answer until what it promises is on the disk. */
 final class Responder {
     private static final long FLUSH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long LEADERLESS_NANOS = TimeUnit.MILLISECONDS.toNanos(Settings.ELECTION_MIN_MILLIS);
 
     private final MemberContext context;
     private final Admission admission;
@@ -32,6 +33,7 @@ final class Responder {
     private final Machine machine;
 
     private volatile boolean closed;
+    private volatile long ledAt = System.nanoTime();
     private long syncedTerm;
 
     Responder(MemberContext context, Admission admission, RaftRpc rpc, RaftServer.Division division, Machine machine) {
@@ -45,10 +47,28 @@ final class Responder {
 
     RequestVoteReplyProto answerVote(RequestVoteRequestProto request) throws IOException {
         admission.checkCandidate(TermIndex.valueOf(request.getCandidateLastEntry()));
-        if (!request.getPreVote()) {
-            yieldTo(request.getCandidateTerm() - 1);
+        if (request.getPreVote()) {
+            return preVote(request);
         }
+        yieldTo(request.getCandidateTerm() - 1);
         return vote(request);
+    }
+
+    /**
+     * Ratis takes each pre-vote that it grants for word from the old leader, and for a while refuses all others. So a
+     * candidate that cannot win could keep shutting out the only one that can. A pre-vote binds nobody.
+     */
+    private RequestVoteReplyProto preVote(RequestVoteRequestProto request) throws IOException {
+        RequestVoteReplyProto reply = vote(request);
+        boolean leaderless = !division.getInfo().isLeader() && System.nanoTime() - ledAt >= LEADERLESS_NANOS;
+        boolean fit =
+                TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(TermIndex.valueOf(reply.getLastEntry()))
+                        >= 0;
+        return leaderless && fit
+                ? reply.toBuilder()
+                        .setServerReply(reply.getServerReply().toBuilder().setSuccess(true))
+                        .build()
+                : reply;
     }
 
     RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
@@ -71,6 +91,9 @@ final class Responder {
         yieldTo(request.getLeaderTerm());
         return inTurn(() -> {
             AppendEntriesReplyProto reply = await(server.appendEntriesAsync(request), link);
+            if (reply.getResult() != AppendResult.NOT_LEADER) {
+                ledAt = System.nanoTime();
+            }
             if (reply.getResult() == AppendResult.SUCCESS) {
                 // Ratis answers at once for entries that it already has, though they may still be on their way to disk.
                 long last = request.getPreviousLog().getIndex() + request.getEntriesCount();
