@@ -269,7 +269,7 @@ class RunScenarioTest extends Scenario {
     @Test
     void aStrandedHubSendsEveryoneElsewhere() {
         elect(-1);
-        network.run(7000);
+        network.run(4000);
         assertThat(first.take(Move.class)).hasSize(1);
         assertThat(client.take(Move.class)).hasSize(1);
     }

@@ -1,0 +1,96 @@
+package dev.knotwork.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class UplinkTest {
+    private static final long SECOND = 1_000_000_000;
+    private static final Hello HELLO = new Hello(Hello.Role.WORKER, "worker", Hello.HUB);
+    private static final Address FAR = new Address("far", 1);
+
+    private final Wires wires = new Wires();
+    private final Uplink uplink = new Uplink(wires, HELLO, Address.parseAll("a:1,b:1,c:1"), 1);
+
+    @Test
+    void triesLastTheHubsThatHaveJustFailed() {
+        for (int round = 0; round < 20; round++) {
+            wires.now += 60 * SECOND;
+            List<Address> tried = new ArrayList<>();
+            for (int i = 0; i < 3; i++) {
+                tried.add(dial());
+                uplink.opened();
+                uplink.closed();
+            }
+            assertThat(tried).doesNotHaveDuplicates();
+        }
+    }
+
+    @Test
+    void returnsFromAHubOutOfReachAndIsNotSentThereAgainSoon() {
+        Address home = dial();
+        assertThat(sentTo(FAR)).isEqualTo(FAR);
+        uplink.closed();
+        assertThat(dial()).isEqualTo(home);
+
+        assertThat(sentTo(FAR)).isEqualTo(home);
+
+        wires.now += 60 * SECOND;
+        assertThat(sentTo(FAR)).isEqualTo(FAR);
+    }
+
+    private Address sentTo(Address hub) {
+        uplink.opened();
+        uplink.received(wires, new NodeMessage.Move(hub));
+        uplink.closed();
+        return dial();
+    }
+
+    private Address dial() {
+        wires.now += SECOND;
+        uplink.tick(wires.now);
+        return wires.dialled.removeLast();
+    }
+
+    private static final class Wires implements Loop, Link {
+        final List<Address> dialled = new ArrayList<>();
+        long now;
+
+        @Override
+        public long now() {
+            return now;
+        }
+
+        @Override
+        public Link connect(Address address, Hello hello) {
+            dialled.add(address);
+            return this;
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            task.run();
+        }
+
+        @Override
+        public Hello hello() {
+            return HELLO;
+        }
+
+        @Override
+        public void send(Message message, long patienceNanos) {}
+
+        @Override
+        public long patience() {
+            return 0;
+        }
+
+        @Override
+        public void pace(long nanos) {}
+
+        @Override
+        public void close() {}
+    }
+}
