@@ -45,3 +45,16 @@ odds. And a kill leaves the page cache intact, so no run on one machine can catc
   contents back around the files that it recognises one by.
 - `up` returned while a wiped coordinator was still catching up, so the next fault could have taken a third member out. Status now says
   who is catching up, and `up` waits.
+
+## What it found
+
+Kills, freezes and damaged disks broke nothing in two full rounds. Partitions broke P4 in the first run, with 12 waits over the
+limit and the longest at 19.3 s. There were three causes, none of which a killed process shows, since its links close at once.
+
+| Cut | Wait | Cause | Change |
+| --- | --- | --- | --- |
+| Two coordinators from the other three | 14 s, ended only by the heal | Ratis counts a pre-vote that it grants as word from the old leader. A candidate with a short log kept one voter "led", and that voter refused the only candidate that could win. Its log showed four such rounds in a row. | A member that has had no append for an election timeout grants any pre-vote with a good enough log. |
+| A hub from a leader | 10 to 11 s | 4 s to notice, and then 6 s before the hub sent anyone away | It waits 3 s, and prefers coordinators that it cannot reach itself, which are on the other side. |
+| Workers from all separate hubs | 11.6 s | Each dead address costs 2 s, and each coordinator sent the worker back to one | Addresses that just failed are tried last, and a worker returns to the hub that sent it. |
+
+The second and third were worked out from the record's times and the code.

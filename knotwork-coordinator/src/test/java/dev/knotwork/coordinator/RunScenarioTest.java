@@ -255,8 +255,11 @@ class RunScenarioTest extends Scenario {
     @Test
     void withNoLeaderClientsAreToldAndThenResume() {
         elect(-1);
+        network.run(3500);
+        // By now the hub has sent the client on, and any other that it finds is in the same state.
+        client = client(0, RUN);
         say(client, new Query(1, "status", List.of()));
-        network.run(5500);
+        network.run(2000);
         assertThat(client.take(RunMessage.class)).hasExactlyElementsOfTypes(Unavailable.class);
         assertThat(client.take(Reply.class)).extracting(Reply::ok).containsExactly(false);
         elect(1);

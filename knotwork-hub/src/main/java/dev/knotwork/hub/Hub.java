@@ -53,7 +53,10 @@ public final class Hub implements Endpoint {
     /** How long an election may take before clients are told of it. */
     private static final long OUTAGE_NANOS = 5_000_000_000L;
 
-    /** After this long without a leader it may be the hub that is cut off, so those below it try another. A cut takes 4 seconds to notice, and their calls must move within 10. */
+    /**
+     * After this long without a leader it may be the hub that is cut off, so those below it try another. A cut takes 4
+     * seconds to notice, and their calls must move within 10.
+     */
     private static final long STRANDED_NANOS = 3_000_000_000L;
 
     /** The most keys that may be pending before clients get to add no more. Workers bound their own. */
