@@ -37,9 +37,8 @@ class WorkerHazardTest {
         hub.tell(WORKER, Puppet.task(0));
         hub.tell(WORKER, granted(0, false));
         Message give = new WorkMessage.Give(Puppet.RUN, 200);
-        long lent = Program.idOf(given(hub.tell(WORKER, give, give, give, give))
-                .getFirst()
-                .arguments());
+        long lent = Program.idOf(
+                given(hub.tell(WORKER, give, give, give, give)).getFirst().arguments());
         Message[] heldElsewhere = LongStream.rangeClosed(1, 1000)
                 .mapToObj(id -> new KeyMessage.Wait(Program.keyOf(id)))
                 .toArray(Message[]::new);
