@@ -54,7 +54,7 @@ final class Balance {
                 : id <= items
                         ? Script.of(new Call(items + 1L, false), new Work(10 * MILLIS))
                         : Script.of(new Work(100 * MILLIS));
-        play(trial, gated, items * 10 * MILLIS);
+        play(trial, gated, 10 * MILLIS * items);
     }
 
     private static void play(Trial trial, Program program, long workNanos) {
