@@ -29,6 +29,7 @@ record ClusterFile(
         String address,
         String credentials,
         int basePort,
+        int shards,
         int slots,
         @Nullable Integer workerHeap,
         List<LocalNode> nodes) {
@@ -48,7 +49,7 @@ record ClusterFile(
         String problem = "it is not version " + VERSION;
         try {
             ClusterFile file = JSON.readValue(Files.readAllBytes(path), ClusterFile.class);
-            if (file != null && file.version == VERSION && file.nodes != null) {
+            if (file != null && file.version == VERSION && file.nodes != null && file.shards > 0) {
                 return file;
             }
         } catch (JsonProcessingException e) {
@@ -79,10 +80,12 @@ record ClusterFile(
         Integer heap = shape.workerHeapMegabytes();
         if (old != null) {
             requireSame(dir, "--coordinators", shape.coordinators, old.count(Role.COORDINATOR));
+            requireSame(dir, "--shards", shape.shards, old.shards);
             requireSame(dir, "--base-port", shape.basePort, old.basePort);
             return layOut(
                             dir,
                             old.count(Role.COORDINATOR),
+                            old.shards,
                             requireNonNullElse(shape.hubs, old.count(Role.HUB)),
                             requireNonNullElse(shape.workers, old.count(Role.WORKER)),
                             requireNonNullElse(shape.slots, old.slots),
@@ -91,16 +94,24 @@ record ClusterFile(
                     .withPidsOf(old);
         }
         int coordinators = requireNonNullElse(shape.coordinators, COORDINATORS);
+        int shards = requireNonNullElse(shape.shards, machine.shards());
         int hubs = requireNonNullElse(shape.hubs, 0);
         int workers = requireNonNullElse(
                 shape.workers, shape.slots == null ? machine.workers() : machine.workersWith(shape.slots));
         int slots = requireNonNullElse(shape.slots, machine.slotsFor(workers));
         int basePort = shape.basePort != null ? shape.basePort : Ports.findFree((coordinators + hubs) * Ports.PER_NODE);
-        return layOut(dir, coordinators, hubs, workers, slots, heap, basePort);
+        return layOut(dir, coordinators, shards, hubs, workers, slots, heap, basePort);
     }
 
     private static ClusterFile layOut(
-            Path dir, int coordinators, int hubs, int workers, int slots, @Nullable Integer heap, int basePort) {
+            Path dir,
+            int coordinators,
+            int shards,
+            int hubs,
+            int workers,
+            int slots,
+            @Nullable Integer heap,
+            int basePort) {
         ClusterShape.requireRange("--base-port", basePort, 1, 65_536 - (coordinators + hubs) * Ports.PER_NODE);
         List<LocalNode> nodes = new ArrayList<>();
         for (int i = 0; i < coordinators + hubs; i++) {
@@ -117,7 +128,14 @@ record ClusterFile(
                 .map(node -> requireNonNull(node.address()))
                 .collect(joining(","));
         return new ClusterFile(
-                VERSION, address, dir.resolve("credentials").toString(), basePort, slots, heap, List.copyOf(nodes));
+                VERSION,
+                address,
+                dir.resolve("credentials").toString(),
+                basePort,
+                shards,
+                slots,
+                heap,
+                List.copyOf(nodes));
     }
 
     private static LocalNode node(Path dir, Role role, int number, @Nullable String address) {
@@ -146,7 +164,7 @@ record ClusterFile(
         List<LocalNode> all = nodes.stream()
                 .map(node -> node.isSameNode(changed) ? changed : node)
                 .toList();
-        return new ClusterFile(version, address, credentials, basePort, slots, workerHeap, all);
+        return new ClusterFile(version, address, credentials, basePort, shards, slots, workerHeap, all);
     }
 
     private ClusterFile withPidsOf(ClusterFile old) {

@@ -14,12 +14,20 @@ import picocli.CommandLine.Option;
  */
 public final class ClusterShape {
     static final int MAX_SLOTS = 1024;
+    static final int MAX_SHARDS = 16;
 
     private static final Pattern HEAP = Pattern.compile("(\\d{1,6})([mg])");
 
     @Option(names = "--coordinators", paramLabel = "N", description = "Coordinators to start. Default: 5.")
     @Nullable
     Integer coordinators;
+
+    @Option(
+            names = "--shards",
+            paramLabel = "N",
+            description = "Shards of a new cluster. Default: 1 on up to 4 cores, 2 on up to 8, and otherwise 5.")
+    @Nullable
+    Integer shards;
 
     @Option(names = "--hubs", paramLabel = "N", description = "Hubs beside those in the coordinators. Default: 0.")
     @Nullable
@@ -60,6 +68,7 @@ public final class ClusterShape {
 
     void check() {
         requireRange("--coordinators", coordinators, 1, 9);
+        requireRange("--shards", shards, 1, MAX_SHARDS);
         requireRange("--hubs", hubs, 0, 100);
         requireRange("--workers", workers, 0, 1000);
         requireRange("--slots", slots, 1, MAX_SLOTS);

@@ -1,5 +1,7 @@
 package dev.knotwork.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.knotwork.KnotworkException;
 import dev.knotwork.coordinator.Coordinator;
 import dev.knotwork.coordinator.CoordinatorConfig;
@@ -11,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,6 +29,14 @@ final class CoordinatorCommand extends NodeCommand {
     @Option(names = "--dir", paramLabel = "D", required = true, description = "The folder for its data.")
     Path dir = Path.of("");
 
+    @Option(
+            names = "--shards",
+            paramLabel = "N",
+            description = "How many shards the cluster has, for good. Give every coordinator the same."
+                    + " Default: one for each coordinator.")
+    @Nullable
+    Integer shards;
+
     @Mixin
     ListenOptions place = new ListenOptions(7400);
 
@@ -37,10 +48,13 @@ final class CoordinatorCommand extends NodeCommand {
             throw new KnotworkException("--cluster must list each coordinator once, and this one as " + address
                     + ", but is " + all + ". Correct it, or --listen, or --advertise.");
         }
+        ClusterShape.requireRange("--shards", shards, 1, ClusterShape.MAX_SHARDS);
+        int count = requireNonNullElse(shards, all.size());
         String name = nameOr("coordinator-" + (all.indexOf(address) + 1));
         HubConfig hub = new HubConfig(name, address, all, false);
         SocketLoop hubLoop = startHub(hub, credentials);
-        keep(Coordinator.start(new CoordinatorConfig(name, place.listen(), address, all, dir, credentials), hubLoop));
+        keep(Coordinator.start(
+                new CoordinatorConfig(name, place.listen(), address, all, count, dir, credentials), hubLoop));
         LOG.info("{} listens on {}, with its data in {}", name, place.listen(), dir);
     }
 }

@@ -16,6 +16,14 @@ record Machine(int cores, long megabytes) {
         return new Machine(Runtime.getRuntime().availableProcessors(), bytes >> 20);
     }
 
+    /** Each shard is a Raft group with a member in every coordinator, and costs CPU whether or not it is needed. */
+    int shards() {
+        if (cores <= FEW_CORES) {
+            return 1;
+        }
+        return cores <= 2 * FEW_CORES ? 2 : 5;
+    }
+
     int workers() {
         return workersWith(MOST_SLOTS);
     }

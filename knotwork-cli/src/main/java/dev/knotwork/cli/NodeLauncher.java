@@ -91,7 +91,8 @@ final class NodeLauncher {
                 List.of(node.role().toString(), "--name=" + node.name(), "--cluster=" + cluster.address()));
         arguments.addAll(
                 switch (node.role()) {
-                    case COORDINATOR -> List.of("--listen=" + node.address(), "--dir=" + node.dir());
+                    case COORDINATOR ->
+                        List.of("--listen=" + node.address(), "--dir=" + node.dir(), "--shards=" + cluster.shards());
                     case HUB -> List.of("--listen=" + node.address());
                     case WORKER -> List.of("--slots=" + cluster.slots(), "--drain=" + TO_DRAIN.toSeconds() + "s");
                 });

@@ -36,7 +36,14 @@ record Target(
     }
 
     private static boolean isGiven(ClusterShape shape) {
-        return Stream.of(shape.coordinators, shape.hubs, shape.workers, shape.slots, shape.workerHeap, shape.basePort)
+        return Stream.of(
+                        shape.coordinators,
+                        shape.shards,
+                        shape.hubs,
+                        shape.workers,
+                        shape.slots,
+                        shape.workerHeap,
+                        shape.basePort)
                 .anyMatch(Objects::nonNull);
     }
 

@@ -58,7 +58,18 @@ class ClusterFileTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"--coordinators=3", "--base-port=7500"})
+    @CsvSource({"2, 1", "4, 1", "8, 2", "32, 5"})
+    void theShardsSuitTheFirstMachineAndStayOnAnother(int cores, int shards) throws IOException {
+        ClusterFile.plan(dir, ClusterShape.of("--base-port=7400"), null, new Machine(cores, 8192))
+                .write(dir);
+
+        ClusterFile moved = ClusterFile.plan(dir, ClusterShape.of(), ClusterFile.read(dir), new Machine(6, 8192));
+
+        assertThat(moved.shards()).isEqualTo(shards);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--coordinators=3", "--shards=5", "--base-port=7500"})
     void theCoordinatorsOfAnExistingClusterCannotChange(String option) {
         ClusterFile first = plan(null, "--base-port=7400");
 

@@ -29,9 +29,6 @@ import org.slf4j.LoggerFactory;
 
 /** A running coordinator: its member of the control group and of each shard, each on a thread of its own. */
 public final class Coordinator implements AutoCloseable {
-    /** A key's shard follows from this, so changing it would hide every saved result. */
-    public static final int SHARDS = 5;
-
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
 
     private final CoordinatorConfig config;
@@ -80,7 +77,7 @@ public final class Coordinator implements AutoCloseable {
     }
 
     private void open(SocketLoop hubLoop) throws IOException {
-        for (int shard = 0; shard < SHARDS; shard++) {
+        for (int shard = 0; shard < config.shards(); shard++) {
             addShard(shard);
         }
         addControl();
@@ -101,7 +98,7 @@ public final class Coordinator implements AutoCloseable {
         String name = "shard-" + number;
         long storeBytes = Math.clamp(heapBytes / 16, 32L << 20, 256L << 20);
         addLoop(number, name, loop -> {
-            Shard shard = new Shard(loop, number, this::status, InstantSource.system());
+            Shard shard = new Shard(loop, number, config.shards(), this::status, InstantSource.system());
             groups.put(name, (dir, group) -> {
                 ShardReplica replica = new ShardReplica(ResultStore.open(dir, storeBytes), group, loop, shard);
                 replicas.put(number, replica);
@@ -113,8 +110,8 @@ public final class Coordinator implements AutoCloseable {
 
     private void addControl() {
         addLoop(Hello.CONTROL, "control", loop -> {
-            Control control =
-                    new Control(loop, new ControlConfig(config.name(), config.coordinators(), SHARDS, heapBytes / 4));
+            Control control = new Control(
+                    loop, new ControlConfig(config.name(), config.coordinators(), config.shards(), heapBytes / 4));
             groups.put("control", (dir, group) -> new ControlReplica(dir, group, loop, control));
             return control;
         });

@@ -121,8 +121,8 @@ abstract class Scenario {
             Supplier<Status.Coordinator> host =
                     () -> new Status.Coordinator(address.host(), address.toString(), true, false, freeDisk, 100L << 30);
             ControlConfig config = new ControlConfig(address.host(), COORDINATORS, 1, 256 << 20);
-            shards.add(
-                    network.listen(address, 0, loop -> new Shard(loop, 0, host, InstantSource.fixed(Instant.EPOCH))));
+            shards.add(network.listen(
+                    address, 0, loop -> new Shard(loop, 0, 1, host, InstantSource.fixed(Instant.EPOCH))));
             controls.add(network.listen(address, Hello.CONTROL, loop -> new Control(loop, config)));
         }
         elect(0);

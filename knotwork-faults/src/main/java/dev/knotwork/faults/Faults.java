@@ -112,7 +112,8 @@ public final class Faults implements Callable<Integer> {
     }
 
     private ClusterShape shape() {
-        List<String> options = new ArrayList<>(List.of("--hubs=2", "--workers=3", "--slots=4", "--worker-heap=1g"));
+        List<String> options =
+                new ArrayList<>(List.of("--shards=5", "--hubs=2", "--workers=3", "--slots=4", "--worker-heap=1g"));
         if (basePort != null) {
             options.add("--base-port=" + basePort);
         }

@@ -154,7 +154,9 @@ public final class Hub implements Endpoint {
         Hello hello = link.hello();
         if (hello.service() != Hello.HUB) {
             outages.closed(link, reason, loop.now());
-            upstream(hello).closed(link);
+            if (hello.service() < shards.size()) {
+                upstream(hello).closed(link);
+            }
         } else if (hello.role() == Role.WORKER) {
             Suspicion loss = workers.closed(
                     link, directory == null ? 1 : directory.hubs().size(), loop.now());
@@ -276,6 +278,11 @@ public final class Hub implements Endpoint {
         }
         directory = latest;
         control.dialer.dial(latest.coordinators());
+        if (shards.size() != latest.shards()) {
+            // Every key may have a new home. With new links, each leader is told all again.
+            shards.forEach(shard -> shard.dialer.dial(List.of()));
+            shards.clear();
+        }
         while (shards.size() < latest.shards()) {
             int shard = shards.size();
             shards.add(new Upstream(loop, hello(shard), latest.coordinators(), () -> newShardLeader(shard)));

@@ -2,6 +2,7 @@ package dev.knotwork.replication;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.stream.Collectors.toCollection;
 
 import dev.knotwork.KnotworkException;
 import java.io.Closeable;
@@ -13,6 +14,9 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** A coordinator's folder, locked, and checked to be its own and of this format. */
 final class DataFolder implements Closeable {
@@ -29,7 +33,7 @@ final class DataFolder implements Closeable {
                 throw new KnotworkException(
                         "Another coordinator is using " + dir + ". Stop it, or choose another folder.");
             }
-            check(dir, "coordinator " + (seats.own() + 1) + " of " + seats.count() + " with groups " + groups);
+            check(dir, "coordinator " + (seats.own() + 1) + " of " + seats.count(), groups);
         } catch (IOException | RuntimeException e) {
             lock.close();
             throw e;
@@ -44,10 +48,15 @@ final class DataFolder implements Closeable {
         }
     }
 
-    private static void check(Path dir, String owner) throws IOException {
+    private static void check(Path dir, String owner, Collection<String> groups) throws IOException {
         Path file = dir.resolve("coordinator");
+        Map<String, Object> ours = Map.of("format", FORMAT, "owner", owner, "groups", groups.toString());
+        Set<String> joined = joinedGroups(dir);
         if (!Files.exists(file)) {
-            Disk.writeFields(file, Map.of("format", FORMAT, "owner", owner));
+            if (!joined.isEmpty() && !joined.equals(Set.copyOf(groups))) {
+                throw otherGroups(dir, joined.toString(), groups);
+            }
+            Disk.writeFields(file, ours);
         }
         Properties fields;
         try {
@@ -66,6 +75,26 @@ final class DataFolder implements Closeable {
             throw new KnotworkException(dir + " belongs to " + fields.getProperty("owner") + ", but this is " + owner
                     + ". List the coordinators in the same order as before, or choose an empty folder.");
         }
+        if (!groups.toString().equals(fields.getProperty("groups"))) {
+            if (!joined.isEmpty()) {
+                throw otherGroups(dir, fields.getProperty("groups"), groups);
+            }
+            // It was started with the wrong groups, and so its peers never let it in.
+            Disk.writeFields(file, ours);
+        }
+    }
+
+    private static Set<String> joinedGroups(Path dir) throws IOException {
+        try (Stream<Path> folders = Files.list(dir)) {
+            return folders.filter(MemberFolder::hasJoined)
+                    .map(folder -> folder.getFileName().toString().replaceFirst("\\..*", ""))
+                    .collect(toCollection(TreeSet::new));
+        }
+    }
+
+    private static KnotworkException otherGroups(Path dir, String held, Collection<String> groups) {
+        return new KnotworkException(dir + " holds the groups " + held + ", but this coordinator would run " + groups
+                + ". A cluster's number of shards cannot change, so give the --shards that it began with.");
     }
 
     @Override

@@ -259,6 +259,7 @@ final class Member implements Group {
             long term = current.info().getCurrentTerm();
             Survey survey = census.survey(context.name());
             if (!admission.isCaughtUp()) {
+                context.transport().checkGroups();
                 admission.consider(survey, asked, current);
             }
             if (admission.isAdmitted()) {

@@ -81,6 +81,16 @@ final class MemberFolder {
         tail.cut();
     }
 
+    /** Whether this is the folder of a member that has met its cluster, and so may hold data. In doubt, it is. */
+    static boolean hasJoined(Path dir) {
+        Path file = dir.resolve(MEMBER);
+        try {
+            return Files.isRegularFile(file) && number(Disk.readFields(file), "cluster") != NO_CLUSTER;
+        } catch (IOException e) {
+            return true;
+        }
+    }
+
     Path path() {
         return dir;
     }

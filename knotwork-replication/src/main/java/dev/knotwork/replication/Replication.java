@@ -38,7 +38,7 @@ public final class Replication implements Closeable {
      *
      * @param advertised this coordinator's entry in {@code coordinators}
      * @param coordinators the same list, in the same order, on every coordinator
-     * @param groups by name. Group n is led by coordinator n, counting round the list, whenever that one is fit.
+     * @param groups by name, the same on every coordinator. Group n is led by coordinator n, counting round the list, whenever that one is fit.
      */
     public static Replication start(
             Address listen,
@@ -73,7 +73,7 @@ public final class Replication implements Closeable {
         Path root = dir.toAbsolutePath().normalize();
         folder = new DataFolder(root, seats, groups.keySet());
         try {
-            transport = new Transport(listen, seats, credentials, linkThreads);
+            transport = new Transport(listen, seats, List.copyOf(groups.keySet()), credentials, linkThreads);
         } catch (IOException | RuntimeException e) {
             folder.close();
             throw e;

@@ -9,7 +9,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -43,7 +45,7 @@ final class Transport implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
 
     /** "KNR" and the version of this protocol. */
-    private static final int MAGIC = 0x4b4e5201;
+    private static final int MAGIC = 0x4b4e5202;
 
     private static final int CONNECT_MILLIS = 2000;
     private static final int STALL_MILLIS = 6000;
@@ -52,6 +54,7 @@ final class Transport implements Closeable {
     private static final int SPARE_LINKS = 8;
 
     private final Seats seats;
+    private final String groups;
     private final ThreadFactory threads;
     private final SSLContext tls;
     private final BatchingSocket.Listener listener;
@@ -60,9 +63,14 @@ final class Transport implements Closeable {
     private final List<Queue<Connection>> spare;
     private final Set<String> complaints = ConcurrentHashMap.newKeySet();
 
-    Transport(Address listen, Seats seats, Credentials credentials, ThreadFactory threads) throws IOException {
+    /** The groups of the seats that were last found to have other groups than these. */
+    private final Map<Integer, String> dissenters = new ConcurrentHashMap<>();
+
+    Transport(Address listen, Seats seats, List<String> groups, Credentials credentials, ThreadFactory threads)
+            throws IOException {
         credentials.checkMayListen(listen);
         this.seats = seats;
+        this.groups = groups.toString();
         this.threads = threads;
         try {
             tls = SSLContext.getInstance("TLSv1.3");
@@ -138,7 +146,9 @@ final class Transport implements Closeable {
             link.out.writeInt(MAGIC);
             link.out.writeInt(seats.own());
             link.out.writeUTF(introduction(seats.own(), seat));
+            link.out.writeUTF(groups);
             link.awaitReply();
+            agree(seat, link.in.readUTF());
             return link;
         } catch (IOException e) {
             socket.close();
@@ -147,6 +157,31 @@ final class Transport implements Closeable {
             }
             throw e;
         }
+    }
+
+    /** Coordinators with different groups would keep a key in different places, so they never speak. */
+    private void agree(int seat, String theirs) throws RefusedException {
+        if (groups.equals(theirs)) {
+            dissenters.remove(seat);
+        } else {
+            dissenters.put(seat, theirs);
+            throw new RefusedException(mismatch("it has", theirs));
+        }
+    }
+
+    /** Throws if a majority has other groups, since this coordinator can then never take part. */
+    void checkGroups() {
+        List<String> theirs = List.copyOf(dissenters.values());
+        for (String other : theirs) {
+            if (Collections.frequency(theirs, other) >= seats.majority()) {
+                throw new KnotworkException(mismatch("Most of the coordinators have", other));
+            }
+        }
+    }
+
+    private String mismatch(String who, String theirs) {
+        return who + " the groups " + theirs + ", but this one has " + groups
+                + ". Give every coordinator the same --shards.";
     }
 
     /** Both ends must agree on this, or two coordinators could sit in one seat. */
@@ -216,8 +251,12 @@ final class Transport implements Closeable {
         if (link.in.readInt() == MAGIC) {
             int from = link.in.readInt();
             String claim = link.in.readUTF();
+            String theirs = link.in.readUTF();
             if (seats.others().contains(from) && claim.equals(introduction(from, seats.own()))) {
                 link.sayOk();
+                link.out.writeUTF(groups);
+                link.flush();
+                agree(from, theirs);
                 return from;
             }
             problem = "its list is " + seats.addresses() + ". Give every coordinator the same list in the same order.";

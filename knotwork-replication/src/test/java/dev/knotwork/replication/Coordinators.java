@@ -42,8 +42,10 @@ final class Coordinators implements AutoCloseable {
     final List<Long> acknowledged = new CopyOnWriteArrayList<>();
     final Credentials credentials;
 
+    /** How many groups the coordinators have that start from now on. */
+    int groups;
+
     private final Path root;
-    private final int groups;
     private final Map<Integer, Replication> nodes = new ConcurrentHashMap<>();
     private final Map<Integer, Ledger> ledgers = new ConcurrentHashMap<>();
     private final AtomicLong numbers = new AtomicLong();

@@ -10,6 +10,7 @@ import dev.knotwork.protocol.Address;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,41 @@ class RefusalTest {
     }
 
     @Test
+    void aFolderKeepsItsGroupsEvenIfTheirRecordIsLost() throws IOException {
+        try (Coordinators cluster = Coordinators.running(root, 1)) {
+            cluster.stop(0);
+            cluster.groups = 2;
+            assertThatThrownBy(() -> cluster.start(0)).hasMessageContaining("holds the groups [g0]");
+            Files.delete(cluster.dir(0).resolve("coordinator"));
+            assertThatThrownBy(() -> cluster.start(0)).hasMessageContaining("holds the groups [g0]");
+
+            cluster.groups = 1;
+            cluster.start(0);
+            cluster.awaitAgreement();
+        }
+    }
+
+    @Test
+    void anEmptyCoordinatorWithOtherGroupsStopsAndJoinsOnceCorrected() throws IOException {
+        try (Coordinators cluster = Coordinators.running(root, 3)) {
+            cluster.stop(2);
+            Disk.deleteTree(cluster.dir(2));
+            cluster.groups = 2;
+            cluster.start(2);
+            await().until(() -> cluster.fatal.size() == 2);
+            assertThat(cluster.fatal).allMatch(error -> error.getMessage().contains("the same --shards"));
+            assertThat(cluster.ledger(2).numbers()).isEmpty();
+            cluster.fatal.clear();
+            cluster.stop(2);
+
+            cluster.groups = 1;
+            cluster.start(2);
+            cluster.append(1);
+            cluster.awaitAgreement();
+        }
+    }
+
+    @Test
     void theListMustBeOddAndNameThisCoordinator() {
         List<Address> three = Address.parseAll("a:1,b:1,c:1");
         assertThatThrownBy(() -> Seats.of(three.subList(0, 2), three.getFirst()))
@@ -102,6 +138,7 @@ class RefusalTest {
         return new Transport(
                 Coordinators.freshAddress(),
                 Seats.of(list, list.get(1)),
+                List.of("g0"),
                 credentials,
                 Thread.ofPlatform().daemon().factory());
     }

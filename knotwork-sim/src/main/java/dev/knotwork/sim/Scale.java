@@ -3,7 +3,6 @@ package dev.knotwork.sim;
 import static dev.knotwork.sim.Clock.MILLIS;
 import static dev.knotwork.sim.Clock.SECONDS;
 
-import dev.knotwork.coordinator.Coordinator;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Message;
@@ -94,7 +93,7 @@ final class Scale {
         Set<Machine> victims = new LinkedHashSet<>(List.of(holder.machine));
         if (withServers) {
             victims.add(holder.links().getFirst().remote);
-            victims.add(world.groups.get(hot.shard(Coordinator.SHARDS)).leader().orElseThrow());
+            victims.add(world.groups.get(hot.shard(World.SHARDS)).leader().orElseThrow());
         }
         new Faults(world, trial::log).strike(kind, List.copyOf(victims), 15 * SECONDS);
         trial.noteSeconds(

@@ -3,7 +3,6 @@ package dev.knotwork.sim;
 import static dev.knotwork.sim.Clock.MILLIS;
 import static dev.knotwork.sim.Clock.SECONDS;
 
-import dev.knotwork.coordinator.Coordinator;
 import dev.knotwork.coordinator.control.Control;
 import dev.knotwork.coordinator.control.ControlConfig;
 import dev.knotwork.coordinator.control.Ledger;
@@ -36,6 +35,7 @@ import java.util.stream.Stream;
 /** A simulated cluster that runs one program. */
 final class World {
     private static final int COORDINATORS = 5;
+    static final int SHARDS = 5;
 
     final Clock clock;
     final Shape shape;
@@ -69,7 +69,7 @@ final class World {
         coordinators = machines("coordinator", COORDINATORS, this::bootCoordinator);
         hubs = machines("hub", shape.hubs(), machine -> startHub(new Node(network, machine, machine.name), true));
         workerMachines = machines("worker", shape.workers(), machine -> new ScriptedWorker(this, machine, false));
-        for (int shard = 0; shard < Coordinator.SHARDS; shard++) {
+        for (int shard = 0; shard < SHARDS; shard++) {
             shardLogs.add(new ShardLog(oracle::saved));
             groups.add(new Raft(network, shard, coordinators, shardLogs.getLast()::commit));
         }
@@ -170,11 +170,11 @@ final class World {
     private void bootCoordinator(Machine machine) {
         Node node = new Node(network, machine, machine.name);
         startHub(node, false);
-        for (int shard = 0; shard < Coordinator.SHARDS; shard++) {
+        for (int shard = 0; shard < SHARDS; shard++) {
             startShard(node, shard);
         }
         node.start(Hello.CONTROL, loop -> {
-            Control control = new Control(loop, new ControlConfig(node.name, seeds(), Coordinator.SHARDS, 1L << 30));
+            Control control = new Control(loop, new ControlConfig(node.name, seeds(), SHARDS, 1L << 30));
             groups.getLast().join(loop, term -> control.lead(term.number, term, ledger(term)), control::follow);
             return control;
         });
@@ -184,7 +184,7 @@ final class World {
         Status.Coordinator host =
                 new Status.Coordinator(node.name, node.machine.address.toString(), true, false, 1L << 40, 1L << 40);
         node.start(number, loop -> {
-            Shard shard = new Shard(loop, number, () -> host, InstantSource.fixed(Instant.EPOCH));
+            Shard shard = new Shard(loop, number, SHARDS, () -> host, InstantSource.fixed(Instant.EPOCH));
             ShardLog log = shardLogs.get(number);
             groups.get(number).join(loop, term -> shard.lead(term.number, term, log.seenIn(term)), shard::follow);
             return shard;

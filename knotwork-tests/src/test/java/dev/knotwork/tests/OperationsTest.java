@@ -35,7 +35,8 @@ class OperationsTest {
 
     @BeforeAll
     static void start(@TempDir Path plain) throws Exception {
-        cluster = TestCluster.start("--coordinators", "3", "--hubs", "1", "--workers", "2", "--slots", "1");
+        cluster = TestCluster.start(
+                "--coordinators", "3", "--shards", "3", "--hubs", "1", "--workers", "2", "--slots", "1");
         gated = UserProgram.named("Gated");
         Files.createFile(plain.resolve("open"));
         expected = gated.plainOutput(plain, ITEMS);

@@ -17,7 +17,7 @@ class StressTest {
 
     @BeforeAll
     static void start() throws IOException {
-        cluster = TestCluster.start("--workers", "3", "--slots", "1");
+        cluster = TestCluster.start("--shards", "3", "--workers", "3", "--slots", "1");
     }
 
     @BeforeEach

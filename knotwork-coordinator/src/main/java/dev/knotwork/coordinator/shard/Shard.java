@@ -1,6 +1,7 @@
 package dev.knotwork.coordinator.shard;
 
 import dev.knotwork.coordinator.member.Member;
+import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
@@ -22,17 +23,20 @@ public final class Shard extends Member<ShardLeader> {
 
     private final Loop loop;
     private final int number;
+    private final int count;
     private final Supplier<Status.Coordinator> host;
     private final InstantSource calendar;
     private long hubsChangedAt;
 
     /**
+     * @param count how many shards the cluster has
      * @param host the state of the coordinator that it is on
      * @param calendar dates the results
      */
-    public Shard(Loop loop, int number, Supplier<Status.Coordinator> host, InstantSource calendar) {
+    public Shard(Loop loop, int number, int count, Supplier<Status.Coordinator> host, InstantSource calendar) {
         this.loop = loop;
         this.number = number;
+        this.count = count;
         this.host = host;
         this.calendar = calendar;
         this.hubsChangedAt = loop.now();
@@ -54,6 +58,9 @@ public final class Shard extends Member<ShardLeader> {
             if (message instanceof Poll poll) {
                 link.send(report(), 0);
                 link.send(new Polled(poll.id()), 0);
+            } else if (message instanceof KeyMessage about && about.key().shard(count) != number) {
+                // The hub has the wrong number of shards, until the control leader tells it better.
+                link.close();
             } else {
                 super.received(link, message);
             }
