@@ -5,8 +5,6 @@ import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.WorkMessage.Demand;
 import dev.knotwork.protocol.relay.Market;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -17,15 +15,18 @@ final class Dealer {
     /** A queue counts as a backlog once it has lasted this long, since every worker is told of each change. */
     private static final long BACKLOG_NANOS = 100_000_000;
 
+    /** How long calls may stay set aside for one hub, which may have stopped asking for them. */
+    private static final long STRETCH_NANOS = 2_000_000_000;
+
     private final Market market;
-    private final Predicate<Task> unanswered;
-    private final ArrayDeque<Task> queue = new ArrayDeque<>();
+    private final Undealt queue;
     private long backlogAt = Long.MAX_VALUE;
+    private long regroupAt;
     private long due;
 
     Dealer(long run, Predicate<Task> unanswered) {
         this.market = new Market(run);
-        this.unanswered = unanswered;
+        this.queue = new Undealt(unanswered);
     }
 
     boolean hasBacklog(long now) {
@@ -33,13 +34,13 @@ final class Dealer {
     }
 
     void add(List<Task> tasks) {
-        queue.addAll(tasks);
+        queue.add(tasks);
         due = 0;
     }
 
     /** Queues calls that have been dealt before, ahead of the rest. */
     void putBack(List<Task> tasks) {
-        tasks.reversed().forEach(queue::addFirst);
+        queue.putBack(tasks);
         due = 0;
     }
 
@@ -53,6 +54,7 @@ final class Dealer {
     }
 
     void closed(Link hub) {
+        queue.release(hub);
         putBack(market.closed(hub));
     }
 
@@ -72,7 +74,7 @@ final class Dealer {
     long tick(long now) {
         if (now >= due) {
             market.tick(now);
-            deal();
+            deal(now);
             if (queue.isEmpty()) {
                 market.steal(0, now);
                 backlogAt = Long.MAX_VALUE;
@@ -84,15 +86,13 @@ final class Dealer {
         return hasBacklog(now) ? due : Math.min(due, backlogAt);
     }
 
-    private void deal() {
+    private void deal(long now) {
         int want = market.totals().want();
-        List<Task> tasks = new ArrayList<>(Math.min(want, queue.size()));
-        while (tasks.size() < want && !queue.isEmpty()) {
-            Task task = queue.removeFirst();
-            if (unanswered.test(task)) {
-                tasks.add(task);
-            }
+        if (want > 0 && queue.free() > want && now < regroupAt) {
+            market.dealEach((hub, count) -> queue.takeFor(hub, count, market.size()));
+        } else if (want > 0) {
+            regroupAt = now + STRETCH_NANOS;
+            putBack(market.deal(queue.take(want), null));
         }
-        putBack(market.deal(tasks, null));
     }
 }

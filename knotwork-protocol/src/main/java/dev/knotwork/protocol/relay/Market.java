@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +103,21 @@ public final class Market {
             tickets.values().removeIf(dealt -> dealt.to() == link && orphans.add(dealt.task()));
         }
         return orphans;
+    }
+
+    /** Deals each child what it wants, from a supply that is told which child and how many. */
+    public void dealEach(BiFunction<Link, Integer, List<Task>> supply) {
+        for (Trader taker : select(trader -> trader.want)) {
+            List<Task> tasks = supply.apply(taker.link, taker.want);
+            if (!tasks.isEmpty()) {
+                hand(taker, tasks);
+            }
+        }
+    }
+
+    /** How many children trade here. */
+    public int size() {
+        return traders.size();
     }
 
     /** Deals to idle children only, and returns the rest. */

@@ -34,7 +34,8 @@ public final class Owners {
     public void send(Scatter scatter) {
         Map<Link, List<Task>> shares = new LinkedHashMap<>();
         for (Task task : slots == 0 ? List.<Task>of() : scatter.tasks()) {
-            int slot = new SplittableRandom(salt + Key.ofContent(task.arguments()).low()).nextInt(slots);
+            int slot =
+                    new SplittableRandom(salt + Key.ofContent(task.arguments()).low()).nextInt(slots);
             shares.computeIfAbsent(byFirstSlot.floorEntry(slot).getValue(), _ -> new ArrayList<>())
                     .add(task);
         }
