@@ -292,6 +292,18 @@ class RunScenarioTest extends Scenario {
     }
 
     @Test
+    void aCrowdOfLikeWaitsLeavesRoomForTheirCause() throws IOException {
+        List<Edge> crowd = IntStream.range(10, 60)
+                .mapToObj(i -> new Edge(RUN, key(0), "value", key(i), "price"))
+                .toList();
+        say(first, new Stalled(crowd), new Stalled(List.of(new Edge(RUN, key(10), "price", key(1), "curve"))));
+        network.run(1000);
+        assertThat(query(Status.class, "status").stalled())
+                .extracting(Status.Stall::child)
+                .containsExactly("price", "price", "curve");
+    }
+
+    @Test
     void aLongCycleAcrossHubsIsBrokenOnceAndAChainIsNot() throws IOException {
         List<Edge> chain = IntStream.range(0, 20_000)
                 .mapToObj(i -> new Edge(RUN, key(i), "f" + i, key(i + 1), "f" + (i + 1)))

@@ -37,7 +37,7 @@ export function showStalled({ stalled, runs }) {
   const rows = [...alike.values()].map(([stall, ...more]) => h('tr',
     h('td.wide', clipped('div.code', stall.parent), h('div.clipped', h('span.quiet', '↳ '), h('span.code', { title: stall.child }, stall.child))),
     h('td.number',
-      more.length > 0 && h('span.tag', `×${more.length + 1}`),
+      more.length > 0 && h('span.tag', 'several'),
       h('b', time(stall.seconds)),
       h('small.user.clipped', h('a', { href: `#${stall.run}`, title: `It waits for key ${stall.childKey}` }, names.get(stall.run) ?? stall.run)))));
   show('stalled', table(['Call, and what it waits for', '>For'], rows, 'No call is stalled.'));

@@ -39,6 +39,9 @@ final class Stalls {
     private static final int NAMED = 8;
     private static final int LISTED = 20;
 
+    /** The many parents of one slow call would otherwise crowd it out of the list. */
+    private static final int LISTED_ALIKE = 2;
+
     /** A wait is a second old when it is first reported. */
     private static final long AGE_NANOS = 1_000_000_000;
 
@@ -102,11 +105,13 @@ final class Stalls {
      */
     List<Status.Stall> longest(Predicate<Long> active) {
         Set<Key> listed = new HashSet<>();
+        Map<List<Object>, Integer> alike = new HashMap<>();
         return graph.values().stream()
                 .flatMap(waits -> waits.values().stream())
                 .filter(stall -> active.test(stall.edge.run()))
                 .sorted(Comparator.comparingLong(stall -> stall.since - stall.reported))
                 .filter(stall -> listed.add(stall.edge.child()))
+                .filter(stall -> alike.merge(kindOf(stall.edge), 1, Integer::sum) <= LISTED_ALIKE)
                 .limit(LISTED)
                 .map(stall -> new Status.Stall(
                         HexFormat.of().toHexDigits(stall.edge.run()),
@@ -115,6 +120,10 @@ final class Stalls {
                         stall.edge.child().toString(),
                         (stall.reported - stall.since) / 1e9))
                 .toList();
+    }
+
+    private static List<Object> kindOf(Edge edge) {
+        return List.of(edge.run(), edge.parentLabel(), edge.childLabel());
     }
 
     /** Searches depth first, and breaks each edge that leads back onto the path. Returns whether it got through. */
