@@ -17,3 +17,10 @@ their own.
 
 I did not trade it away. Lingering 20 ms while the cluster is busy would bring Raft back to about its earlier share, but would add that much
 to each level of a call, and a call twelve deep would then miss 250 ms.
+
+## Long calls shut out a small run
+
+A test of restarts hung now and then: six calls that waited at a gate had taken both workers' one slot and both of their reserves, and
+a second run got no slot for as long as they lasted. Reserves were meant for the short rest of a parent, but a call that asks for a curve
+and then computes for a minute is such a parent too. Four more reserves now serve only runs that are on no slot. Five runs of such calls
+on one worker could still hold up a sixth until a call ends.

@@ -27,11 +27,18 @@ public class Gated {
     }
 
     @Knot
+    static String fileOf(String dir, int item) {
+        return dir + "/started";
+    }
+
+    @Knot
     static long item(String dir, int item, Ref<long[]> input) {
         Ref<long[]> table = table(1);
+        // A new call makes it wait once, so that it reaches the gate as a parent whose children are done.
+        String file = fileOf(dir, item);
         try {
             String line = item + " " + ProcessHandle.current().pid() + "\n";
-            Files.writeString(Path.of(dir, "started"), line, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+            Files.writeString(Path.of(file), line, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,14 @@ class OperationsTest {
     @BeforeEach
     void mend() throws IOException {
         cluster.restart();
+    }
+
+    /** A failed test must not leave its calls on the slots. */
+    @AfterEach
+    void cancelWhatIsLeft() throws IOException {
+        for (Status.Run run : running()) {
+            cluster.query(Status.Run.class, "cancel", run.id());
+        }
     }
 
     @AfterAll
@@ -159,10 +168,9 @@ class OperationsTest {
 
     @Test
     void coordinatorsRestartInTurnAndOneIsReplacedUnderLoad() throws Exception {
-        Command gate = startGated();
         Command stress = cluster.knotwork(SLOW.arguments());
         await().atMost(Command.LIMIT)
-                .until(OperationsTest::running, runs -> runs.stream().anyMatch(run -> run.finished() > ITEMS));
+                .until(OperationsTest::running, runs -> runs.stream().anyMatch(run -> run.finished() > 0));
 
         for (String name : List.of("coordinator-1", "coordinator-2", "coordinator-3")) {
             cluster.stop(name).join();
@@ -171,10 +179,19 @@ class OperationsTest {
             }
             cluster.restart();
         }
-        open();
 
         assertThat(SLOW.executionsOf(stress)).isPositive();
-        assertThat(gate.await().output()).isEqualTo(expected);
+    }
+
+    @Test
+    void aSmallRunFinishesWhileLongCallsHoldEverySlot(@TempDir Path other) throws Exception {
+        Command nightly = startGated();
+        Files.createFile(other.resolve("open"));
+
+        assertThat(cluster.run(gated, other, ITEMS)).isEqualTo(expected);
+
+        open();
+        assertThat(nightly.await().output()).isEqualTo(expected);
     }
 
     /** Returns once one of its calls is at the gate. */

@@ -86,8 +86,8 @@ final class RunLane implements Lane {
         return !others.isEmpty() || !started.isEmpty() || !awaited.isEmpty();
     }
 
-    boolean needsReserve() {
-        return !started.isEmpty() || (hasWork() && counters.total(RUNNING) == 0);
+    boolean needsReserve(boolean evenIfRunning) {
+        return (evenIfRunning && !started.isEmpty()) || (hasWork() && counters.total(RUNNING) == 0);
     }
 
     boolean wasQuiet() {

@@ -65,7 +65,9 @@ final class SlotEngine implements Engine {
                 : new Trials(
                         config.ownCommand(), (frame, outcome) -> post(ready -> ready.finish(frame, outcome), true));
         alone = dock != null && dock.oneAtATime;
-        slots = alone ? new Slots(1, 0, this::wakeScheduler) : new Slots(config.slots(), 2, this::wakeScheduler);
+        slots = alone
+                ? new Slots(1, 0, this::wakeScheduler)
+                : new Slots(config.slots(), Slots.RESERVES, this::wakeScheduler);
     }
 
     /** Waking the scheduler costs more than a short call, so news waits for its next turn while slots have work. */

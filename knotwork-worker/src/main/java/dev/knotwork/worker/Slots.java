@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * The platform threads that carry strands, and share their time equally between lanes.
  *
  * <p>While every slot is stuck in something long, a reserve slot keeps the rest moving: parents whose children are
- * done, lambdas that a thief is waiting for, and runs that have no slot at all.
+ * done, lambdas that a thief is waiting for, and runs that have no slot at all. A parent can go on for long
+ * too, so only the first reserves take those, and one run of long calls cannot shut out another run.
  */
 final class Slots {
     private static final long STUCK_NANOS = 30_000_000;
@@ -22,6 +23,11 @@ final class Slots {
 
     /** How far ahead of the others a lane may get by having been quiet. */
     private static final long CREDIT_NANOS = 50_000_000;
+
+    /** How many reserves a worker has, and how many of them serve a run that is on some slot already. */
+    static final int RESERVES = 6;
+
+    private static final int OPEN_RESERVES = 2;
 
     private final Slot[] slots;
     private final int regular;
@@ -221,7 +227,7 @@ final class Slots {
                 RunLane chosen = null;
                 long least = Long.MAX_VALUE;
                 for (RunLane lane : lanes) {
-                    if (reserve ? lane.needsReserve() : lane.hasWork()) {
+                    if (reserve ? lane.needsReserve(index < regular + OPEN_RESERVES) : lane.hasWork()) {
                         long share = lane.share(index, floor - CREDIT_NANOS);
                         if (share < least) {
                             least = share;
