@@ -4,6 +4,7 @@ import static dev.knotwork.sim.Clock.MILLIS;
 
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.Task;
@@ -19,6 +20,9 @@ final class Puppet implements Endpoint {
     static final long RUN = 7;
 
     final World world;
+
+    /** Whether it answers every claim with Wait. */
+    boolean saysWait;
 
     /** What the worker and its trial process have sent, by their names. */
     private final Map<String, List<Message>> heard = new HashMap<>();
@@ -68,6 +72,9 @@ final class Puppet implements Endpoint {
     @Override
     public void received(Link link, Message message) {
         heard.computeIfAbsent(link.hello().name(), _ -> new ArrayList<>()).add(message);
+        if (saysWait && message instanceof KeyMessage.Claim claim) {
+            link.send(new KeyMessage.Wait(claim.key()), 0);
+        }
     }
 
     @Override

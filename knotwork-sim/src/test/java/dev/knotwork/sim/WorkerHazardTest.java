@@ -42,10 +42,13 @@ class WorkerHazardTest {
         Message[] heldElsewhere = LongStream.rangeClosed(1, 1000)
                 .mapToObj(id -> new KeyMessage.Wait(Program.keyOf(id)))
                 .toArray(Message[]::new);
-        hub.tell(WORKER, heldElsewhere);
-        hub.tell(WORKER, heldElsewhere);
+        hub.saysWait = true;
+        List<Message> meanwhile = hub.tell(WORKER, heldElsewhere);
+        hub.world.clock.pass(20 * MILLIS);
+        Message claim = new KeyMessage.Claim(Program.keyOf(lent));
 
-        assertThat(hub.tell(WORKER, Puppet.task(lent))).contains(new KeyMessage.Claim(Program.keyOf(lent)));
+        assertThat(meanwhile).isNotEmpty().doesNotContain(claim);
+        assertThat(hub.tell(WORKER, Puppet.task(lent))).contains(claim);
     }
 
     @Test
