@@ -1,6 +1,5 @@
 package dev.knotwork.tests;
 
-import static dev.knotwork.tests.StressCase.ONE_SCENARIO;
 import static dev.knotwork.tests.StressCase.SLOW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -62,9 +61,9 @@ class OperationsTest {
     }
 
     @Test
-    void forgettingFreesOldResultsOnEveryDiskAndLeavesNewerOnes() throws Exception {
-        assertThat(ONE_SCENARIO.executionsOf(cluster.knotwork(ONE_SCENARIO.arguments())))
-                .isPositive();
+    void forgettingFreesOldResultsOnEveryDiskAndNoYoungerOnes() throws Exception {
+        long calls = smallStress();
+        assertThat(calls).isPositive();
         long saved = results();
         List<Long> before = resultFileBytes();
 
@@ -72,16 +71,13 @@ class OperationsTest {
         assertThat(results()).isEqualTo(saved);
         assertThat(forget("0s").await().output()).contains("Kept");
 
-        assertThat(results()).isLessThanOrEqualTo(saved - ONE_SCENARIO.distinctCalls());
+        assertThat(results()).isLessThanOrEqualTo(saved - calls);
         await().atMost(Command.LIMIT)
                 .untilAsserted(() -> assertThat(resultFileBytes())
-                        .zipSatisfy(
-                                before,
-                                (now, then) -> assertThat(now).isLessThan(then - 20 * ONE_SCENARIO.distinctCalls())));
+                        .zipSatisfy(before, (now, then) -> assertThat(now).isLessThan(then - 20 * calls)));
         cluster.killAll();
         cluster.restart();
-        assertThat(ONE_SCENARIO.executionsOf(cluster.knotwork(ONE_SCENARIO.arguments())))
-                .isEqualTo(ONE_SCENARIO.distinctCalls());
+        assertThat(smallStress()).isEqualTo(calls);
     }
 
     @Test
@@ -192,6 +188,15 @@ class OperationsTest {
 
         open();
         assertThat(nightly.await().output()).isEqualTo(expected);
+    }
+
+    /** Runs the same small model, which checks its own digest, and returns how many bodies it started. */
+    private static long smallStress() throws IOException, InterruptedException {
+        return cluster.knotwork("stress", "--json", "--seed=5", "--portfolios=100", "--scenarios=1", "--cost=0")
+                .await()
+                .json()
+                .required("executions")
+                .asLong();
     }
 
     /** Returns once one of its calls is at the gate. */
