@@ -35,7 +35,7 @@ final class Orders implements Endpoint {
     public void received(Link link, Message message) {
         if (!(message instanceof Query query)
                 || !query.verb().equals("forget")
-                || !String.join(" ", query.arguments()).matches("\\d( \\d{1,18}){2}")) {
+                || !String.join(" ", query.arguments()).matches("\\d{1,9}( \\d{1,18}){2}")) {
             link.close();
             return;
         }
