@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.knotwork.protocol.Address;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -31,6 +32,7 @@ class PreVoteTest {
             try (Transport link = new Transport(
                     own,
                     Seats.of(cluster.addresses, own),
+                    List.of("g0"),
                     cluster.credentials,
                     Thread.ofPlatform().daemon().factory())) {
                 cluster.crash(3, 4, 0);
