@@ -1,0 +1,76 @@
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
+import dev.knotwork.Knot;
+import dev.knotwork.Knotwork;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+
+/**
+ * Many callers of one call, which notes where and when it starts and returns a random value, so that any rerun shows.
+ * The arguments are a folder, the number of groups of 250 callers, the value's size, and how long the call computes.
+ */
+public class Crowd {
+    static final int GROUP = 250;
+
+    record Job(String dir, int bytes, int seconds) {}
+
+    public static void main(String[] arguments) {
+        Job job = new Job(arguments[0], Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]));
+        List<Long> values = all(job, Integer.parseInt(arguments[1]));
+        System.out.println(values.size() + " callers got " + Set.copyOf(values).size() + " value");
+    }
+
+    @Knot
+    static List<Long> all(Job job, int groups) {
+        return Knotwork.map(range(groups), group -> group(job, group)).stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    @Knot
+    static List<Long> group(Job job, int group) {
+        return Knotwork.map(range(GROUP), number -> caller(job, group * GROUP + number));
+    }
+
+    @Knot
+    static long caller(Job job, int number) {
+        append(job, "callers-" + ProcessHandle.current().pid(), "x");
+        return shared(job).hashCode();
+    }
+
+    /** Once it has computed, it waits for the file "go". */
+    @Knot
+    static String shared(Job job) {
+        append(job, "starts", ProcessHandle.current().pid() + " " + System.currentTimeMillis() + "\n");
+        Random random = new Random();
+        for (long end = System.nanoTime() + job.seconds() * 1_000_000_000L; System.nanoTime() < end; ) {
+            random.nextLong();
+        }
+        while (!Files.exists(Path.of(job.dir(), "go"))) {
+            LockSupport.parkNanos(10_000_000);
+        }
+        return random.ints(job.bytes(), 'a', 'z')
+                .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+                .toString();
+    }
+
+    static void append(Job job, String file, String text) {
+        try {
+            Files.writeString(Path.of(job.dir(), file), text, CREATE, APPEND);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static List<Integer> range(int count) {
+        return IntStream.range(0, count).boxed().toList();
+    }
+}
