@@ -21,6 +21,8 @@ final class Calls {
 
     private static final long IDLE_LOAN_NANOS = 60_000_000;
 
+    private static final long ABSTAIN_NANOS = 120_000_000_000L;
+
     private final KeyTable<Call> table = new KeyTable<>();
     private final ArrayDeque<Call> loans = new ArrayDeque<>();
     private final ArrayDeque<Frame> closing = new ArrayDeque<>();
@@ -309,6 +311,7 @@ final class Calls {
     /** In endless recursion that branches, waiting for the other branches to reach the limit too would take for ever. */
     private void giveUp(Frame frame, Outcome tooDeep) {
         frame.tooDeep = tooDeep;
+        frame.run.abstainUntil = outbox.now + ABSTAIN_NANOS;
         for (Request request; (request = frame.requests) != null; ) {
             refuse(request, tooDeep);
         }

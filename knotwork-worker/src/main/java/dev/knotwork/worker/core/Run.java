@@ -50,6 +50,12 @@ final class Run {
     /** The control leader has top-level calls to deal, so asking for more takes nothing from another worker. */
     boolean dealing;
 
+    /**
+     * After endless recursion it steals nothing for a while. A stolen call outlives its victim's wish for it, so
+     * thieves would keep the recursion going among themselves.
+     */
+    long abstainUntil;
+
     /** More work could be opened if the window were wider. */
     private boolean plenty;
 

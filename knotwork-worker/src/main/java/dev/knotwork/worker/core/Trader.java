@@ -117,6 +117,9 @@ final class Trader {
 
     private int want() {
         boolean stuckHere = engine.isStuck() && run.load.running() > 0;
+        if (!run.dealing && outbox.now < run.abstainUntil) {
+            return 0;
+        }
         boolean isShort = run.dealing
                 ? run.backlog.queued + run.backlog.untouched < run.window.size
                 : inHand() <= Math.max(run.window.keep / 2, supply() - 1) && (keep() > 1 || run.load.running() == 0);
