@@ -44,7 +44,16 @@ class LostWorkerTest {
     @BeforeAll
     static void start() throws IOException {
         cluster = TestCluster.start(
-                "--coordinators", FULL ? "5" : "3", "--workers", "" + WORKERS, "--slots", "1", "--worker-heap", "1g");
+                "--coordinators",
+                FULL ? "5" : "3",
+                "--shards",
+                "3",
+                "--workers",
+                "" + WORKERS,
+                "--slots",
+                "1",
+                "--worker-heap",
+                "1g");
         crowd = UserProgram.named("Crowd");
     }
 

@@ -49,6 +49,7 @@ public final class Restart {
     private Restart() throws IOException {}
 
     /** Reports what ended a thread that the worker cannot do without. */
+    @SuppressWarnings("StaticAssignmentOfThrowable")
     public static void after(Throwable failure) {
         cause = failure;
     }

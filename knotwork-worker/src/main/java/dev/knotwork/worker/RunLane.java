@@ -52,6 +52,7 @@ final class RunLane implements Lane {
         queue(started, strand);
     }
 
+    @SuppressWarnings("StaticAssignmentOfThrowable") // There may be no stack left for a call.
     private void queue(Queue<Strand> queue, Strand strand) {
         try {
             queue.add(strand);

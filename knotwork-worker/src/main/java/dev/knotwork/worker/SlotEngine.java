@@ -71,6 +71,7 @@ final class SlotEngine implements Engine {
     }
 
     /** Waking the scheduler costs more than a short call, so news waits for its next turn while slots have work. */
+    @SuppressWarnings("StaticAssignmentOfThrowable") // There may be no stack left for a call.
     void post(News news, boolean urgent) {
         try {
             inbox.add(news);

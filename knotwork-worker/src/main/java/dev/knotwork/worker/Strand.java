@@ -82,7 +82,7 @@ abstract class Strand implements Executor, Runnable {
         try {
             work();
         } catch (Error unanswered) {
-            Restart.cause = unanswered;
+            Restart.after(unanswered);
         } finally {
             accountedFor = true;
         }
