@@ -124,7 +124,7 @@ final class Branches extends Group {
     }
 
     /** Throws a checked exception as it is, as the lambda would have. */
-    @SuppressWarnings("unchecked")
+    @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
     static <T extends Throwable> T unchanged(Throwable thrown) throws T {
         throw (T) thrown;
     }

@@ -15,6 +15,9 @@ final class Surge {
     /** Keeps the level falling while no call ends, and their cost is unknown. */
     private static final double MOST_CALL_NANOS = 10_000_000;
 
+    /** It ends this soon after the rush, or a crowd that parks behind one slow call would leave the worker idle. */
+    private static final double LONGEST_NANOS = 1_000_000_000;
+
     private final int slots;
 
     /** How many parents have parked beyond twice the rate at which the slots can finish calls. */
@@ -29,8 +32,9 @@ final class Surge {
     }
 
     void update(int nowParked, double callNanos, long now) {
-        double absorbed = 2.0 * slots * (now - at) / Math.min(callNanos, MOST_CALL_NANOS);
-        level = Math.max(0, level + (nowParked - parked) - absorbed);
+        double absorbedInANano = 2.0 * slots / Math.clamp(callNanos, 1, MOST_CALL_NANOS);
+        level += (nowParked - parked) - absorbedInANano * (now - at);
+        level = Math.clamp(level, 0, ALLOWED * slots + absorbedInANano * LONGEST_NANOS);
         parked = nowParked;
         at = now;
         high = level > ALLOWED * slots && callNanos >= LEAST_CALL_NANOS;
