@@ -9,7 +9,7 @@ import org.jctools.queues.MpmcUnboundedXaddArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /** One run's strands that need only a slot. Started work goes before new work. The window bounds the queues. */
-final class RunLane implements Lane {
+final class RunLane implements Lane, FairShare.Contender {
     private static final int QUEUE_CHUNK = 256;
 
     private static final int RUNNING = 0;
@@ -97,8 +97,8 @@ final class RunLane implements Lane {
         return stepsSeen == before;
     }
 
-    /** How much of a slot's time it has had, raised to a floor. */
-    long share(int slot, long floor) {
+    @Override
+    public long share(int slot, long floor) {
         long share = counters.add(slot, SHARE, 0);
         return share >= floor ? share : counters.add(slot, SHARE, floor - share);
     }

@@ -21,9 +21,6 @@ final class Slots {
     /** A virtual thread's stack can grow as large as its carrier's. Only what is used takes memory. */
     private static final long STACK_BYTES = 64L << 20;
 
-    /** How far ahead of the others a lane may get by having been quiet. */
-    private static final long CREDIT_NANOS = 50_000_000;
-
     /** How many reserves a worker has, and how many of them serve a run that is on some slot already. */
     static final int RESERVES = 6;
 
@@ -127,11 +124,11 @@ final class Slots {
 
         private final AtomicLong busyNanos = new AtomicLong();
 
-        /** The share of the lane that it chose last, which no other may be far below. */
-        private long floor;
+        private final FairShare fairShare;
 
         Slot(int index) {
             this.index = index;
+            fairShare = new FairShare(index);
             thread = Restart.essential("slot-" + index).stackSize(STACK_BYTES).unstarted(this::run);
         }
 
@@ -219,28 +216,15 @@ final class Slots {
             if (reserve && stuck < index) {
                 return null;
             }
-            RunLane[] listed = lanes;
-            if (listed.length == 1 && !reserve) {
-                return listed[0].take();
-            }
             while (true) {
-                RunLane chosen = null;
-                long least = Long.MAX_VALUE;
-                for (RunLane lane : lanes) {
-                    if (reserve ? lane.needsReserve(index < regular + OPEN_RESERVES) : lane.hasWork()) {
-                        long share = lane.share(index, floor - CREDIT_NANOS);
-                        if (share < least) {
-                            least = share;
-                            chosen = lane;
-                        }
-                    }
-                }
-                if (chosen == null) {
-                    return null;
-                }
-                floor = Math.max(floor, least);
-                Strand strand = chosen.take();
-                if (strand != null) {
+                RunLane[] listed = lanes;
+                // A lane that is alone is simply tried, since asking whether it has work costs as much.
+                boolean alone = listed.length == 1 && !reserve;
+                RunLane chosen = fairShare.choose(
+                        listed,
+                        lane -> reserve ? lane.needsReserve(index < regular + OPEN_RESERVES) : alone || lane.hasWork());
+                Strand strand = chosen == null ? null : chosen.take();
+                if (strand != null || chosen == null || alone) {
                     return strand;
                 }
             }
