@@ -1,6 +1,7 @@
 import dev.knotwork.Fork;
 import dev.knotwork.Knot;
 import dev.knotwork.Knotwork;
+import java.util.concurrent.locks.LockSupport;
 
 /** One top-level call over a tree whose every left branch has nine tenths of the leaves. */
 public class LopsidedTree {
@@ -8,12 +9,13 @@ public class LopsidedTree {
         System.out.println(sum(0, Integer.parseInt(arguments[0]), Long.parseLong(arguments[1])));
     }
 
-    /** Every call keeps its core busy for so many nanoseconds, so that counting calls measures work. */
+    /**
+     * Every call keeps its slot for so many nanoseconds, so that counting calls measures work. It sleeps, because with
+     * fewer cores than workers the shares of spinning calls would be the operating system's doing.
+     */
     @Knot
     static long sum(int from, int to, long nanos) {
-        for (long start = System.nanoTime(); System.nanoTime() - start < nanos; ) {
-            Thread.onSpinWait();
-        }
+        LockSupport.parkNanos(nanos);
         if (to - from == 1) {
             return (long) from * from;
         }

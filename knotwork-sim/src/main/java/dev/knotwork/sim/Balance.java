@@ -11,6 +11,8 @@ import dev.knotwork.sim.Script.Join;
 import dev.knotwork.sim.Script.Work;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /** How well one top-level call keeps 32 slots on one machine busy, when it is hard to share out. */
 final class Balance {
@@ -39,6 +41,24 @@ final class Balance {
                             new Join());
         };
         play(trial, tree, (2 * leaves - 1) * MILLIS);
+    }
+
+    /** A tree hundreds deep, whose calls give a few percent of their descendants to one child, and work last. */
+    static void spine(Trial trial) {
+        int calls = 160_000;
+        Program tree = id -> {
+            long rest = calls - (id >>> 32) - 1;
+            long small = Math.min(rest, 1 + rest * new SplittableRandom(id).nextInt(50) / 1000);
+            List<Long> children = Stream.of(id + ((rest + 1 - small) << 32) + 1, id + ((small + 1) << 32) + 1 + small)
+                    .filter(child -> child >>> 32 < calls)
+                    .toList();
+            return switch (children.size()) {
+                case 0 -> Script.of(new Work(MILLIS));
+                case 1 -> Script.of(new Call(children.getFirst(), false), new Work(MILLIS));
+                default -> Script.of(new Each(children, true), new Work(MILLIS));
+            };
+        };
+        play(trial, tree, calls * MILLIS);
     }
 
     /** One worker has all the items, and each is short. */

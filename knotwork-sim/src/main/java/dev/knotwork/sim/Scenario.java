@@ -21,6 +21,7 @@ enum Scenario {
     GRID,
     WAVEFRONT,
     LOPSIDED,
+    SPINE,
     ONE_MAP,
     GATE,
     CYCLE;
@@ -42,6 +43,7 @@ enum Scenario {
             case GRID -> Scale.underTinyBudget(trial, 8, Programs.grid(100, 10 * MICROS));
             case WAVEFRONT -> Balance.wavefront(trial);
             case LOPSIDED -> Balance.lopsided(trial);
+            case SPINE -> Balance.spine(trial);
             case ONE_MAP -> Balance.oneMap(trial);
             case GATE -> Balance.gate(trial);
             case CYCLE -> Scale.cycle(trial);

@@ -89,9 +89,9 @@ final class Run {
         return usedBytes == 0 && tasks.isEmpty() && backlog.isEmpty() && load.ready() + load.running() == 0;
     }
 
-    /** Whether it has been taking on work too fast. Top-level calls are dealt evenly, so they do not count. */
+    /** Whether it has been taking on work too fast. While calls are dealt, it works in bursts of a window. */
     boolean isSurging() {
-        return surge.isHigh() && !dealing;
+        return surge.isHigh(dealing ? 2 * window.size : 0);
     }
 
     boolean hasMemory() {
@@ -138,6 +138,7 @@ final class Run {
     /** Scattered calls lose their depth-first order, so it is done only while memory is ample. */
     private boolean shouldScatter() {
         return isSurging()
+                && !dealing
                 && window.nanosFor(load.ready()) < LITTLE_WORK_NANOS
                 && budget.used < budget.limit / 4
                 && !engine.quarantine().isHere();

@@ -25,7 +25,7 @@ final class Surge {
 
     private int parked;
     private long at;
-    private boolean high;
+    private boolean dear;
 
     Surge(int slots) {
         this.slots = slots;
@@ -37,10 +37,11 @@ final class Surge {
         level = Math.clamp(level, 0, ALLOWED * slots + absorbedInANano * LONGEST_NANOS);
         parked = nowParked;
         at = now;
-        high = level > ALLOWED * slots && callNanos >= LEAST_CALL_NANOS;
+        dear = callNanos >= LEAST_CALL_NANOS;
     }
 
-    boolean isHigh() {
-        return high;
+    /** @param expected how many more may park at once before it means anything */
+    boolean isHigh(int expected) {
+        return dear && level > ALLOWED * slots + expected;
     }
 }
