@@ -56,6 +56,8 @@ class ManyWorkersTest {
     void oneCallOverALopsidedTreeGivesEveryWorkerAnEvenShare() throws Exception {
         UserProgram tree = UserProgram.named("LopsidedTree");
         int leaves = 15_000;
+        // Calls of another length share no results, and see that each worker has loaded the program.
+        cluster.run(tree, leaves / 3, 900_000);
         List<Long> before = executions();
 
         assertThat(cluster.run(tree, leaves, 1_000_000)).isEqualTo(tree.plainOutput(leaves, 0));
