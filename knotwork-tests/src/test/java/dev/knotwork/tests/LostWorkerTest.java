@@ -2,6 +2,7 @@ package dev.knotwork.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.knotwork.cli.LocalNode;
 import dev.knotwork.protocol.Status;
@@ -71,6 +72,7 @@ class LostWorkerTest {
     @ParameterizedTest
     @CsvSource({"killed, false", "frozen, false", "killed, true", "frozen, true"})
     void aCallWithACrowdOfCallersRunsOnceMore(String fault, boolean withServers) throws Exception {
+        assumeTrue(FULL || withServers == fault.equals("frozen"), "two of the four are enough by default");
         Command run = cluster.knotwork("run", crowd.jar(), dir, CALLERS / GROUP, 16, 0);
         await().atMost(Command.LIMIT)
                 .until(() -> callers().mapToLong(File::length).sum() == CALLERS);

@@ -1,0 +1,66 @@
+# Containing bad programs
+
+All figures are from one 32-core machine that was busy with other work (load 45 to 115), so they are on the slow side.
+
+## Who holds a suspect's claim
+
+A call that may have killed a worker runs next in a child process. At first the worker lent the call to its child as to
+a thief: it released the claim, and the child claimed it. Reading that against the hub showed that a released key goes to
+the next waiting worker, which would lend it to a child of its own. One key with waiters on 800 workers would start 800
+JVMs. A client's lambda has no key, so it could not be lent at all, and was dealt again for ever.
+
+Now the worker keeps the claim, sends the frame down a socket, and commits what comes back. Lambdas go the same way.
+The price is that the worker must watch its child, since a frozen one would keep the claim for good. We first killed a
+child after 5 s of silence, and that killed one that was only collecting garbage. It must now have used no CPU either.
+The simulator found the other slip within 40 seeds: the child lent away a call whose claim was its parent's.
+
+## When to start a child
+
+| Loss, with 50,000 callers attached | Where the call ran next | Running again after |
+| --- | --- | --- |
+| Worker killed | A child | 1.7 s and 2.5 s |
+| Worker frozen | Another worker | 4.0 s, which is the time for which silence is borne |
+| Worker, hub and shard leader killed | Another worker | 1.1 s |
+| All three frozen | Another worker | 2.7 s |
+
+Nearly all of the first row is the child's start, which took 1.7 to 3.3 s in other runs. Paying that after 4 s of
+silence would miss the aim of 5 s, and a frozen worker is hardly ever a call's doing. On a large cluster a lost worker's
+top-level calls scatter, so each loss could start a JVM on many workers. So these two kinds of loss count as half, and
+a true killer costs two workers there. A small cluster cannot spare the second, and pays the start. We did not measure
+this on a large real cluster.
+
+## Running out of heap
+
+The error goes to whichever thread allocates next. With four calls that each filled a 256 MB heap with small objects,
+it hit the runtime's own threads on two workers of four. Halting then would let one function with many arguments end
+the fleet before any call was a suspect. The options:
+
+| Option | Why not |
+| --- | --- |
+| Carry on | A half-done queue operation can hang the scheduler. |
+| A reserve, freed on the error | The call goes on to use it too. |
+| A lower limit on time in the collector | A bare JVM took as long to fail: 1.3 s against 1.5 s on 256 MB, 5.3 s against 4.9 s on 1 GB. |
+| A supervisor process | The process id in `cluster.json` would no longer be the worker's. |
+
+So the worker calls `execv` on its own command line, with everything linked beforehand. All four calls ended in errors,
+and 200 innocent ones finished, in 33 s with no worker lost. An innocent body can be the one that is hit, and may catch
+`Throwable`, so such handlers are woven to report the error.
+
+## Endless recursion that branches
+
+A plain chain reached 50,000 in 32 s. Recursion through a `map` of two had not ended after 60 s, and one worker of four
+ran out of its 256 MB. A map waits for its earlier items, and each of those had its own way down to go. Failing the whole
+frame at the first such error was not enough: with 75,000 calls on each worker, about 200 MB, it had not ended after
+90 s. With the limit scaled to the heap (21,000) it ended in 36 s. Each worker still had 25,000 calls just afterwards,
+which we put down to stolen calls that nobody wanted any more. Hence the pause in stealing.
+
+## A fork joined under a lock
+
+This hung when the branch needed the lock. Running the lambda again on the joiner's thread would repeat its effects on
+what it captured. Waiting for all forks before each lock would silently serialize any loop that calls a synchronized
+method. Starting the whole body over is always safe for a pure function, and costs only those that do this.
+
+## An exception's field of an unsupported type
+
+It arrived as `null`, and a parent that read it saved a wrong answer. Refusing the exception would break every caller
+that wants only its class and message. So reads of an exception's fields are woven, and the error comes there.
