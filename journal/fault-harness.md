@@ -58,3 +58,4 @@ limit and the longest at 19.3 s. There were three causes, none of which a killed
 | Workers from all separate hubs | 11.6 s | Each dead address costs 2 s, and each coordinator sent the worker back to one | Addresses that just failed are tried last, and a worker returns to the hub that sent it. |
 
 The second and third were worked out from the record's times and the code.
+With these changes the same 15 cuts held, and the longest wait was 9.3 s, still for hubs cut from one leader.
