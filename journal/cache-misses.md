@@ -41,3 +41,8 @@ More workers with fewer slots each. We thought that the scheduler's thread, 82% 
 | CPU for a call, all nodes | 30 us | 27 us | 27 us | 29 us |
 
 The machine as a whole is the limit: 27 us at 850,000 a second is 23 of 32 virtual cores.
+
+A young generation small enough to stay in the processor's cache. With 96 MB, and one worker on a busy machine, the threads' own time did not
+move (slots 6.5 us a call against 6.2), and collection rose from 0.5 us to 5-7, since most calls in flight then outlive a collection.
+
+After all this the profile is flat: no method of the slots takes more than 7%, nor any of the scheduler or the hub more than 5%.
