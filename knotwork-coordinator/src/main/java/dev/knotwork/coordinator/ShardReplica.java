@@ -5,7 +5,6 @@ import dev.knotwork.coordinator.shard.Shard;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.replication.Group;
 import dev.knotwork.replication.Replica;
-import dev.knotwork.store.CorruptStoreException;
 import dev.knotwork.store.Forget;
 import dev.knotwork.store.ResultStore;
 import dev.knotwork.values.Key;
@@ -46,10 +45,8 @@ final class ShardReplica implements Replica, Results {
     public byte @Nullable [] get(Key key) {
         try {
             return store.get(key);
-        } catch (CorruptStoreException e) {
-            group.rebuild(e.toString());
-            throw new UncheckedIOException(e);
         } catch (IOException e) {
+            unreadable(e);
             throw new UncheckedIOException(e);
         }
     }
@@ -133,12 +130,17 @@ final class ShardReplica implements Replica, Results {
             while (!closed.await(1, TimeUnit.DAYS)) {
                 store.verify(SCRUB_BYTES_PER_SECOND);
             }
-        } catch (CorruptStoreException e) {
-            group.rebuild(e.toString());
-        } catch (IOException | InterruptedException e) {
-            if (closed.getCount() > 0) {
-                LOG.warn("The daily check of a shard's files has stopped: {}", e.toString());
-            }
+        } catch (IOException e) {
+            unreadable(e);
+        } catch (InterruptedException e) {
+            throw new IllegalStateException("Nothing interrupts this thread", e);
+        }
+    }
+
+    /** Any failed read counts as damage. A shard that only stopped answering would keep the lead of its group. */
+    private void unreadable(IOException cause) {
+        if (closed.getCount() > 0) {
+            group.rebuild(cause.toString());
         }
     }
 }

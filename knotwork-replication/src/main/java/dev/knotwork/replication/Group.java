@@ -16,7 +16,7 @@ public interface Group {
      */
     CompletableFuture<?> append(byte[] entry);
 
-    /** Reports that the replica's files are corrupt. It will be closed, and opened again on a copy from a peer. */
+    /** Reports that the replica's files are corrupt or unreadable. It is closed, and opened on a peer's copy. */
     void rebuild(String why);
 
     GroupStatus status();

@@ -1,0 +1,85 @@
+package dev.knotwork.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.knotwork.replication.Group;
+import dev.knotwork.replication.GroupStatus;
+import dev.knotwork.store.Batch;
+import dev.knotwork.store.ResultStore;
+import dev.knotwork.values.Key;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ShardReplicaTest {
+    private static final byte[] VALUE = {1, 2, 3};
+    private static final Key KEY = Key.ofContent(VALUE);
+
+    private final List<String> rebuilds = new ArrayList<>();
+
+    @TempDir
+    Path dir;
+
+    @BeforeEach
+    void saveAValue() throws IOException {
+        Batch batch = new Batch();
+        batch.add(KEY, VALUE);
+        try (ShardReplica replica = open()) {
+            replica.apply(1, ByteBuffer.wrap(batch.finish(0)));
+            replica.checkpoint(1);
+        }
+    }
+
+    @Test
+    void aReadThatFailsWithoutCorruptionHasTheMemberRebuilt() throws IOException {
+        try (ShardReplica replica = open()) {
+            assertThat(replica.get(KEY)).isEqualTo(VALUE);
+            // An interrupt closes the file under the store, which then fails reads as a bad disk does.
+            Thread.currentThread().interrupt();
+            try {
+                assertThatThrownBy(() -> replica.get(KEY)).isInstanceOf(UncheckedIOException.class);
+            } finally {
+                Thread.interrupted();
+            }
+            assertThat(rebuilds).hasSize(1);
+        }
+    }
+
+    @Test
+    void aLateReadOfAClosedReplicaLeavesItsSuccessorAlone() throws IOException {
+        ShardReplica replica = open();
+        replica.close();
+        assertThatThrownBy(() -> replica.get(KEY)).isInstanceOf(UncheckedIOException.class);
+        assertThat(rebuilds).isEmpty();
+    }
+
+    /** It never leads, so it needs no loop and no shard. */
+    private ShardReplica open() throws IOException {
+        return new ShardReplica(ResultStore.open(dir, 1 << 20), new Rebuilds(), null, null);
+    }
+
+    private final class Rebuilds implements Group {
+        @Override
+        public void rebuild(String why) {
+            rebuilds.add(why);
+        }
+
+        @Override
+        public CompletableFuture<?> append(byte[] entry) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public GroupStatus status() {
+            throw new UnsupportedOperationException();
+        }
+    }
+}
