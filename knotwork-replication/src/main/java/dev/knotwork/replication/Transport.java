@@ -12,6 +12,7 @@ import java.security.GeneralSecurityException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -51,6 +52,7 @@ final class Transport implements Closeable {
     private static final int STALL_MILLIS = 6000;
     private static final int IDLE_MILLIS = 120_000;
     private static final int MAX_LINKS = 512;
+    private static final int MAX_STRANGERS = 256;
     private static final int SPARE_LINKS = 8;
 
     private final Seats seats;
@@ -60,6 +62,10 @@ final class Transport implements Closeable {
     private final BatchingSocket.Listener listener;
     private final ScheduledExecutorService reaper;
     private final Set<Connection> links = ConcurrentHashMap.newKeySet();
+
+    /** Incoming links that have not proved who they are. The oldest gives way, so they cannot shut out a peer. */
+    private final Queue<Connection> strangers = new ArrayBlockingQueue<>(MAX_STRANGERS);
+
     private final List<Queue<Connection>> spare;
     private final Set<String> complaints = ConcurrentHashMap.newKeySet();
 
@@ -210,9 +216,11 @@ final class Transport implements Closeable {
         while (!listener.isClosed()) {
             try {
                 Connection link = secure(listener.accept(), false);
+                while (!strangers.offer(link)) {
+                    Optional.ofNullable(strangers.poll()).ifPresent(this::drop);
+                }
                 if (links.size() > MAX_LINKS) {
-                    link.close();
-                    links.removeIf(Connection::isClosed);
+                    drop(link);
                 } else {
                     threads.newThread(() -> converse(link, service)).start();
                 }
@@ -222,9 +230,16 @@ final class Transport implements Closeable {
         }
     }
 
+    private void drop(Connection link) {
+        link.close();
+        strangers.remove(link);
+        links.remove(link);
+    }
+
     private void converse(Connection link, Service service) {
-        try (link) {
+        try {
             int from = greet(link);
+            strangers.remove(link);
             while (true) {
                 link.flush();
                 link.rest();
@@ -242,6 +257,7 @@ final class Transport implements Closeable {
         } catch (IOException e) {
             LOG.debug("A link ended", e);
         } finally {
+            drop(link);
             service.closed(link);
         }
     }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -130,6 +131,24 @@ class RefusalTest {
                             new DataInputStream(socket.getInputStream()).readByte();
                         })
                         .isInstanceOf(IOException.class);
+            }
+        }
+    }
+
+    @Test
+    void manySilentSocketsDoNotShutOutAPeer() throws IOException {
+        List<Socket> silent = new ArrayList<>();
+        try (Coordinators cluster = new Coordinators(root, 3, 1);
+                Transport peer = transport(cluster.addresses, cluster.credentials)) {
+            cluster.start(0);
+            Address first = cluster.addresses.getFirst();
+            while (silent.size() < 600) {
+                silent.add(new Socket(first.host(), first.port() + 1));
+            }
+            assertThat(peer.connect(0).isClosed()).isFalse();
+        } finally {
+            for (Socket socket : silent) {
+                socket.close();
             }
         }
     }
