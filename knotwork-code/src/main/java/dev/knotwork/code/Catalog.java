@@ -24,7 +24,7 @@ final class Catalog {
 
     Catalog(Bundle bundle, Classes classes) {
         this.classes = classes;
-        this.authored = Authors.classes(bundle.mainClass(), bundle.libraries()).keySet();
+        this.authored = classes.authored();
         for (String name : classes.bundled()) {
             for (String supertype : classes.header(name).supertypes()) {
                 children.computeIfAbsent(supertype, _ -> new ArrayList<>()).add(name);

@@ -36,8 +36,10 @@ final class Classes {
     private final Map<String, Library.Entry> bundled = new HashMap<>();
     private final Map<String, Optional<ClassModel>> models = new ConcurrentHashMap<>();
     private final Map<String, Set<String>> ancestors = new ConcurrentHashMap<>();
+    private final Set<String> authored;
 
     Classes(Bundle bundle) {
+        authored = Authors.classes(bundle.mainClass(), bundle.libraries()).keySet();
         for (Library library : bundle.libraries()) {
             library.entries().forEach((file, entry) -> {
                 if (entry.header() != null && !JDK_PACKAGES.contains(packageOf(file))) {
@@ -55,6 +57,11 @@ final class Classes {
             }
         }
         return packages;
+    }
+
+    /** The classes that are no library's: see {@link Authors}. */
+    Set<String> authored() {
+        return authored;
     }
 
     static String packageOf(String name) {

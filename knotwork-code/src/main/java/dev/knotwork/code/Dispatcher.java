@@ -1,6 +1,7 @@
 package dev.knotwork.code;
 
 import dev.knotwork.Fork;
+import dev.knotwork.Knotwork;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
@@ -37,4 +38,24 @@ public interface Dispatcher {
 
     /** Stands for {@code System.exit}, {@code Runtime.exit} and {@code Runtime.halt}. It does not return. */
     void exit(int status, boolean halt);
+
+    /** A {@code map} whose items, with their calls, go one after another on the calling thread. */
+    default List<@Nullable Object> mapHere(Collection<?> items, Function<@Nullable Object, ?> function) {
+        return Knotwork.<@Nullable Object, @Nullable Object>map(items, item -> complete(function.apply(item)));
+    }
+
+    /** A {@code fork} that runs to its end on the calling thread. */
+    default Fork<?> forkHere(Supplier<?> branch) {
+        return Knotwork.<@Nullable Object>fork(() -> complete(branch.get()));
+    }
+
+    /** Makes the call that a lambda left to be made, if it did. What that throws comes out as it is. */
+    @SuppressWarnings("unchecked")
+    private <T extends Throwable> @Nullable Object complete(@Nullable Object result) throws T {
+        try {
+            return result instanceof TailCall call ? call(call.function(), call.arguments()) : result;
+        } catch (Throwable thrown) {
+            throw (T) thrown;
+        }
+    }
 }

@@ -8,9 +8,11 @@ import java.lang.invoke.ConstantCallSite;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.function.BiFunction;
@@ -39,6 +41,14 @@ public final class Hooks {
     private static final Host HOST = (Host) Hooks.class.getClassLoader();
     private static final Dispatcher DISPATCHER = HOST.dispatcher();
 
+    /** The thread-locals that the program's authors have set on this thread, and whether they bound a scoped value. */
+    private static final ThreadLocal<Set<ThreadLocal<?>>> LOCALS = ThreadLocal.withInitial(HashSet::new);
+
+    private static final ScopedValue<Boolean> SCOPED = ScopedValue.newInstance();
+
+    /** Few programs do either, and this spares the rest a look-up in each {@code map}. */
+    private static volatile boolean anyContext;
+
     private Hooks() {}
 
     /** Has full access to the program's classes, since it is in their module. */
@@ -57,19 +67,55 @@ public final class Hooks {
     }
 
     public static List<@Nullable Object> map(Collection<?> items, Function<@Nullable Object, ?> function) {
-        return DISPATCHER.map(items, function, false);
+        return map(items, function, false);
     }
 
     public static List<@Nullable Object> mapDeferring(Collection<?> items, Function<@Nullable Object, ?> function) {
-        return DISPATCHER.map(items, function, true);
+        return map(items, function, true);
     }
 
     public static Fork<?> fork(Supplier<?> branch) {
-        return DISPATCHER.fork(branch, false);
+        return fork(branch, false);
     }
 
     public static Fork<?> forkDeferring(Supplier<?> branch) {
-        return DISPATCHER.fork(branch, true);
+        return fork(branch, true);
+    }
+
+    private static List<@Nullable Object> map(
+            Collection<?> items, Function<@Nullable Object, ?> function, boolean deferring) {
+        return hasContext() ? DISPATCHER.mapHere(items, function) : DISPATCHER.map(items, function, deferring);
+    }
+
+    private static Fork<?> fork(Supplier<?> branch, boolean deferring) {
+        return hasContext() ? DISPATCHER.forkHere(branch) : DISPATCHER.fork(branch, deferring);
+    }
+
+    /** Whether a lambda could see something on this thread that it would not see on another. */
+    private static boolean hasContext() {
+        return anyContext && (SCOPED.isBound() || !LOCALS.get().isEmpty());
+    }
+
+    public static <T> void set(ThreadLocal<T> local, T value) {
+        local.set(value);
+        anyContext = true;
+        LOCALS.get().add(local);
+    }
+
+    public static void remove(ThreadLocal<?> local) {
+        local.remove();
+        LOCALS.get().remove(local);
+    }
+
+    public static void run(ScopedValue.Carrier bindings, Runnable action) {
+        anyContext = true;
+        bindings.where(SCOPED, true).run(action);
+    }
+
+    public static <R, X extends Throwable> R call(ScopedValue.Carrier bindings, ScopedValue.CallableOp<R, X> action)
+            throws X {
+        anyContext = true;
+        return bindings.where(SCOPED, true).call(action);
     }
 
     public static void initializing(int change) {

@@ -32,7 +32,10 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Rewrites one method's code so that its branches, locks, initialization, mishaps and exits go through {@link Hooks}. */
+/**
+ * Rewrites one method's code so that its branches, locks, initialization, thread-locals, mishaps and exits go through
+ * {@link Hooks}.
+ */
 final class Interceptor implements CodeTransform {
     /** What to write in place of one instruction. */
     interface Edit {
@@ -64,11 +67,19 @@ final class Interceptor implements CodeTransform {
             Map.entry("exit", "java/lang/Runtime"),
             Map.entry("halt", "java/lang/Runtime"));
 
+    /** The same, in the authors' classes alone: libraries keep caches in thread-locals, which no branch needs. */
+    private static final Map<String, String> CONTEXTS = Map.ofEntries(
+            Map.entry("set", "java/lang/ThreadLocal"),
+            Map.entry("remove", "java/lang/ThreadLocal"),
+            Map.entry("run", "java/lang/ScopedValue$Carrier"),
+            Map.entry("call", "java/lang/ScopedValue$Carrier"));
+
     private static final Set<String> HOOK_SELECTORS = Arrays.stream(Hooks.class.getMethods())
             .map((Method hook) -> Member.of(hook).selector())
             .collect(Collectors.toUnmodifiableSet());
 
     private final Classes classes;
+    private final boolean authored;
     private final Map<Integer, Edit> edits = new HashMap<>();
     private final Map<Integer, Edit> variant = new HashMap<>();
 
@@ -80,6 +91,7 @@ final class Interceptor implements CodeTransform {
 
     Interceptor(Classes classes, Deferring deferring, MethodModel method) {
         this.classes = classes;
+        authored = classes.authored().contains(Member.of(method).owner());
         if (method.methodName().equalsString(CLASS_INIT_NAME)) {
             bracket = "initializing";
         } else {
@@ -199,7 +211,7 @@ final class Interceptor implements CodeTransform {
                     called.owner().equals("java/lang/System") && called.name().equals("exit");
             return exits || isBranch(called) ? called.type() : null;
         }
-        String receiver = RECEIVERS.get(called.name());
+        String receiver = RECEIVERS.getOrDefault(called.name(), authored ? CONTEXTS.get(called.name()) : null);
         if (receiver == null || !classes.ancestors(called.owner()).contains(receiver)) {
             return null;
         }

@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.knotwork.Fork;
 import dev.knotwork.Knot;
 import dev.knotwork.KnotworkException;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -106,6 +111,38 @@ class WeaverTest {
         assertThat(events(FUNCTIONS + "static Object test() { var xs = List.of(1, 2); return " + expression + "; }"))
                 .map(event -> event.substring(0, 4))
                 .containsExactly(arrivals.split(" "));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            LOCAL.set(5); return Knotwork.map(xs, i -> f(i + LOCAL.get()));                          | call call
+            LOCAL.set(5); return Knotwork.map(xs, i -> 1 + f(i + LOCAL.get()));                      | call call
+            xs.forEach(LOCAL::set); return Knotwork.fork(() -> f(LOCAL.get())).join();               | call
+            LOCAL.set(5); LOCAL.remove(); return Knotwork.map(xs, i -> f(i + LOCAL.get()));          | tail tail
+            return ScopedValue.where(SCOPE, 5).call(() -> Knotwork.map(xs, i -> f(SCOPE.orElse(i)))); | call call
+            ScopedValue.where(SCOPE, 5).run(() -> Knotwork.fork(() -> f(SCOPE.get())).join()); return 0; | call
+            ScopedValue.where(SCOPE, 5).run(() -> {}); return Knotwork.map(xs, i -> f(i));           | tail tail
+            """)
+    void branchesStayOnAThreadThatHasContext(String statements, String arrivals) throws Throwable {
+        Sample sample = Sample.of(FUNCTIONS + """
+                static final ThreadLocal<Integer> LOCAL = ThreadLocal.withInitial(() -> 0);
+                static final ScopedValue<Integer> SCOPE = ScopedValue.newInstance();
+                static Object test() { var xs = List.of(1, 2); %s }""".formatted(statements));
+        Recorder elsewhere = new Recorder() {
+            @Override
+            public List<Object> map(Collection<?> items, Function<Object, ?> function, boolean deferring) {
+                return CompletableFuture.supplyAsync(() -> super.map(items, function, deferring))
+                        .join();
+            }
+
+            @Override
+            public Fork<?> fork(Supplier<?> branch, boolean deferring) {
+                return CompletableFuture.supplyAsync(() -> super.fork(branch, deferring))
+                        .join();
+            }
+        };
+        assertThat(Sample.test(sample.load(elsewhere).loader())).isEqualTo(sample.plain());
+        assertThat(elsewhere.events).map(event -> event.substring(0, 4)).containsExactly(arrivals.split(" "));
     }
 
     @Test

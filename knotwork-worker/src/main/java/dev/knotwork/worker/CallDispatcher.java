@@ -1,11 +1,9 @@
 package dev.knotwork.worker;
 
 import dev.knotwork.Fork;
-import dev.knotwork.Knotwork;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.Dispatcher;
 import dev.knotwork.code.Routine;
-import dev.knotwork.code.TailCall;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
 import dev.knotwork.worker.core.Outcome;
@@ -80,7 +78,7 @@ final class CallDispatcher implements Dispatcher {
             Collection<?> items, java.util.function.Function<@Nullable Object, ?> function, boolean deferring) {
         Strand strand = Strand.current();
         if (strand == null || !mayBranch(strand) || items.size() < 2) {
-            return Knotwork.<@Nullable Object, @Nullable Object>map(items, item -> complete(function.apply(item)));
+            return mapHere(items, function);
         }
         return new Branches(strand, items.toArray(), function, deferring).run(strand);
     }
@@ -90,7 +88,7 @@ final class CallDispatcher implements Dispatcher {
         Strand strand = Strand.current();
         Function forker = strand == null ? null : strand.function;
         if (strand == null || forker == null || forker.joinsUnderLock || !mayBranch(strand)) {
-            return Knotwork.<@Nullable Object>fork(() -> complete(branch.get()));
+            return forkHere(branch);
         }
         Branches branches = new Branches(strand, new Object[1], _ -> branch.get(), deferring);
         branches.announce();
@@ -120,15 +118,6 @@ final class CallDispatcher implements Dispatcher {
     /** Branches on other threads could need the lock or the class that this one holds. */
     private static boolean mayBranch(Strand strand) {
         return strand.locks == 0 && strand.initializers == 0;
-    }
-
-    /** Makes the call that a lambda left to be made, if it did. */
-    private @Nullable Object complete(@Nullable Object result) {
-        try {
-            return result instanceof TailCall call ? call(call.function(), call.arguments()) : result;
-        } catch (Throwable thrown) {
-            throw Branches.<RuntimeException>unchanged(thrown);
-        }
     }
 
     @Override
