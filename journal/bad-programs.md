@@ -46,6 +46,9 @@ So the worker calls `execv` on its own command line, with everything linked befo
 and 200 innocent ones finished, in 33 s with no worker lost. An innocent body can be the one that is hit, and may catch
 `Throwable`, so such handlers are woven to report the error.
 
+A child used to pass on the error of a call that ran alone, with its trace, and carry on. A call that filled a static list
+then got an innocent one blamed. A child now ends at its first such error, and the verdict names only the function.
+
 ## Endless recursion that branches
 
 A plain chain reached 50,000 in 32 s. Recursion through a `map` of two had not ended after 60 s, and one worker of four

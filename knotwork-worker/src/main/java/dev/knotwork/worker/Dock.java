@@ -84,10 +84,9 @@ final class Dock implements Quarantine {
         parent.send(new NodeMessage.Polled(0));
     }
 
-    /** Only a frame that ran out of memory comes here, and only if it did not run alone. In the next child it will. */
     @Override
     public void run(Frame frame) {
-        Runtime.getRuntime().halt(EXHAUSTED);
+        throw new IllegalStateException("A child runs its suspects itself");
     }
 
     @Override

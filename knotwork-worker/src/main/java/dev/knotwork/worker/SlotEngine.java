@@ -33,9 +33,6 @@ final class SlotEngine implements Engine {
     final Programs programs;
     final @Nullable Dock dock;
 
-    /** This process runs one call at a time, so whatever goes wrong is that call's doing. */
-    final boolean alone;
-
     private final Loop loop;
     private final Scheduler scheduler;
     private final String name;
@@ -64,7 +61,7 @@ final class SlotEngine implements Engine {
                 ? dock
                 : new Trials(
                         config.ownCommand(), (frame, outcome) -> post(ready -> ready.finish(frame, outcome), true));
-        alone = dock != null && dock.oneAtATime;
+        boolean alone = dock != null && dock.oneAtATime;
         slots = alone
                 ? new Slots(1, 0, this::wakeScheduler)
                 : new Slots(config.slots(), Slots.RESERVES, this::wakeScheduler);

@@ -166,7 +166,11 @@ abstract class Strand implements Executor, Runnable {
 
     /** Notes a failure of circumstance that arose here, and returns it to be thrown. */
     final <T extends Throwable> T tainted(T failure) {
-        if (failure instanceof OutOfMemoryError && !lane.engine.alone) {
+        if (failure instanceof OutOfMemoryError && failure != taint) {
+            if (lane.engine.dock != null) {
+                // The memory may never come back, and the next call to run here would be blamed for that.
+                Runtime.getRuntime().halt(Dock.EXHAUSTED);
+            }
             frame.ranOutOfMemory();
         }
         return inherited(failure);
