@@ -34,6 +34,11 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <ratis.version>3.3.0</ratis.version>
+    <!-- One test class at a time for each four cores, since many start a cluster of their own. -->
+    <test.forks>0.25C</test.forks>
+    <!-- The limits that turn a hang into a failure: for one test, and for all the tests of a module. -->
+    <test.seconds>420</test.seconds>
+    <module.seconds>1500</module.seconds>
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:ReferenceEquality:OFF -Xep:MissingSummary:OFF</errorprone>
   </properties>
 
@@ -158,6 +163,15 @@
           <version>3.5.6</version>
           <configuration>
             <argLine>--add-opens java.base/java.lang=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <forkCount>${test.forks}</forkCount>
+            <!-- This also bounds jqwik's properties, which have no timeout of their own. -->
+            <forkedProcessTimeoutInSeconds>${module.seconds}</forkedProcessTimeoutInSeconds>
+            <properties>
+              <configurationParameters>
+                junit.jupiter.execution.timeout.default = ${test.seconds} s
+                junit.jupiter.execution.timeout.thread.mode.default = SEPARATE_THREAD
+              </configurationParameters>
+            </properties>
           </configuration>
         </plugin>
       </plugins>
@@ -179,6 +193,22 @@
   </build>
 
   <profiles>
+    <!-- Tests at their full size. One class runs at a time, because some of them measure. -->
+    <profile>
+      <id>full</id>
+      <activation>
+        <property>
+          <name>knotwork.full</name>
+          <value>true</value>
+        </property>
+      </activation>
+      <properties>
+        <test.forks>1</test.forks>
+        <test.seconds>1800</test.seconds>
+        <module.seconds>7200</module.seconds>
+      </properties>
+    </profile>
+
     <!-- The linter on all code, and the null checker on the source. bin/test turns this on. -->
     <profile>
       <id>lint</id>

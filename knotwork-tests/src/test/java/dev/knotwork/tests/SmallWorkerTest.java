@@ -4,6 +4,7 @@ import static dev.knotwork.tests.StressCase.ONE_SCENARIO;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,17 @@ class SmallWorkerTest {
 
         assertThat(cluster.run(shapes, "grid", side)).isEqualTo(shapes.plainOutput("table", side));
         assertThat(executions() - before).isEqualTo((side + 1L) * (side + 1));
+    }
+
+    /** Unless compiled loops stop for a collection, it waits for them, and the worker's heartbeats wait with it. */
+    @Test
+    void aCollectionDuringALongCountedLoopDoesNotGetTheWorkerDropped() throws Exception {
+        long before = executions();
+
+        assertThat(cluster.run(UserProgram.named("LongLoop"))).isEqualTo("44721\n");
+
+        assertThat(executions() - before).isOne();
+        assertThat(Path.of(cluster.node("coordinator-1").log())).content().doesNotContain("Lost worker");
     }
 
     private static long executions() throws IOException {

@@ -25,15 +25,20 @@ import java.util.stream.Stream;
  */
 public final class TestCluster implements AutoCloseable {
     private final LocalCluster cluster;
+    private final PortLease ports;
     private final List<Command> commands = new ArrayList<>();
 
-    private TestCluster(LocalCluster cluster) {
+    private TestCluster(LocalCluster cluster, PortLease ports) {
         this.cluster = cluster;
+        this.ports = ports;
     }
 
-    /** Takes the options of {@code up}, but for {@code --dir}. */
+    /** Takes the options of {@code up}, but for {@code --dir} and {@code --base-port}. */
     public static TestCluster start(String... options) throws IOException {
-        return new TestCluster(LocalCluster.temporary(ClusterShape.of(options)));
+        PortLease ports = PortLease.take();
+        String[] all = Stream.concat(Stream.of(options), Stream.of("--base-port=" + ports.first()))
+                .toArray(String[]::new);
+        return new TestCluster(LocalCluster.temporary(ClusterShape.of(all)), ports);
     }
 
     /** Its addresses, credentials, nodes and folder. */
@@ -129,7 +134,8 @@ public final class TestCluster implements AutoCloseable {
     @Override
     public void close() throws IOException {
         commands.forEach(Command::close);
-        try (cluster) {
+        try (ports;
+                cluster) {
             Path kept = Files.createDirectories(
                     Path.of("target/cluster-logs").resolve(cluster.dir().getFileName()));
             for (LocalNode node : cluster.nodes()) {
