@@ -67,10 +67,11 @@ class RunScenarioTest extends Scenario {
         want(first, 3, 0);
         want(second, 3, 0);
         say(client, job(RUN, 0, 10, false));
-        assertThat(List.of(indexes(first), indexes(second))).containsOnly(List.of(0, 1, 2), List.of(3, 4, 5));
-        // This Demand crossed the three tasks on the wire.
+        assertThat(indexes(first)).containsExactly(0, 1, 2);
+        assertThat(indexes(second)).containsExactly(5, 6, 7);
+        // This Demand crossed the three tasks on the wire. The hub goes on with its own stretch.
         want(first, 4, 0);
-        assertThat(indexes(first)).containsExactly(6);
+        assertThat(indexes(first)).containsExactly(3);
     }
 
     @Test
