@@ -101,7 +101,7 @@ final class MainDispatcher implements Dispatcher {
 
     @Override
     public List<@Nullable Object> map(Collection<?> items, Function<@Nullable Object, ?> function, boolean deferring) {
-        Branches branches = new Branches(this, items.toArray(), function, mapThreads);
+        MainBranches branches = new MainBranches(this, items.toArray(), function, mapThreads);
         if (deferring && branches.size() >= LEAST_EXPECTED) {
             session.expect(branches.size());
         }
@@ -119,7 +119,7 @@ final class MainDispatcher implements Dispatcher {
 
     @Override
     public Fork<?> fork(Supplier<?> branch, boolean deferring) {
-        Branches one = new Branches(this, new Object[1], _ -> branch.get(), forkThreads);
+        MainBranches one = new MainBranches(this, new Object[1], _ -> branch.get(), forkThreads);
         one.start(mayUseThreads());
         return one.asFork();
     }

@@ -20,7 +20,7 @@ final class Catalog {
     final List<String> codecs = new ArrayList<>();
 
     private final Map<String, List<String>> children = new HashMap<>();
-    private final Map<Member, Facts> facts = new HashMap<>();
+    private final Map<Symbol, Facts> facts = new HashMap<>();
 
     Catalog(Bundle bundle, Classes classes) {
         this.classes = classes;
@@ -43,7 +43,7 @@ final class Catalog {
     }
 
     Facts facts(MethodModel method) {
-        return facts.computeIfAbsent(Member.of(method), _ -> new Facts(classes, method));
+        return facts.computeIfAbsent(Symbol.of(method), _ -> new Facts(classes, method));
     }
 
     /** A type of the bundle and all that extend it. */

@@ -163,7 +163,7 @@ final class Classes {
 
     /** The nearest declaration of a method, in the class that it is called through or above. */
     @Nullable
-    MethodModel resolve(Member method) {
+    MethodModel resolve(Symbol method) {
         for (String owner : ancestors(method.owner())) {
             MethodModel found = declared(owner, method.name(), method.descriptor());
             if (found != null) {
@@ -174,7 +174,7 @@ final class Classes {
     }
 
     /** Every declaration of a method in a class and above it. */
-    List<MethodModel> declarations(String owner, Member method) {
+    List<MethodModel> declarations(String owner, Symbol method) {
         return ancestors(owner).stream()
                 .map(type -> declared(type, method.name(), method.descriptor()))
                 .filter(Objects::nonNull)
@@ -183,7 +183,7 @@ final class Classes {
 
     /** The declaration of a field. The JVM looks in a class's interfaces before its superclass. */
     @Nullable
-    FieldModel resolveField(Member field) {
+    FieldModel resolveField(Symbol field) {
         ClassModel model = model(field.owner());
         if (model == null) {
             return null;
@@ -196,7 +196,7 @@ final class Classes {
         }
         List<String> above = header(field.owner()).supertypes();
         for (int i = 1; i <= above.size(); i++) {
-            FieldModel found = resolveField(new Member(above.get(i % above.size()), field.name(), field.descriptor()));
+            FieldModel found = resolveField(new Symbol(above.get(i % above.size()), field.name(), field.descriptor()));
             if (found != null) {
                 return found;
             }

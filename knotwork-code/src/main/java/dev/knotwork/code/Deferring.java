@@ -47,8 +47,8 @@ final class Deferring {
 
     private final Classes classes;
     private final ClassModel owner;
-    private final Map<Member, Map<Integer, MethodModel>> tails = new HashMap<>();
-    private final Set<Member> wanted = new HashSet<>();
+    private final Map<Symbol, Map<Integer, MethodModel>> tails = new HashMap<>();
+    private final Set<Symbol> wanted = new HashSet<>();
     private final Deque<MethodModel> unwritten = new ArrayDeque<>();
     private final List<MethodModel> referenced = new ArrayList<>();
 
@@ -95,7 +95,7 @@ final class Deferring {
     }
 
     /** The method, if it is a function, or one of this class that cannot be overridden and can end with a function. */
-    private @Nullable MethodModel deferrable(Member called) {
+    private @Nullable MethodModel deferrable(Symbol called) {
         MethodModel method = classes.isBundled(called.owner()) ? classes.resolve(called) : null;
         if (method == null || method.code().isEmpty() || returnType(method).equals(CD_void)) {
             return null;
@@ -103,7 +103,7 @@ final class Deferring {
         if (Classes.isKnot(method)) {
             return isStatic(method) ? method : null;
         }
-        boolean copyable = Member.of(method).owner().equals(owner.thisClass().asInternalName())
+        boolean copyable = Symbol.of(method).owner().equals(owner.thisClass().asInternalName())
                 && (isStatic(method) || method.flags().has(AccessFlag.PRIVATE))
                 && !method.flags().has(AccessFlag.SYNCHRONIZED);
         return copyable && !tails(method).isEmpty() ? method : null;
@@ -111,21 +111,21 @@ final class Deferring {
 
     /** The deferrable calls in tail position, by position. */
     private Map<Integer, MethodModel> tails(MethodModel method) {
-        Map<Integer, MethodModel> found = tails.get(Member.of(method));
+        Map<Integer, MethodModel> found = tails.get(Symbol.of(method));
         if (found == null) {
             found = new HashMap<>();
-            tails.put(Member.of(method), Map.of()); // A helper that comes round to itself makes an ordinary call.
+            tails.put(Symbol.of(method), Map.of()); // A helper that comes round to itself makes an ordinary call.
             Listing code = new Listing(method.code().orElseThrow());
             for (int at = 0; at < code.instructions.size(); at++) {
                 if (code.instructions.get(at) instanceof InvokeInstruction call
                         && isTail(code, at, call.typeSymbol().returnType(), returnType(method))) {
-                    MethodModel callee = deferrable(Member.of(call.method()));
+                    MethodModel callee = deferrable(Symbol.of(call.method()));
                     if (callee != null) {
                         found.put(at, callee);
                     }
                 }
             }
-            tails.put(Member.of(method), found);
+            tails.put(Symbol.of(method), found);
         }
         return found;
     }
@@ -215,7 +215,7 @@ final class Deferring {
                 code.storeLocal(kinds.get(i), slots.get(i));
             }
             code.new_(Emit.TAIL_CALL).dup();
-            Emit.routine(code, Member.of(callee));
+            Emit.routine(code, Symbol.of(callee));
             Emit.arguments(code, type, slots.isEmpty() ? 0 : slots.getFirst());
             code.invokespecial(Emit.TAIL_CALL, INIT_NAME, MethodTypeDesc.of(CD_void, Emit.ROUTINE, Emit.ARGUMENTS));
         } else {
@@ -234,7 +234,7 @@ final class Deferring {
     }
 
     private void want(MethodModel method) {
-        if (wanted.add(Member.of(method))) {
+        if (wanted.add(Symbol.of(method))) {
             unwritten.add(method);
         }
     }

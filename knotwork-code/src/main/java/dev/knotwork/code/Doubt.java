@@ -70,7 +70,7 @@ enum Doubt {
             "java/lang/runtime/SwitchBootstraps");
 
     /** The doubt in a call of a method that is not the bundle's. What is not known to be plain is doubtful. */
-    static Doubt ofCall(Member called) {
+    static Doubt ofCall(Symbol called) {
         String owner = called.owner();
         String name = called.name();
         if (name.equals("getStackTrace")
@@ -95,7 +95,7 @@ enum Doubt {
                 : CODE;
     }
 
-    static Doubt ofBootstrap(Member bootstrap) {
+    static Doubt ofBootstrap(Symbol bootstrap) {
         return BOOTSTRAPS.contains(bootstrap.owner()) ? NONE : CODE;
     }
 

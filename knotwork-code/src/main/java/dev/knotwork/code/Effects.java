@@ -13,7 +13,7 @@ final class Effects {
      * @param filler the innermost method that both reads the state and makes this change, as a lazy cache does
      */
     record Write(
-            Origin.Part target, boolean assigns, @Nullable Member filler) {
+            Origin.Part target, boolean assigns, @Nullable Symbol filler) {
         /** Whatever else shares the root's old value does not see such a change. */
         boolean replacesRoot() {
             return assigns && target.via() == null;

@@ -40,7 +40,7 @@ final class Emit {
         code.loadConstant(change).invokestatic(HOOKS, hook, MethodTypeDesc.of(CD_void, CD_int));
     }
 
-    static void routine(CodeBuilder code, Member function) {
+    static void routine(CodeBuilder code, Symbol function) {
         code.invokedynamic(
                 DynamicCallSiteDesc.of(LINK_ROUTINE, "routine", MethodTypeDesc.of(ROUTINE), function.toString()));
     }

@@ -40,13 +40,13 @@ import java.util.Set;
  */
 final class Facts {
     /** Methods that it calls without dispatch. */
-    final Set<Member> direct = new LinkedHashSet<>();
+    final Set<Symbol> direct = new LinkedHashSet<>();
     /** Methods that it calls on an object. */
-    final Set<Member> virtual = new LinkedHashSet<>();
+    final Set<Symbol> virtual = new LinkedHashSet<>();
     /** The direct ones that it makes lambdas of, which may run at any later time. */
-    final Set<Member> handles = new LinkedHashSet<>();
+    final Set<Symbol> handles = new LinkedHashSet<>();
 
-    final Set<Member> fields = new LinkedHashSet<>();
+    final Set<Symbol> fields = new LinkedHashSet<>();
     final Set<String> types = new LinkedHashSet<>();
     /** Classes that it makes objects of, and interfaces that it makes lambdas of. */
     final Set<String> made = new LinkedHashSet<>();
@@ -56,14 +56,14 @@ final class Facts {
     boolean namesClassFile;
 
     private final Classes classes;
-    private final Set<Member> inlining;
+    private final Set<Symbol> inlining;
     private final Digest text = new Digest();
 
     Facts(Classes classes, MethodModel method) {
         this(classes, method, new LinkedHashSet<>());
     }
 
-    private Facts(Classes classes, MethodModel method, Set<Member> inlining) {
+    private Facts(Classes classes, MethodModel method, Set<Symbol> inlining) {
         this.classes = classes;
         this.inlining = inlining;
         add(method);
@@ -107,10 +107,10 @@ final class Facts {
             case IncrementInstruction increment -> text.add(increment.slot(), increment.constant());
             case TableSwitchInstruction table -> table.cases().forEach(each -> text.add(each.caseValue()));
             case LookupSwitchInstruction lookup -> lookup.cases().forEach(each -> text.add(each.caseValue()));
-            case FieldInstruction field -> addMember(Member.of(field.field()), fields);
+            case FieldInstruction field -> addMember(Symbol.of(field.field()), fields);
             case InvokeInstruction call ->
                 addMember(
-                        Member.of(call.method()),
+                        Symbol.of(call.method()),
                         call.opcode() == Opcode.INVOKESTATIC || call.opcode() == Opcode.INVOKESPECIAL
                                 ? direct
                                 : virtual);
@@ -145,7 +145,7 @@ final class Facts {
 
     private void addDynamic(DynamicConstantPoolEntry entry) {
         BootstrapMethodEntry bootstrap = entry.bootstrap();
-        Member linker = Member.of(bootstrap.bootstrapMethod().reference());
+        Symbol linker = Symbol.of(bootstrap.bootstrapMethod().reference());
         doubt = doubt.or(Doubt.ofBootstrap(linker));
         text.add(linker, entry.name(), entry.type(), bootstrap.arguments().size());
         bootstrap.arguments().forEach(this::addConstant);
@@ -169,7 +169,7 @@ final class Facts {
     }
 
     private void addHandle(MethodHandleEntry handle) {
-        Member target = Member.of(handle.reference());
+        Symbol target = Symbol.of(handle.reference());
         int kind = handle.kind();
         text.add(kind);
         if (kind <= MethodHandleInfo.REF_putStatic) {
@@ -193,7 +193,7 @@ final class Facts {
         }
     }
 
-    private void addMember(Member member, Set<Member> uses) {
+    private void addMember(Symbol member, Set<Symbol> uses) {
         text.add(member);
         uses.add(member);
         if (member.name().startsWith("lambda$")) {

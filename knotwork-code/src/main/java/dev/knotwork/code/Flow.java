@@ -48,8 +48,8 @@ final class Flow {
     private final Listing code;
     private final int locals;
     private final Effects effects = new Effects();
-    private final Calls calls;
-    private final @Nullable Frame[] frames;
+    private final CallEffects calls;
+    private final @Nullable OriginFrame[] frames;
     private final BitSet open = new BitSet();
 
     Flow(Summaries summaries, Classes classes, MethodModel method) {
@@ -58,12 +58,12 @@ final class Flow {
         CodeAttribute attribute = (CodeAttribute) method.code().orElseThrow();
         this.code = new Listing(attribute);
         this.locals = attribute.maxLocals();
-        this.calls = new Calls(summaries, classes, Member.of(method), effects);
-        this.frames = new Frame[code.instructions.size()];
+        this.calls = new CallEffects(summaries, classes, Symbol.of(method), effects);
+        this.frames = new OriginFrame[code.instructions.size()];
     }
 
     Effects run() {
-        Frame first = new Frame(locals);
+        OriginFrame first = new OriginFrame(locals);
         int slot = 0;
         int index = 0;
         if (!method.flags().has(AccessFlag.STATIC)) {
@@ -76,28 +76,28 @@ final class Flow {
         flowTo(0, first);
         for (int at = 0; at >= 0; at = open.nextSetBit(0)) {
             open.clear(at);
-            Frame before = frames[at];
+            OriginFrame before = frames[at];
             if (before != null) {
-                step(at, new Frame(before, before.size()));
+                step(at, new OriginFrame(before, before.size()));
             }
         }
         return effects;
     }
 
-    private void flowTo(int at, Frame frame) {
-        Frame known = frames[at];
+    private void flowTo(int at, OriginFrame frame) {
+        OriginFrame known = frames[at];
         if (known == null) {
-            frames[at] = new Frame(frame, frame.size());
+            frames[at] = new OriginFrame(frame, frame.size());
         }
         if (known == null || known.absorb(frame)) {
             open.set(at);
         }
     }
 
-    private void step(int at, Frame frame) {
+    private void step(int at, OriginFrame frame) {
         for (ExceptionCatch handler : code.handlers) {
             if (code.covers(handler, at)) {
-                Frame caught = new Frame(frame, locals);
+                OriginFrame caught = new OriginFrame(frame, locals);
                 caught.push(NONE, 1);
                 flowTo(code.position(handler.handler()), caught);
             }
@@ -112,7 +112,7 @@ final class Flow {
     }
 
     /** Returns whether the next instruction can follow. */
-    private boolean execute(int at, Instruction instruction, Frame frame) {
+    private boolean execute(int at, Instruction instruction, OriginFrame frame) {
         Opcode opcode = instruction.opcode();
         switch (instruction) {
             case ConstantInstruction constant ->
@@ -132,7 +132,7 @@ final class Flow {
             }
             case OperatorInstruction operator -> {
                 int size = operator.typeKind().slotSize();
-                calls.read(frame.pop(Frame.operands(opcode, size)));
+                calls.read(frame.pop(OriginFrame.operands(opcode, size)));
                 frame.push(NONE, opcode.name().contains("CMP") ? 1 : size);
             }
             case ArrayLoadInstruction load -> {
@@ -163,7 +163,7 @@ final class Flow {
             }
             case MonitorInstruction _ -> frame.pop(1);
             case BranchInstruction _ -> {
-                for (int i = Frame.operands(opcode, 1); i > 0; i--) {
+                for (int i = OriginFrame.operands(opcode, 1); i > 0; i--) {
                     calls.read(frame.pop(1));
                 }
                 return opcode != Opcode.GOTO && opcode != Opcode.GOTO_W;
@@ -181,10 +181,10 @@ final class Flow {
         return true;
     }
 
-    private void access(int at, FieldInstruction instruction, Frame frame) {
-        Member named = Member.of(instruction.field());
+    private void access(int at, FieldInstruction instruction, OriginFrame frame) {
+        Symbol named = Symbol.of(instruction.field());
         FieldModel declared = classes.isBundled(named.owner()) ? classes.resolveField(named) : null;
-        Member field = declared == null ? named : Member.of(declared);
+        Symbol field = declared == null ? named : Symbol.of(declared);
         Opcode opcode = instruction.opcode();
         boolean isStatic = opcode == Opcode.GETSTATIC || opcode == Opcode.PUTSTATIC;
         boolean isRoot = declared != null
@@ -194,7 +194,7 @@ final class Flow {
         int size = size(instruction.typeSymbol());
         if (opcode == Opcode.GETSTATIC || opcode == Opcode.GETFIELD) {
             Set<Origin> object = calls.read(frame.pop(isStatic ? 0 : 1));
-            Set<Origin> value = Summaries.isLogging(field) ? NONE : Calls.follow(object, field);
+            Set<Origin> value = Summaries.isLogging(field) ? NONE : CallEffects.follow(object, field);
             if (isRoot) {
                 value = Set.of(root);
             } else if (named.owner().equals("java/util/Locale")) {
@@ -216,13 +216,13 @@ final class Flow {
         } else {
             calls.change(object, field, true, null);
             if (method.methodName().equalsString(ConstantDescs.INIT_NAME)) {
-                effects.returned.addAll(Calls.holding(List.of(value), field));
+                effects.returned.addAll(CallEffects.holding(List.of(value), field));
             }
         }
     }
 
     /** Whether this read is the start of {@code count++} or {@code count += n}, as a statement. */
-    private boolean isCounting(int at, Member field) {
+    private boolean isCounting(int at, Symbol field) {
         int next = at + 2;
         while (next < code.instructions.size() && code.instructions.get(next) instanceof ConvertInstruction) {
             next++;
@@ -233,10 +233,10 @@ final class Flow {
                 && code.instructions.get(next).opcode().name().matches(".(ADD|SUB)")
                 && code.instructions.get(next + 1) instanceof FieldInstruction store
                 && store.opcode() == Opcode.PUTSTATIC
-                && Member.of(store.field()).equals(field);
+                && Symbol.of(store.field()).equals(field);
     }
 
-    private void invoke(int at, InvokeInstruction call, Frame frame) {
+    private void invoke(int at, InvokeInstruction call, OriginFrame frame) {
         List<Set<Origin>> arguments = arguments(call.typeSymbol().parameterList(), frame);
         if (call.opcode() != Opcode.INVOKESTATIC) {
             arguments.addFirst(frame.pop(1));
@@ -244,20 +244,20 @@ final class Flow {
         int size = size(call.typeSymbol().returnType());
         Opcode next = code.instructions.get(at + 1).opcode();
         boolean discarded = size == 0 || next == Opcode.POP || next == Opcode.POP2;
-        Member target = Member.of(call.method());
+        Symbol target = Symbol.of(call.method());
         Set<Origin> result = calls.call(target, call.opcode(), arguments, discarded);
         frame.push(call.typeSymbol().returnType().isPrimitive() ? NONE : result, size);
         if (target.name().equals(ConstantDescs.INIT_NAME)
                 && classes.isBundled(target.owner())
                 && frame.size() > locals) {
             frame.pop(1); // The copy of the new object that `new` left.
-            Set<Origin> made = Calls.holding(arguments, null);
+            Set<Origin> made = CallEffects.holding(arguments, null);
             made.addAll(result);
             frame.push(made, 1);
         }
     }
 
-    private static List<Set<Origin>> arguments(List<ClassDesc> types, Frame frame) {
+    private static List<Set<Origin>> arguments(List<ClassDesc> types, OriginFrame frame) {
         List<Set<Origin>> arguments = new ArrayList<>();
         types.reversed().forEach(type -> arguments.addFirst(frame.pop(size(type))));
         return arguments;

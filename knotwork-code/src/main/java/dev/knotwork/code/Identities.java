@@ -26,7 +26,7 @@ final class Identities {
     private final Catalog catalog;
     private final SharedState state;
     private final Map<Doubt, Key> beyond = new EnumMap<>(Doubt.class);
-    private final Map<Member, String> refusals = new HashMap<>();
+    private final Map<Symbol, String> refusals = new HashMap<>();
 
     Identities(Bundle bundle, Classes classes) {
         this.bundle = bundle;
@@ -34,7 +34,7 @@ final class Identities {
         this.state = new SharedState(catalog);
     }
 
-    synchronized Key of(Member function) {
+    synchronized Key of(Symbol function) {
         String refusal = refusals.get(function);
         if (refusal != null) {
             throw new KnotworkException(refusal);

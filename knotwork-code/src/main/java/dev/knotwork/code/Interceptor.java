@@ -75,7 +75,7 @@ final class Interceptor implements CodeTransform {
             Map.entry("call", "java/lang/ScopedValue$Carrier"));
 
     private static final Set<String> HOOK_SELECTORS = Arrays.stream(Hooks.class.getMethods())
-            .map((Method hook) -> Member.of(hook).selector())
+            .map((Method hook) -> Symbol.of(hook).selector())
             .collect(Collectors.toUnmodifiableSet());
 
     private final Classes classes;
@@ -91,7 +91,7 @@ final class Interceptor implements CodeTransform {
 
     Interceptor(Classes classes, Deferring deferring, MethodModel method) {
         this.classes = classes;
-        authored = classes.authored().contains(Member.of(method).owner());
+        authored = classes.authored().contains(Symbol.of(method).owner());
         if (method.methodName().equalsString(CLASS_INIT_NAME)) {
             bracket = "initializing";
         } else {
@@ -104,7 +104,7 @@ final class Interceptor implements CodeTransform {
             if (lambda != null) {
                 planLambda(code, at, lambda, deferring);
             } else if (instruction instanceof InvokeInstruction call && call.opcode() != Opcode.INVOKESPECIAL) {
-                MethodTypeDesc hook = hookFor(Member.of(call.method()), call.opcode() == Opcode.INVOKESTATIC);
+                MethodTypeDesc hook = hookFor(Symbol.of(call.method()), call.opcode() == Opcode.INVOKESTATIC);
                 if (hook != null) {
                     edits.putIfAbsent(
                             at, out -> out.invokestatic(Emit.HOOKS, call.name().stringValue(), hook));
@@ -155,7 +155,7 @@ final class Interceptor implements CodeTransform {
 
     private void planLambda(Listing code, int at, Lambda lambda, Deferring deferring) {
         int next = code.after(at);
-        if (code.instructions.get(next) instanceof InvokeInstruction call && isBranch(Member.of(call.method()))) {
+        if (code.instructions.get(next) instanceof InvokeInstruction call && isBranch(Symbol.of(call.method()))) {
             DynamicCallSiteDesc variant = deferring.variantOf(lambda);
             if (variant != null) {
                 edits.put(at, out -> out.invokedynamic(variant));
@@ -200,12 +200,12 @@ final class Interceptor implements CodeTransform {
         return joins;
     }
 
-    private static boolean isBranch(Member called) {
+    private static boolean isBranch(Symbol called) {
         return called.owner().equals(Classes.KNOTWORK) && HOOK_SELECTORS.contains(called.selector());
     }
 
     /** The type of the hook of the same name that stands in for a method, or null if there is none. */
-    private @Nullable MethodTypeDesc hookFor(Member called, boolean isStatic) {
+    private @Nullable MethodTypeDesc hookFor(Symbol called, boolean isStatic) {
         if (isStatic) {
             boolean exits =
                     called.owner().equals("java/lang/System") && called.name().equals("exit");

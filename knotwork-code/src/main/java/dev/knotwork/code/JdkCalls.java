@@ -55,7 +55,7 @@ final class JdkCalls {
     private JdkCalls() {}
 
     /** The position of the argument that it changes, counting a receiver as 0; or -1. */
-    static int changed(Member method, boolean isStatic) {
+    static int changed(Symbol method, boolean isStatic) {
         String name = method.name();
         if (isStatic) {
             boolean helper = method.owner().matches("java/util/(Arrays|Collections)|java/lang/System");
@@ -72,16 +72,16 @@ final class JdkCalls {
     }
 
     /** Whether it returns a part or a view of its receiver, or of its first argument if it is static. */
-    static boolean returnsAPart(Member method) {
+    static boolean returnsAPart(Symbol method) {
         return RETURNS_A_PART.matcher(method.name()).matches();
     }
 
     /** Whether it tells its caller nothing, provided that its result is thrown away. */
-    static boolean isBlind(Member method) {
+    static boolean isBlind(Symbol method) {
         return !method.name().matches("compute.*|merge|replaceAll|removeIf|sort|.*[uU]pdate.*|arraycopy");
     }
 
-    static Origin.@Nullable Root settingWritten(Member method, @Nullable String key) {
+    static Origin.@Nullable Root settingWritten(Symbol method, @Nullable String key) {
         return switch (method.owner() + "." + method.name()) {
             case "java/lang/System.setProperty", "java/lang/System.clearProperty", "java/lang/System.setProperties" ->
                 new Origin.Property(key);
@@ -91,14 +91,14 @@ final class JdkCalls {
         };
     }
 
-    static boolean readsSurroundings(Member method) {
+    static boolean readsSurroundings(Symbol method) {
         Origin.Root read = settingRead(method, null);
         return read instanceof Origin.Property
                 || read instanceof Origin.Variable
                 || method.toString().startsWith("java/lang/System.getProperties(");
     }
 
-    static Origin.@Nullable Root settingRead(Member method, @Nullable String key) {
+    static Origin.@Nullable Root settingRead(Symbol method, @Nullable String key) {
         return switch (method.owner() + "." + method.name()) {
             case "java/lang/System.getenv" -> new Origin.Variable(key);
             case "java/lang/System.getProperty",

@@ -11,7 +11,7 @@ import java.lang.invoke.MethodHandleInfo;
 import org.jspecify.annotations.Nullable;
 
 /** An instruction that makes a lambda or a method reference. */
-record Lambda(InvokeDynamicInstruction site, Member target, int kind) {
+record Lambda(InvokeDynamicInstruction site, Symbol target, int kind) {
     static @Nullable Lambda of(Instruction instruction) {
         if (instruction instanceof InvokeDynamicInstruction site
                 && site.invokedynamic()
@@ -22,7 +22,7 @@ record Lambda(InvokeDynamicInstruction site, Member target, int kind) {
                         .name()
                         .equalsString("java/lang/invoke/LambdaMetafactory")
                 && site.invokedynamic().bootstrap().arguments().get(1) instanceof MethodHandleEntry handle) {
-            return new Lambda(site, Member.of(handle.reference()), handle.kind());
+            return new Lambda(site, Symbol.of(handle.reference()), handle.kind());
         }
         return null;
     }

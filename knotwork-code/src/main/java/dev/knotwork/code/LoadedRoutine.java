@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** A routine of a {@link Program}. Making one loads nothing, so it is safe while the JVM links a call site. */
 final class LoadedRoutine implements Routine {
     private final Program program;
-    private final Member method;
+    private final Symbol method;
     private final boolean knot;
     private final String name;
     private final String label;
@@ -32,7 +32,7 @@ final class LoadedRoutine implements Routine {
     private volatile Hooks.@Nullable Body body;
     private volatile @Nullable Object attachment;
 
-    LoadedRoutine(Program program, Member method, boolean knot) {
+    LoadedRoutine(Program program, Symbol method, boolean knot) {
         this.program = program;
         this.method = method;
         this.knot = knot;

@@ -5,10 +5,10 @@ import org.jspecify.annotations.Nullable;
 /** Where a value in a method can have come from. */
 sealed interface Origin {
     /** Some state that outlives the method, and the instance field that was last followed from its root, if any. */
-    record Part(Root root, @Nullable Member via) implements Origin {}
+    record Part(Root root, @Nullable Symbol via) implements Origin {}
 
     /** A new object or lambda that may keep some state, and the field in which it does, if that is known. */
-    record Holder(Root root, @Nullable Member in) implements Origin {}
+    record Holder(Root root, @Nullable Symbol in) implements Origin {}
 
     /** A string constant, which may name a system property. */
     record Text(String text) implements Origin {}
@@ -22,7 +22,7 @@ sealed interface Origin {
     record Parameter(int index) implements Root {}
 
     /** A static field, or a field of an enum's constants. */
-    record Field(Member field) implements Root {}
+    record Field(Symbol field) implements Root {}
 
     /** A setting of the JVM, in words. */
     record Setting(String name) implements Root {}

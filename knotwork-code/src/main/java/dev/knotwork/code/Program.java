@@ -57,15 +57,15 @@ public final class Program {
         if (known != null) {
             return known;
         }
-        Member named = Member.parse(name);
+        Symbol named = Symbol.parse(name);
         MethodModel method = classes.isBundled(named.owner()) ? classes.resolve(named) : null;
         if (method == null
                 || method.code().isEmpty()
-                || !classes.isBundled(Member.of(method).owner())) {
+                || !classes.isBundled(Symbol.of(method).owner())) {
             throw new KnotworkException("The program has no method " + name
                     + ". To call a method of the JDK or a constructor, write a lambda that does so.");
         }
-        Member declared = Member.of(method);
+        Symbol declared = Symbol.of(method);
         boolean knot = Classes.isKnot(method);
         if (!method.flags().has(AccessFlag.STATIC)) {
             throw new KnotworkException(
@@ -102,7 +102,7 @@ public final class Program {
         return loader;
     }
 
-    Key identity(Member method) {
+    Key identity(Symbol method) {
         return identities.of(method);
     }
 }

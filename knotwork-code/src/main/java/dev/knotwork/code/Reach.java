@@ -30,8 +30,8 @@ final class Reach {
             Set.of("org/slf4j/LoggerFactory", "org/apache/logging/log4j/LogManager");
     private static final Set<String> LOGGERS = Set.of("org/slf4j/Logger", "org/apache/logging/log4j/Logger");
 
-    final Map<Member, MethodModel> methods = new LinkedHashMap<>();
-    final Set<Member> fields = new HashSet<>();
+    final Map<Symbol, MethodModel> methods = new LinkedHashMap<>();
+    final Set<Symbol> fields = new HashSet<>();
 
     private final Catalog catalog;
     private final Classes classes;
@@ -44,9 +44,9 @@ final class Reach {
     private final Set<String> touched = new HashSet<>();
     private final Set<String> initialized = new HashSet<>();
     private final Set<String> live = new HashSet<>();
-    private final Set<Member> followed = new HashSet<>();
+    private final Set<Symbol> followed = new HashSet<>();
     private final Map<String, List<String>> liveUnder = new HashMap<>();
-    private final Map<String, List<Member>> calledOn = new HashMap<>();
+    private final Map<String, List<Symbol>> calledOn = new HashMap<>();
 
     /** Methods that can start outside any class initializer. */
     private final List<MethodModel> entries = new ArrayList<>();
@@ -63,7 +63,7 @@ final class Reach {
         catalog.codecs.forEach(this::useCodec);
         for (MethodModel function : functions) {
             enter(function);
-            initialize(Member.of(function).owner());
+            initialize(Symbol.of(function).owner());
             arrivals.throughParameters(function);
             arrivals.throughResult(function);
         }
@@ -86,12 +86,12 @@ final class Reach {
     }
 
     /** The methods that can run outside a class initializer. */
-    Set<Member> afterInitialization() {
-        Set<Member> found = new HashSet<>();
+    Set<Symbol> afterInitialization() {
+        Set<Symbol> found = new HashSet<>();
         Deque<MethodModel> open = new ArrayDeque<>(entries);
         while (!open.isEmpty()) {
             MethodModel method = open.remove();
-            if (methods.containsKey(Member.of(method)) && found.add(Member.of(method))) {
+            if (methods.containsKey(Symbol.of(method)) && found.add(Symbol.of(method))) {
                 catalog.facts(method).direct.forEach(call -> open.addAll(targets(call)));
             }
         }
@@ -106,7 +106,7 @@ final class Reach {
 
     /** Returns whether the method is the bundle's. */
     private boolean reach(MethodModel method) {
-        Member member = Member.of(method);
+        Symbol member = Symbol.of(method);
         boolean bundled = classes.isBundled(member.owner());
         if (bundled && methods.putIfAbsent(member, method) == null) {
             unread.add(method);
@@ -117,16 +117,16 @@ final class Reach {
     private void read(MethodModel method) {
         Facts facts = catalog.facts(method);
         if (!Facts.isLambda(method)) {
-            lines.add("method " + Member.of(method) + " " + facts.digest);
+            lines.add("method " + Symbol.of(method) + " " + facts.digest);
         }
-        inLibrary = !catalog.authored.contains(Member.of(method).owner());
+        inLibrary = !catalog.authored.contains(Symbol.of(method).owner());
         doubt(facts.doubt);
         namesClassFile |= facts.namesClassFile;
         facts.types.forEach(this::touch);
         facts.made.forEach(this::instantiate);
         facts.fields.forEach(this::access);
         facts.direct.stream().filter(call -> !getsLogger(call)).forEach(this::callDirectly);
-        for (Member handle : facts.handles) {
+        for (Symbol handle : facts.handles) {
             callDirectly(handle);
             entries.addAll(targets(handle));
         }
@@ -137,12 +137,12 @@ final class Reach {
      * A logging library finds its parts by reflection, but changes no answer as long as it is only written to. So it is
      * not entered, and {@link #link} doubts any call that asks a logger something.
      */
-    private static boolean getsLogger(Member call) {
+    private static boolean getsLogger(Symbol call) {
         return call.name().equals("getLogger") && LOGGER_FACTORIES.contains(call.owner());
     }
 
     /** What a call without dispatch can run. A {@code super} call picks among default methods, so all count. */
-    private List<MethodModel> targets(Member call) {
+    private List<MethodModel> targets(Symbol call) {
         MethodModel nearest = classes.isBundled(call.owner()) ? classes.resolve(call) : null;
         if (nearest == null) {
             return List.of();
@@ -150,16 +150,16 @@ final class Reach {
         return isOverridable(nearest) ? classes.declarations(call.owner(), call) : List.of(nearest);
     }
 
-    private void callDirectly(Member call) {
+    private void callDirectly(Symbol call) {
         link(call);
         for (MethodModel target : targets(call)) {
             if (reach(target) && target.flags().has(AccessFlag.STATIC)) {
-                initialize(Member.of(target).owner());
+                initialize(Symbol.of(target).owner());
             }
         }
     }
 
-    private void callOnObject(Member call) {
+    private void callOnObject(Symbol call) {
         link(call);
         if (classes.isBundled(call.owner()) && followed.add(call)) {
             calledOn.computeIfAbsent(call.owner(), _ -> new ArrayList<>()).add(call);
@@ -170,7 +170,7 @@ final class Reach {
     }
 
     /** Notes the doubt in a call that ends outside the bundle, as one of an inherited method can. */
-    private void link(Member call) {
+    private void link(Symbol call) {
         touch(call.owner());
         if (LOGGERS.contains(call.owner()) && !call.descriptor().endsWith(")V")) {
             doubt(Doubt.CODE);
@@ -179,7 +179,7 @@ final class Reach {
             catalog.subtypes(call.owner()).forEach(this::makeByName);
         }
         MethodModel inherited = classes.isBundled(call.owner()) ? classes.resolve(call) : null;
-        Member target = inherited == null ? call : Member.of(inherited);
+        Symbol target = inherited == null ? call : Symbol.of(inherited);
         if (!classes.isBundled(target.owner())) {
             Doubt inCall = Doubt.ofCall(target);
             // An optional library that is absent holds no code.
@@ -187,17 +187,17 @@ final class Reach {
         }
     }
 
-    private void access(Member reference) {
+    private void access(Symbol reference) {
         if (!classes.isBundled(reference.owner()) || !followed.add(reference)) {
             return;
         }
         touch(reference.owner());
         FieldModel field = classes.resolveField(reference);
         if (field != null) {
-            fields.add(Member.of(field));
+            fields.add(Symbol.of(field));
             lines.add("field " + reference + " " + Shapes.of(field));
             if (field.flags().has(AccessFlag.STATIC)) {
-                initialize(Member.of(field).owner());
+                initialize(Symbol.of(field).owner());
             }
         }
     }
@@ -240,7 +240,7 @@ final class Reach {
                 continue;
             }
             liveUnder.computeIfAbsent(type, _ -> new ArrayList<>()).add(name);
-            for (Member call : calledOn.getOrDefault(type, List.of())) {
+            for (Symbol call : calledOn.getOrDefault(type, List.of())) {
                 classes.declarations(name, call).forEach(this::enter);
             }
             Shapes shape = new Shapes(classes, type);
@@ -257,7 +257,7 @@ final class Reach {
     }
 
     private boolean overridesAny(MethodModel method, List<String> types) {
-        Member member = Member.of(method);
+        Symbol member = Symbol.of(method);
         return isOverridable(method)
                 && types.stream().anyMatch(type -> classes.declared(type, member.name(), member.descriptor()) != null);
     }
@@ -270,7 +270,7 @@ final class Reach {
 
     /** The JDK or the runtime can make one by reflection. Returns whether that is news. */
     private boolean makeByName(String type) {
-        Member constructor = new Member(type, INIT_NAME, "()V");
+        Symbol constructor = new Symbol(type, INIT_NAME, "()V");
         boolean news = classes.isBundled(type) && followed.add(constructor);
         if (news) {
             instantiate(type);
@@ -288,7 +288,7 @@ final class Reach {
             for (MethodModel method : classes.isBundled(type) ? classes.methods(type) : List.<MethodModel>of()) {
                 if (method.methodName().equalsString("decode")
                         && !method.flags().has(AccessFlag.BRIDGE)) {
-                    lines.add("codec " + Member.of(method) + " " + Shapes.genericType(method));
+                    lines.add("codec " + Symbol.of(method) + " " + Shapes.genericType(method));
                     arrivals.throughParameters(method);
                 }
             }

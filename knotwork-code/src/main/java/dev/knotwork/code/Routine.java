@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 public interface Routine {
     /** The {@link #name} of a static method. */
     static String nameOf(Method method) {
-        return Member.of(method).toString();
+        return Symbol.of(method).toString();
     }
 
     /** The bundle that it was loaded from. */

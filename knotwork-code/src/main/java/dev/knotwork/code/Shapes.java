@@ -26,7 +26,7 @@ final class Shapes {
     }
 
     static Key of(FieldModel field) {
-        Digest digest = new Digest().add(Member.of(field), field.flags().flagsMask(), genericType(field));
+        Digest digest = new Digest().add(Symbol.of(field), field.flags().flagsMask(), genericType(field));
         field.findAttribute(Attributes.constantValue())
                 .ifPresent(value -> digest.add(value.constant().constantValue()));
         return digest.finish();

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SharedState {
     /** @param by a method, or an annotation with no member's name */
-    private record Change(Member by, Effects.Write write) {}
+    private record Change(Symbol by, Effects.Write write) {}
 
     /** The annotations by which command-line parsers and containers set a field. */
     private static final Pattern INJECTED = Pattern.compile(".*[/$](Option|Parameters?|Argument|Inject);");
@@ -54,19 +54,19 @@ final class SharedState {
         if (changes.isEmpty()) {
             return;
         }
-        Set<Member> late = reach.afterInitialization();
+        Set<Symbol> late = reach.afterInitialization();
         for (MethodModel reader : readers) {
-            Member member = Member.of(reader);
+            Symbol member = Symbol.of(reader);
             for (Origin.Root root : summaries.of(reader).reads) {
                 // Nothing else can get at a class's fields before its initializer is done.
                 if (!late.contains(member)
-                        && root instanceof Origin.Field(Member field)
+                        && root instanceof Origin.Field(Symbol field)
                         && field.owner().equals(member.owner())) {
                     continue;
                 }
                 for (Change change : changesTo(root, catalog.authored.contains(member.owner()))) {
                     if (isMissedBy(reach, late, change)) {
-                        throw new KnotworkException(explain(Member.of(function), member, root, change));
+                        throw new KnotworkException(explain(Symbol.of(function), member, root, change));
                     }
                 }
             }
@@ -93,7 +93,7 @@ final class SharedState {
                         .anyMatch(call -> JdkCalls.settingRead(call, null) != null || JdkCalls.readsSurroundings(call));
     }
 
-    private boolean mayBeState(Member reference) {
+    private boolean mayBeState(Symbol reference) {
         FieldModel field = classes.isBundled(reference.owner()) ? classes.resolveField(reference) : null;
         return field != null
                 && !field.flags().has(AccessFlag.SYNTHETIC)
@@ -110,7 +110,7 @@ final class SharedState {
         }
         for (String type : catalog.authored) {
             for (MethodModel method : classes.methods(type)) {
-                Member by = Member.of(method);
+                Symbol by = Symbol.of(method);
                 if (Classes.isKnot(method)) {
                     functions.add(method);
                     continue;
@@ -121,7 +121,7 @@ final class SharedState {
                 for (Effects.Write write : effects.writes) {
                     Origin.Root root = write.target().root();
                     boolean initial = by.name().equals(CLASS_INIT_NAME)
-                            && root instanceof Origin.Field(Member field)
+                            && root instanceof Origin.Field(Symbol field)
                             && field.owner().equals(type);
                     if (!initial && !(root instanceof Origin.Parameter)) {
                         add(new Change(by, write));
@@ -134,7 +134,7 @@ final class SharedState {
                                 INJECTED.matcher(annotation.className()).matches())
                         .forEach(annotation -> assigned(
                                 field,
-                                new Member(
+                                new Symbol(
                                         Classes.namedIn(annotation.className().stringValue())
                                                 .getFirst(),
                                         "",
@@ -150,7 +150,7 @@ final class SharedState {
         if (facts.virtual.stream()
                 .anyMatch(call -> call.owner().equals("java/lang/reflect/Field")
                         && call.name().matches("set(?!Accessible).*"))) {
-            facts.types.forEach(type -> assignable(type).forEach(field -> assigned(field, Member.of(method))));
+            facts.types.forEach(type -> assignable(type).forEach(field -> assigned(field, Symbol.of(method))));
         }
     }
 
@@ -164,8 +164,8 @@ final class SharedState {
                         .toList();
     }
 
-    private void assigned(FieldModel field, Member by) {
-        add(new Change(by, new Effects.Write(new Origin.Part(new Origin.Field(Member.of(field)), null), true, null)));
+    private void assigned(FieldModel field, Symbol by) {
+        add(new Change(by, new Effects.Write(new Origin.Part(new Origin.Field(Symbol.of(field)), null), true, null)));
     }
 
     private void add(Change change) {
@@ -214,9 +214,9 @@ final class SharedState {
     }
 
     /** Whether a function with this reach could see the change in plain Java, and would not on a worker. */
-    private boolean isMissedBy(Reach reach, Set<Member> late, Change change) {
-        Member via = change.write().target().via();
-        Member filler = change.write().filler();
+    private boolean isMissedBy(Reach reach, Set<Symbol> late, Change change) {
+        Symbol via = change.write().target().via();
+        Symbol filler = change.write().filler();
         if (reach.methods.containsKey(change.by())
                 || (via != null && classes.isBundled(via.owner()) && !reach.fields.contains(via))
                 || (filler != null && late.contains(filler))) {
@@ -231,7 +231,7 @@ final class SharedState {
         return !onWorkers.methods.containsKey(change.by());
     }
 
-    private static String explain(Member function, Member reader, Origin.Root root, Change change) {
+    private static String explain(Symbol function, Symbol reader, Origin.Root root, Change change) {
         Origin.Root changed = change.write().target().root();
         return sourceName(function) + " reads " + describe(root)
                 + (sourceName(reader).equals(sourceName(function)) ? "" : " in " + sourceName(reader))
@@ -241,7 +241,7 @@ final class SharedState {
                 + " value as an argument (in a Ref if it is large), or set it only in its class's initializer.";
     }
 
-    private static String sourceName(Member method) {
+    private static String sourceName(Symbol method) {
         String label = method.label();
         return method.name().startsWith("lambda$")
                 ? "a lambda in " + label.replaceFirst("lambda\\$([^$]*).*", "$1")
@@ -251,7 +251,7 @@ final class SharedState {
 
     private static String describe(Origin.Root root) {
         return switch (root) {
-            case Origin.Field(Member field) -> "the field " + field.label();
+            case Origin.Field(Symbol field) -> "the field " + field.label();
             case Origin.Setting(String name) -> name;
             case Origin.Property(String name) -> name == null ? "a system property" : "the system property " + name;
             case Origin.Parameter _, Origin.Variable _ -> throw new IllegalArgumentException();

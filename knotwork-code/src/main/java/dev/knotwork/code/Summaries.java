@@ -29,7 +29,7 @@ final class Summaries {
 
     private final Catalog catalog;
     private final Classes classes;
-    private final Map<Member, Effects> known = new HashMap<>();
+    private final Map<Symbol, Effects> known = new HashMap<>();
     private int depth;
 
     Summaries(Catalog catalog) {
@@ -38,14 +38,14 @@ final class Summaries {
     }
 
     /** What a logger does is no part of any answer. */
-    static boolean isLogging(Member member) {
+    static boolean isLogging(Symbol member) {
         return LOGGING.matcher(member.owner()).find()
                 || (member.descriptor().startsWith("L")
                         && LOGGING.matcher(member.descriptor()).find());
     }
 
     Effects of(MethodModel method) {
-        Member member = Member.of(method);
+        Symbol member = Symbol.of(method);
         Effects effects = known.get(member);
         if (effects != null) {
             return effects;
@@ -66,7 +66,7 @@ final class Summaries {
         return effects;
     }
 
-    private void markFills(Member method, Effects effects) {
+    private void markFills(Symbol method, Effects effects) {
         boolean upkeep = !catalog.authored.contains(method.owner())
                 && !method.descriptor().endsWith(")V")
                 && method.name().matches("get.*|instance");
@@ -83,12 +83,12 @@ final class Summaries {
         }
     }
 
-    boolean entersLibrary(Member caller, Member callee) {
+    boolean entersLibrary(Symbol caller, Symbol callee) {
         return catalog.authored.contains(caller.owner()) && !catalog.authored.contains(callee.owner());
     }
 
     /** The effects of all that a call can run on the caller's machine. */
-    List<Effects> ofCall(Member caller, Member method, Opcode opcode) {
+    List<Effects> ofCall(Symbol caller, Symbol method, Opcode opcode) {
         if (!catalog.authored.contains(caller.owner())
                 && !(opcode == Opcode.INVOKESTATIC && method.owner().equals(caller.owner()))
                 && !ABOUT_SETTINGS.matcher(method.name()).matches()) {
@@ -97,18 +97,18 @@ final class Summaries {
         boolean dispatched = (opcode == Opcode.INVOKEVIRTUAL || opcode == Opcode.INVOKEINTERFACE)
                 && !method.name().startsWith("<");
         Set<String> receivers = dispatched ? catalog.subtypes(method.owner()) : Set.of(method.owner());
-        Set<Member> seen = new LinkedHashSet<>();
+        Set<Symbol> seen = new LinkedHashSet<>();
         List<Effects> all = new ArrayList<>();
         for (String receiver : receivers) {
             boolean followed = receivers.size() <= MOST_LIBRARY_SUBTYPES
                     || receiver.equals(method.owner())
                     || catalog.authored.contains(receiver);
             MethodModel target =
-                    followed ? classes.resolve(new Member(receiver, method.name(), method.descriptor())) : null;
+                    followed ? classes.resolve(new Symbol(receiver, method.name(), method.descriptor())) : null;
             if (target != null
-                    && classes.isBundled(Member.of(target).owner())
+                    && classes.isBundled(Symbol.of(target).owner())
                     && !Classes.isKnot(target)
-                    && seen.add(Member.of(target))) {
+                    && seen.add(Symbol.of(target))) {
                 all.add(of(target));
             }
         }

@@ -46,7 +46,7 @@ record Surroundings(List<Value> values) {
                 if (constant instanceof StringEntry text && !text.stringValue().isEmpty()) {
                     names.add(text.stringValue());
                 }
-                reads |= constant instanceof MethodRefEntry call && JdkCalls.readsSurroundings(Member.of(call));
+                reads |= constant instanceof MethodRefEntry call && JdkCalls.readsSurroundings(Symbol.of(call));
             }
         }
         List<Value> values = new ArrayList<>();
@@ -80,7 +80,7 @@ record Surroundings(List<Value> values) {
     }
 
     /** The ones that a function reads, which are part of its identity. It is refused if one is different here. */
-    List<Value> seenBy(Member function, Set<Origin.Root> reads) {
+    List<Value> seenBy(Symbol function, Set<Origin.Root> reads) {
         List<Value> seen = values.stream().filter(value -> value.isAmong(reads)).toList();
         for (Value value : seen) {
             if (!Objects.equals(value, Value.here(value.variable, value.name))) {

@@ -57,7 +57,7 @@ final class Weaver {
         return Emit.marked(function, Emit.HOOKS);
     }
 
-    static String notStatic(Member method) {
+    static String notStatic(Symbol method) {
         return "@Knot is on " + method.label()
                 + ", which is not static. Make it static, and pass what it needs from its object as parameters.";
     }
@@ -69,7 +69,7 @@ final class Weaver {
             if (element instanceof MethodModel method && method.code().isPresent()) {
                 weave(out, method, new Interceptor(classes, deferring, method));
             } else if (element instanceof MethodModel method && Classes.isKnot(method)) {
-                throw new KnotworkException("@Knot is on " + Member.of(method).label()
+                throw new KnotworkException("@Knot is on " + Symbol.of(method).label()
                         + ", which has no body. Put it on a static method that has one.");
             } else {
                 out.with(element);
@@ -81,7 +81,7 @@ final class Weaver {
     }
 
     private static void weave(ClassBuilder out, MethodModel method, Interceptor interceptor) {
-        Member member = Member.of(method);
+        Symbol member = Symbol.of(method);
         if (!Classes.isKnot(method)) {
             if (interceptor.changesAnything()) {
                 out.transformMethod(method, MethodTransform.transformingCode(interceptor));
@@ -118,7 +118,7 @@ final class Weaver {
         });
     }
 
-    private static void stub(CodeBuilder code, Member function) {
+    private static void stub(CodeBuilder code, Symbol function) {
         MethodTypeDesc type = function.type();
         code.invokestatic(Emit.HOOKS, "dispatcher", MethodTypeDesc.of(DISPATCHER));
         Emit.routine(code, function);

@@ -38,7 +38,7 @@ final class Member implements Group {
     private final Fetcher fetcher;
     private final Semaphore wake = new Semaphore(0);
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
-    private volatile Admission admission;
+    private volatile Probation probation;
     private volatile @Nullable RaftNode node;
     private volatile boolean closing;
 
@@ -58,7 +58,7 @@ final class Member implements Group {
                 this::fail);
         this.factory = factory;
         census = shared.census();
-        admission = new Admission(folder);
+        probation = new Probation(folder);
         leadership = new Leadership(context);
         fetcher = new Fetcher(context, shared.copying(), wake::release);
     }
@@ -115,7 +115,7 @@ final class Member implements Group {
                 current.info().getCurrentTerm(),
                 current.applied().getIndex(),
                 seats.addresses(),
-                !admission.isCaughtUp() || fetcher.isBusy());
+                !probation.isCaughtUp() || fetcher.isBusy());
     }
 
     Optional<Report> report() {
@@ -195,7 +195,7 @@ final class Member implements Group {
                 } catch (IOException | UncheckedIOException e) {
                     fetcher.cancel();
                     recover(e);
-                    admission = new Admission(context.folder());
+                    probation = new Probation(context.folder());
                 }
             }
             fetcher.cancel();
@@ -239,7 +239,7 @@ final class Member implements Group {
         context.folder().load();
         Replica replica = factory.open(context.folder().state(), this);
         try {
-            return new RaftNode(context, admission, replica);
+            return new RaftNode(context, probation, replica);
         } catch (IOException e) {
             replica.close();
             throw e;
@@ -254,22 +254,22 @@ final class Member implements Group {
         }
         boolean led = current.info().isLeader()
                 || (leaderLink.get() != null && current.info().getLeaderId() != null);
-        if (!led || !admission.isAdmitted()) {
+        if (!led || !probation.isAdmitted()) {
             long asked = System.nanoTime();
             long term = current.info().getCurrentTerm();
             Survey survey = census.survey(context.name());
-            if (!admission.isCaughtUp()) {
+            if (!probation.isCaughtUp()) {
                 context.transport().checkGroups();
-                admission.consider(survey, asked, current);
+                probation.consider(survey, asked, current);
             }
-            if (admission.isAdmitted()) {
+            if (probation.isAdmitted()) {
                 leadership.claim(current, survey.within(context.folder().cluster()), term);
             }
         }
-        admission.applied(current.applied());
+        probation.applied(current.applied());
         leadership.review(current);
         current.checkpointIfStale();
-        return led && admission.isCaughtUp();
+        return led && probation.isCaughtUp();
     }
 
     /** Gives up the folder only if the peers can replace it. Otherwise it is tried again, as the fault may pass. */

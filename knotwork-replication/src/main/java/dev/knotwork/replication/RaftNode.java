@@ -31,9 +31,9 @@ import org.jspecify.annotations.Nullable;
 /** A member while it runs: one open replica, and one Ratis server for this group alone. */
 final class RaftNode {
     private final MemberContext context;
-    private final Admission admission;
+    private final Probation probation;
     private final Replica replica;
-    private final Machine machine;
+    private final ReplicaDriver driver;
     private final RaftServer server;
     private final RaftServer.Division division;
     private final Responder responder;
@@ -44,18 +44,18 @@ final class RaftNode {
     private final Followers followers;
 
     /** Starts on a loaded folder. If that fails, the replica is the caller's to close. */
-    RaftNode(MemberContext context, Admission admission, Replica replica) throws IOException {
+    RaftNode(MemberContext context, Probation probation, Replica replica) throws IOException {
         this.context = context;
-        this.admission = admission;
+        this.probation = probation;
         this.replica = replica;
         id = Seats.id(context.seats().own());
         group = context.folder().group();
         followers = new Followers(context.seats());
-        machine = new Machine(context, replica);
+        driver = new ReplicaDriver(context, replica);
         List<RaftPeer> peers = IntStream.range(0, context.seats().count())
                 .mapToObj(seat -> RaftPeer.newBuilder().setId(Seats.id(seat)).build())
                 .toList();
-        RaftRpc rpc = new RaftRpc(context, admission, followers);
+        RaftRpc rpc = new RaftRpc(context, probation, followers);
         server = RaftServer.newBuilder()
                 .setServerId(id)
                 .setGroup(RaftGroup.valueOf(group, peers))
@@ -63,19 +63,19 @@ final class RaftNode {
                 .setProperties(
                         context.settings().forRatis(context.folder().log().root()))
                 .setParameters(rpc.asParameters())
-                .setStateMachine(machine)
+                .setStateMachine(driver)
                 .setThreadGroup(context.threads())
                 .build();
         try {
             server.start();
             division = server.getDivision(group);
             checkLogMeetsCheckpoint();
-            responder = new Responder(context, admission, rpc, division, machine);
+            responder = new Responder(context, probation, rpc, division, driver);
             // A peer's checkpoint can be from a term that this member never saw.
             abstainUpTo(last().getTerm());
         } catch (IOException | RuntimeException e) {
             // Ratis reports a bad log with unchecked exceptions too.
-            machine.stop(false);
+            driver.stop(false);
             server.close();
             throw IOUtils.asIOException(e);
         }
@@ -104,7 +104,7 @@ final class RaftNode {
     }
 
     TermIndex applied() {
-        return machine.getLastAppliedTermIndex();
+        return driver.getLastAppliedTermIndex();
     }
 
     /** The last index that is synced here, or -1 if nothing is waiting to be. */
@@ -114,7 +114,7 @@ final class RaftNode {
     }
 
     void checkpointIfStale() {
-        machine.checkpointIfStale();
+        driver.checkpointIfStale();
     }
 
     TermIndex last() throws IOException {
@@ -133,7 +133,7 @@ final class RaftNode {
                 folder.standing(),
                 info().getCurrentTerm(),
                 last(),
-                admission.isAdmitted(),
+                probation.isAdmitted(),
                 !info().isFollower());
     }
 
@@ -200,8 +200,8 @@ final class RaftNode {
         responder.close();
         try (replica) {
             server.close();
-            machine.stop(checkpoint);
-            machine.notifyNotLeader(List.of());
+            driver.stop(checkpoint);
+            driver.notifyNotLeader(List.of());
         }
     }
 }

@@ -45,13 +45,13 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
     }
 
     private final MemberContext context;
-    private final Admission admission;
+    private final Probation probation;
     private final Followers followers;
     private volatile CompletableFuture<RequestVoteReplyProto> abandoned = new CompletableFuture<>();
 
-    RaftRpc(MemberContext context, Admission admission, Followers followers) {
+    RaftRpc(MemberContext context, Probation probation, Followers followers) {
         this.context = context;
-        this.admission = admission;
+        this.probation = probation;
         this.followers = followers;
     }
 
@@ -63,7 +63,7 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-        admission.checkCandidate(TermIndex.valueOf(request.getCandidateLastEntry()));
+        probation.checkCandidate(TermIndex.valueOf(request.getCandidateLastEntry()));
         if (!request.getPreVote()) {
             context.folder().log().syncNames();
         }

@@ -26,27 +26,32 @@ final class Responder {
     private static final long LEADERLESS_NANOS = TimeUnit.MILLISECONDS.toNanos(Settings.ELECTION_MIN_MILLIS);
 
     private final MemberContext context;
-    private final Admission admission;
+    private final Probation probation;
     private final RaftRpc rpc;
     private final RaftServer server;
     private final RaftServer.Division division;
-    private final Machine machine;
+    private final ReplicaDriver driver;
 
     private volatile boolean closed;
     private volatile long ledAt = System.nanoTime();
     private long syncedTerm;
 
-    Responder(MemberContext context, Admission admission, RaftRpc rpc, RaftServer.Division division, Machine machine) {
+    Responder(
+            MemberContext context,
+            Probation probation,
+            RaftRpc rpc,
+            RaftServer.Division division,
+            ReplicaDriver driver) {
         this.context = context;
-        this.admission = admission;
+        this.probation = probation;
         this.rpc = rpc;
         server = division.getRaftServer();
         this.division = division;
-        this.machine = machine;
+        this.driver = driver;
     }
 
     RequestVoteReplyProto answerVote(RequestVoteRequestProto request) throws IOException {
-        admission.checkCandidate(TermIndex.valueOf(request.getCandidateLastEntry()));
+        probation.checkCandidate(TermIndex.valueOf(request.getCandidateLastEntry()));
         if (request.getPreVote()) {
             return preVote(request);
         }
@@ -82,12 +87,12 @@ final class Responder {
     }
 
     StartLeaderElectionReplyProto stand(StartLeaderElectionRequestProto request) throws IOException {
-        admission.checkCandidate(TermIndex.valueOf(request.getLeaderLastEntry()));
+        probation.checkCandidate(TermIndex.valueOf(request.getLeaderLastEntry()));
         return inTurn(() -> server.startLeaderElection(request));
     }
 
     AppendEntriesReplyProto append(AppendEntriesRequestProto request, Connection link) throws IOException {
-        admission.checkAdmitted();
+        probation.checkAdmitted();
         yieldTo(request.getLeaderTerm());
         return inTurn(() -> {
             AppendEntriesReplyProto reply = await(server.appendEntriesAsync(request), link);
@@ -111,7 +116,7 @@ final class Responder {
     }
 
     void sendCheckpoint(Connection link) throws IOException {
-        try (CheckpointCopy.Offer offer = machine.offerCheckpoint()) {
+        try (CheckpointCopy.Offer offer = driver.offerCheckpoint()) {
             link.touch();
             offer.send(link);
         }

@@ -2,7 +2,7 @@ package dev.knotwork.client;
 
 /** Calls that belong together, such as those of one map, and are sent at the cluster's pace. Any thread may send. */
 public final class CallStream {
-    final Window window;
+    final SendWindow window;
 
     /** When the cluster is busy its calls wait and try again, where others would get a {@code BusyException}. */
     final boolean patient;
@@ -12,7 +12,7 @@ public final class CallStream {
 
     private final RunEndpoint endpoint;
 
-    CallStream(RunEndpoint endpoint, Window window, boolean patient) {
+    CallStream(RunEndpoint endpoint, SendWindow window, boolean patient) {
         this.endpoint = endpoint;
         this.window = window;
         this.patient = patient;

@@ -47,14 +47,14 @@ public final class RunEndpoint implements Endpoint {
     private final Uplink uplink;
     private final Chunks chunks;
     private final Jobs jobs;
-    private final Window window = new Window();
+    private final SendWindow window = new SendWindow();
     private final Transfers transfers;
     private final Questions questions;
     private final CompletableFuture<@Nullable Void> connected = new CompletableFuture<>();
     private final CompletableFuture<@Nullable Void> left = new CompletableFuture<>();
     private final long startedAt;
 
-    /** Callers block until accepted, or come through a {@link Window}, which bounds this. */
+    /** Callers block until accepted, or come through a {@link SendWindow}, which bounds this. */
     private final Queue<Call> arrivals = new ConcurrentLinkedQueue<>();
 
     private final AtomicBoolean waking = new AtomicBoolean();

@@ -28,7 +28,7 @@ final class Index implements Closeable {
     private @Nullable RecentTable spare;
 
     /** Each partition's runs, oldest first. */
-    private final Run[][] runs = new Run[Hashes.PARTITIONS][0];
+    private final IndexRun[][] runs = new IndexRun[Hashes.PARTITIONS][0];
 
     Index(Guard guard, Limits limits, Log log, long indexedTo) {
         this.guard = guard;
@@ -44,7 +44,7 @@ final class Index implements Closeable {
         if (value == null && spilling != null) {
             value = read(spilling.positions(hash), key, from);
         }
-        Run[] candidates = runs[Hashes.partition(hash)];
+        IndexRun[] candidates = runs[Hashes.partition(hash)];
         for (int i = candidates.length - 1; value == null && i >= 0; i--) {
             if (candidates[i].summary().mayHold(hash)) {
                 value = read(candidates[i].positions(hash), key, from);
@@ -57,7 +57,7 @@ final class Index implements Closeable {
     void prefetch(long[] hashes, int from, int to) {
         long sum = filling.touch(hashes, from, to) + (spilling == null ? 0 : spilling.touch(hashes, from, to));
         for (int i = from; i < to; i++) {
-            for (Run run : runs[Hashes.partition(hashes[i])]) {
+            for (IndexRun run : runs[Hashes.partition(hashes[i])]) {
                 sum += run.summary().touch(hashes[i]);
             }
         }
@@ -104,7 +104,7 @@ final class Index implements Closeable {
     }
 
     /** Puts runs in the place of the spilling table. */
-    void finishSpill(List<Run> spilled) {
+    void finishSpill(List<IndexRun> spilled) {
         guard.swap(() -> {
             spilled.forEach(this::add);
             spare = spilling;
@@ -142,27 +142,27 @@ final class Index implements Closeable {
     }
 
     /** Adds its partition's newest run. There must be no reader. */
-    void add(Run run) {
-        Run[] old = runs[run.info().partition()];
-        Run[] more = Arrays.copyOf(old, old.length + 1);
+    void add(IndexRun run) {
+        IndexRun[] old = runs[run.info().partition()];
+        IndexRun[] more = Arrays.copyOf(old, old.length + 1);
         more[old.length] = run;
         runs[run.info().partition()] = more;
     }
 
     /** Puts at most one run in the place of some neighbours, which the caller then closes. */
-    void replace(List<Run> old, List<Run> merged) {
+    void replace(List<IndexRun> old, List<IndexRun> merged) {
         int partition = old.getFirst().info().partition();
-        List<Run> changed = new ArrayList<>(runs(partition));
+        List<IndexRun> changed = new ArrayList<>(runs(partition));
         changed.addAll(changed.indexOf(old.getFirst()), merged);
         changed.removeAll(old);
-        guard.swap(() -> runs[partition] = changed.toArray(Run[]::new));
+        guard.swap(() -> runs[partition] = changed.toArray(IndexRun[]::new));
     }
 
-    List<Run> runs(int partition) {
+    List<IndexRun> runs(int partition) {
         return List.of(runs[partition]);
     }
 
-    List<Run> runs() {
+    List<IndexRun> runs() {
         return Arrays.stream(runs).flatMap(Arrays::stream).toList();
     }
 
@@ -178,7 +178,7 @@ final class Index implements Closeable {
                 table.close();
             }
         }
-        for (Run run : runs()) {
+        for (IndexRun run : runs()) {
             run.close();
         }
     }

@@ -24,7 +24,7 @@ record Manifest(
         long indexedTo,
         long nextRunId,
         List<Segment.Info> segments,
-        List<Run.Info> runs) {
+        List<IndexRun.Info> runs) {
     static final Manifest EMPTY = new Manifest(-1, 0, 0, 0, 0, List.of(), List.of());
 
     byte[] encode() {
@@ -42,7 +42,7 @@ record Manifest(
             out.putLong(segment.count()).putLong(segment.newest());
         }
         out.putInt(runs.size());
-        for (Run.Info run : runs) {
+        for (IndexRun.Info run : runs) {
             out.putLong(run.id()).putLong(run.partition()).putLong(run.count()).putLong(run.oldest());
         }
         return out.putInt(Format.checksum(out, 0, out.position())).array();
@@ -64,7 +64,7 @@ record Manifest(
                 Stream.generate(() -> new Segment.Info(in.getLong(), in.getLong(), in.getLong(), in.getLong()))
                         .limit(in.getInt())
                         .toList(),
-                Stream.generate(() -> new Run.Info(in.getLong(), (int) in.getLong(), in.getLong(), in.getLong()))
+                Stream.generate(() -> new IndexRun.Info(in.getLong(), (int) in.getLong(), in.getLong(), in.getLong()))
                         .limit(in.getInt())
                         .toList());
     }

@@ -25,7 +25,7 @@ final class Merger implements Closeable {
     private final AtomicLong nextId;
 
     /** Runs that are written but not yet in the index. */
-    private final List<Run> made = new ArrayList<>();
+    private final List<IndexRun> made = new ArrayList<>();
 
     Merger(Folder folder, Guard guard, Log log, Index index, Manifest manifest) {
         this.folder = folder;
@@ -44,13 +44,13 @@ final class Merger implements Closeable {
         while (true) {
             folder.sweep();
             RecentTable spilling;
-            List<Run> due = List.of();
+            List<IndexRun> due = List.of();
             int mostRuns = 0;
             guard.beginRead();
             try {
                 spilling = index.spilling();
                 for (int partition = 0; partition < Hashes.PARTITIONS; partition++) {
-                    List<Run> runs = index.runs(partition);
+                    List<IndexRun> runs = index.runs(partition);
                     if (runs.size() > mostRuns && !due(runs).isEmpty()) {
                         mostRuns = runs.size();
                         due = due(runs);
@@ -70,11 +70,11 @@ final class Merger implements Closeable {
     }
 
     /** The runs of a partition that should become one, if any. */
-    private List<Run> due(List<Run> runs) {
-        List<Run> due = List.of();
+    private List<IndexRun> due(List<IndexRun> runs) {
+        List<IndexRun> due = List.of();
         long newer = 0;
         for (int i = runs.size() - 1; i >= 0; i--) {
-            Run.Info run = runs.get(i).info();
+            IndexRun.Info run = runs.get(i).info();
             if (run.count() <= RATIO * newer) {
                 due = runs.subList(i, runs.size());
             } else if (due.isEmpty() && run.oldest() < log.floor()) {
@@ -95,7 +95,7 @@ final class Merger implements Closeable {
         install(index::finishSpill);
     }
 
-    private Run write(RecentTable.Entries entries) throws IOException {
+    private IndexRun write(RecentTable.Entries entries) throws IOException {
         try (RunWriter writer = new RunWriter(folder, nextId.getAndIncrement(), entries.length() / 2)) {
             for (int i = 0; i < entries.length(); i += 2) {
                 writer.add(entries.pairs()[i], entries.pairs()[i + 1]);
@@ -104,22 +104,22 @@ final class Merger implements Closeable {
         }
     }
 
-    private void merge(List<Run> runs) throws IOException {
+    private void merge(List<IndexRun> runs) throws IOException {
         long floor = log.floor();
         long count = countFrom(runs, floor);
         if (count > 0) {
             made.add(write(runs, floor, count));
         }
         install(merged -> index.replace(runs, merged));
-        for (Run run : runs) {
+        for (IndexRun run : runs) {
             run.close();
             folder.retire(run.file());
         }
     }
 
-    private static long countFrom(List<Run> runs, long floor) throws IOException {
+    private static long countFrom(List<IndexRun> runs, long floor) throws IOException {
         long count = 0;
-        for (Run run : runs) {
+        for (IndexRun run : runs) {
             if (run.info().oldest() >= floor) {
                 count += run.info().count();
             } else {
@@ -131,7 +131,7 @@ final class Merger implements Closeable {
         return count;
     }
 
-    private Run write(List<Run> runs, long floor, long count) throws IOException {
+    private IndexRun write(List<IndexRun> runs, long floor, long count) throws IOException {
         RunCursor[] cursors = new RunCursor[runs.size()];
         for (int i = 0; i < cursors.length; i++) {
             cursors[i] = new RunCursor(runs.get(i), floor);
@@ -149,7 +149,7 @@ final class Merger implements Closeable {
         }
     }
 
-    private void install(Consumer<List<Run>> change) throws IOException {
+    private void install(Consumer<List<IndexRun>> change) throws IOException {
         guard.beginWrite();
         try {
             change.accept(made);
@@ -161,7 +161,7 @@ final class Merger implements Closeable {
 
     @Override
     public void close() throws IOException {
-        for (Run run : made) {
+        for (IndexRun run : made) {
             run.close();
         }
     }

@@ -84,8 +84,8 @@ public final class ResultStore implements Closeable {
 
     private List<Key> load(Manifest manifest) throws IOException {
         log.load(manifest.segments());
-        for (Run.Info run : manifest.runs()) {
-            index.add(Run.open(folder.run(run.id()), run));
+        for (IndexRun.Info run : manifest.runs()) {
+            index.add(IndexRun.open(folder.run(run.id()), run));
         }
         try (LogReader reader = log.reader(manifest.indexedTo())) {
             for (Frame batch = reader.next(); batch != null; batch = reader.next()) {
@@ -211,7 +211,7 @@ public final class ResultStore implements Closeable {
         return write(() -> {
             applied = entryIndex;
             log.sync();
-            List<Run.Info> runs = index.runs().stream().map(Run::info).toList();
+            List<IndexRun.Info> runs = index.runs().stream().map(IndexRun::info).toList();
             List<Part> parts = folder.commit(new Manifest(
                     entryIndex, log.end(), log.clock(), index.indexedTo(), merger.nextRunId(), log.infos(), runs));
             forgotten = false;
@@ -241,9 +241,9 @@ public final class ResultStore implements Closeable {
 
     /** Reads and checks everything on disk, no faster than this. It takes long, so give it a thread of its own. */
     public void verify(long bytesPerSecond) throws IOException {
-        Verifier verifier = new Verifier(bytesPerSecond);
-        verifier.verify(index, guard);
-        verifier.verify(log);
+        Scrubber scrubber = new Scrubber(bytesPerSecond);
+        scrubber.verify(index, guard);
+        scrubber.verify(log);
         folder.readManifest();
     }
 

@@ -8,7 +8,7 @@ final class RunCursor {
     /** The hash once the entries are used up. */
     static final long END = Long.MAX_VALUE;
 
-    private final Run run;
+    private final IndexRun run;
     private final long floor;
     private final ByteBuffer blocks = Blocks.buffer().limit(0);
     private long number = -1;
@@ -20,7 +20,7 @@ final class RunCursor {
     long position;
 
     /** It starts on the first entry. */
-    RunCursor(Run run, long floor) throws IOException {
+    RunCursor(IndexRun run, long floor) throws IOException {
         this.run = run;
         this.floor = floor;
         advance();

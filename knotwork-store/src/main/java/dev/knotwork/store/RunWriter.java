@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
-/** Makes a {@link Run} from a known number of entries, given in order of hash. */
+/** Makes a {@link IndexRun} from a known number of entries, given in order of hash. */
 final class RunWriter implements Closeable {
     private final long id;
     private final Path file;
@@ -56,9 +56,9 @@ final class RunWriter implements Closeable {
     }
 
     /** Syncs the file, and hands it over. */
-    Run finish() throws IOException {
-        Run.Info info =
-                new Run.Info(id, Hashes.partition(summary.firstHash(0)), number * Blocks.ENTRIES + entry, oldest);
+    IndexRun finish() throws IOException {
+        IndexRun.Info info =
+                new IndexRun.Info(id, Hashes.partition(summary.firstHash(0)), number * Blocks.ENTRIES + entry, oldest);
         if (entry > 0) {
             endBlock();
         }
@@ -66,7 +66,7 @@ final class RunWriter implements Closeable {
         summary.write(channel, id);
         channel.force(false);
         finished = true;
-        return new Run(info, file, channel, summary);
+        return new IndexRun(info, file, channel, summary);
     }
 
     @Override

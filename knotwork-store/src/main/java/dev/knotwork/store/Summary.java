@@ -11,7 +11,7 @@ import java.nio.file.Path;
 import java.util.zip.CRC32C;
 
 /**
- * The part of a {@link Run} that stays in memory, outside the heap: a Bloom filter, and then the first hash of each
+ * The part of a {@link IndexRun} that stays in memory, outside the heap: a Bloom filter, and then the first hash of each
  * block. A hash has one bit in each word of one cache line, so asking costs one cache miss.
  */
 final class Summary implements AutoCloseable {
@@ -116,7 +116,7 @@ final class Summary implements AutoCloseable {
         Disk.write(channel, trailer.putInt((int) crc.getValue()).flip());
     }
 
-    static Summary read(Path file, FileChannel channel, Run.Info run) throws IOException {
+    static Summary read(Path file, FileChannel channel, IndexRun.Info run) throws IOException {
         Summary summary = new Summary(channel, run.count());
         try {
             summary.fill(file, channel, run);
@@ -127,7 +127,7 @@ final class Summary implements AutoCloseable {
         }
     }
 
-    private void fill(Path file, FileChannel channel, Run.Info run) throws IOException {
+    private void fill(Path file, FileChannel channel, IndexRun.Info run) throws IOException {
         long offset = blocks * Blocks.BYTES;
         CRC32C crc = checksum(run.id());
         for (long at = 0; at < memory.byteSize(); at += PIECE_BYTES) {

@@ -30,7 +30,7 @@ sealed interface Change {
     record Header(long run, String name, String user, long accepted, long lastJob, boolean cancelled)
             implements Change {}
 
-    /** @param calls as {@link Calls} encodes them */
+    /** @param calls as {@link PackedTasks} encodes them */
     record Added(long run, long job, byte[] calls) implements Change {}
 
     record Finished(long run, long job) implements Change {}
@@ -55,10 +55,10 @@ sealed interface Change {
                 case Header header -> {
                     out.put((byte) 'H').putLong(header.accepted()).putLong(header.lastJob());
                     out.put((byte) (header.cancelled() ? 1 : 0));
-                    Calls.putText(out, header.name());
-                    Calls.putText(out, header.user());
+                    PackedTasks.putText(out, header.name());
+                    PackedTasks.putText(out, header.user());
                 }
-                case Added added -> Calls.putBytes(out.put((byte) 'A').putLong(added.job()), added.calls());
+                case Added added -> PackedTasks.putBytes(out.put((byte) 'A').putLong(added.job()), added.calls());
                 case Finished finished -> out.put((byte) 'F').putLong(finished.job());
             }
         }
@@ -91,9 +91,9 @@ sealed interface Change {
                 long accepted = in.getLong();
                 long lastJob = in.getLong();
                 boolean cancelled = in.get() != 0;
-                yield new Header(run, Calls.getText(in), Calls.getText(in), accepted, lastJob, cancelled);
+                yield new Header(run, PackedTasks.getText(in), PackedTasks.getText(in), accepted, lastJob, cancelled);
             }
-            case 'A' -> new Added(run, in.getLong(), Calls.getBytes(in));
+            case 'A' -> new Added(run, in.getLong(), PackedTasks.getBytes(in));
             case 'F' -> new Finished(run, in.getLong());
             default -> throw new IOException("An entry of the control log holds a change of an unknown kind.");
         };

@@ -1,6 +1,6 @@
 package dev.knotwork.coordinator.control;
 
-import dev.knotwork.coordinator.member.Member;
+import dev.knotwork.coordinator.member.MemberEndpoint;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
@@ -12,7 +12,7 @@ import dev.knotwork.replication.Group;
  * One coordinator's member of the control group. While it leads, it accepts top-level calls and deals them out, passes
  * work between hubs, finds cycles, and answers queries.
  */
-public final class Control extends Member<ControlLeader> {
+public final class Control extends MemberEndpoint<ControlLeader> {
     private final Loop loop;
     private final ControlConfig config;
     private final Coordinators coordinators;

@@ -21,7 +21,7 @@ final class Job {
 
     Job(Change.Added added) {
         id = added.job();
-        tasks = Calls.decode(id, added.calls());
+        tasks = PackedTasks.decode(id, added.calls());
         unanswered = tasks.size();
         // The ledger has a copy of the arguments too.
         bytes = 2L * added.calls().length + (long) CALL_BYTES * tasks.size();

@@ -207,7 +207,7 @@ final class RunBook {
 
     /** Takes in a job that is not under way, or returns why not. */
     private Optional<String> accept(Run run, Submit submit, long now) {
-        Change.Added added = new Change.Added(run.id, submit.job(), Calls.encode(submit.tasks()));
+        Change.Added added = new Change.Added(run.id, submit.job(), PackedTasks.encode(submit.tasks()));
         if (submit.tasks().size() > Submit.MAX_TASKS
                 || added.size() + run.header().size() > Change.MAX_BYTES) {
             return Optional.of(

@@ -1,6 +1,6 @@
 package dev.knotwork.coordinator.shard;
 
-import dev.knotwork.coordinator.member.Member;
+import dev.knotwork.coordinator.member.MemberEndpoint;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One coordinator's member of one shard. While it leads, it grants claims and saves the first value for each key. */
-public final class Shard extends Member<ShardLeader> {
+public final class Shard extends MemberEndpoint<ShardLeader> {
     private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
 
     private final Loop loop;

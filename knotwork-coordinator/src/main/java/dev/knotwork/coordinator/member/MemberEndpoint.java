@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * One coordinator's member of a group, as hubs see it. All that it knows as leader is in one object that lasts a
  * term, so to stop leading is to forget.
  */
-public abstract class Member<L extends Endpoint> implements Endpoint {
+public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
     private final Set<Link> hubs = new LinkedHashSet<>();
     private @Nullable L leader;
     private long term;

@@ -12,30 +12,30 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 
 /** A method or field, named as class files name it. */
-record Member(String owner, String name, String descriptor) {
-    static Member of(MemberRefEntry reference) {
-        return new Member(
+record Symbol(String owner, String name, String descriptor) {
+    static Symbol of(MemberRefEntry reference) {
+        return new Symbol(
                 reference.owner().asInternalName(),
                 reference.name().stringValue(),
                 reference.type().stringValue());
     }
 
-    static Member of(MethodModel method) {
-        return new Member(
+    static Symbol of(MethodModel method) {
+        return new Symbol(
                 method.parent().orElseThrow().thisClass().asInternalName(),
                 method.methodName().stringValue(),
                 method.methodType().stringValue());
     }
 
-    static Member of(FieldModel field) {
-        return new Member(
+    static Symbol of(FieldModel field) {
+        return new Symbol(
                 field.parent().orElseThrow().thisClass().asInternalName(),
                 field.fieldName().stringValue(),
                 field.fieldType().stringValue());
     }
 
-    static Member of(Method method) {
-        return new Member(
+    static Symbol of(Method method) {
+        return new Symbol(
                 method.getDeclaringClass().getName().replace('.', '/'),
                 method.getName(),
                 MethodType.methodType(method.getReturnType(), method.getParameterTypes())
@@ -43,13 +43,13 @@ record Member(String owner, String name, String descriptor) {
     }
 
     /** Reads what {@link #toString} wrote for a method. */
-    static Member parse(String text) {
+    static Symbol parse(String text) {
         int dot = text.indexOf('.');
         int open = text.indexOf('(');
         if (dot <= 0 || open <= dot) {
             throw new KnotworkException("'" + text + "' does not name a method, as com/acme/Model.value(I)D would");
         }
-        return new Member(text.substring(0, dot), text.substring(dot + 1, open), text.substring(open));
+        return new Symbol(text.substring(0, dot), text.substring(dot + 1, open), text.substring(open));
     }
 
     /** What a method has in common with those that override it. */
@@ -67,7 +67,7 @@ record Member(String owner, String name, String descriptor) {
         return descriptor.startsWith("(")
                 ? type().parameterList().stream()
                         .map(ClassDesc::displayName)
-                        .map(Member::simple)
+                        .map(Symbol::simple)
                         .collect(joining(", ", label + "(", ")"))
                 : label;
     }

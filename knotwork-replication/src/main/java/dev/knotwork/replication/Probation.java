@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A new cluster is the same case. All members are blank and all answer, so the floor is the empty log.
  */
-final class Admission {
-    private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
+final class Probation {
+    private static final Logger LOG = LoggerFactory.getLogger(Probation.class);
     private static final long WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(Settings.ELECTION_MAX_MILLIS);
     private static final long COMPLAINT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -34,7 +34,7 @@ final class Admission {
     private volatile @Nullable TermIndex floor;
     private volatile boolean caughtUp;
 
-    Admission(MemberFolder folder) {
+    Probation(MemberFolder folder) {
         this.folder = folder;
     }
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * another helper starts whenever all are inside the lambda. So lambdas that only name a call need a few threads for
  * millions of items, and lambdas that wait get a thread each. With no helper, the caller runs the lambdas.
  */
-final class Branches {
+final class MainBranches {
     private record Returned(@Nullable Object value) {}
 
     private record Threw(Throwable thrown) {}
@@ -40,7 +40,7 @@ final class Branches {
     private volatile int awaited = -1;
     private volatile @Nullable Thread taker;
 
-    Branches(
+    MainBranches(
             MainDispatcher dispatcher,
             @Nullable Object[] items,
             Function<@Nullable Object, ?> function,

@@ -11,10 +11,10 @@ import java.util.List;
 import java.util.Map;
 
 /** The stored form of a job's calls: a table of the routines that they use, and then each call's row and arguments. */
-final class Calls {
+final class PackedTasks {
     private record Target(Key bundle, String routine) {}
 
-    private Calls() {}
+    private PackedTasks() {}
 
     static byte[] encode(List<Task> tasks) {
         Map<Target, Integer> targets = new LinkedHashMap<>();

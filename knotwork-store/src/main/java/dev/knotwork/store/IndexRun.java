@@ -10,7 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
 /** An older part of the index, in a file that never changes: {@link Blocks} sorted by hash, then a {@link Summary}. */
-record Run(Info info, Path file, FileChannel channel, Summary summary) implements Closeable {
+record IndexRun(Info info, Path file, FileChannel channel, Summary summary) implements Closeable {
     /** @param oldest the least log position in it */
     record Info(long id, int partition, long count, long oldest) {
         long fileBytes() {
@@ -18,11 +18,11 @@ record Run(Info info, Path file, FileChannel channel, Summary summary) implement
         }
     }
 
-    static Run open(Path file, Info info) throws IOException {
+    static IndexRun open(Path file, Info info) throws IOException {
         // Nothing writes to it, but a private mapping asks for the right.
         FileChannel channel = Disk.openExisting(file, info.fileBytes(), READ, WRITE);
         try {
-            return new Run(info, file, channel, Summary.read(file, channel, info));
+            return new IndexRun(info, file, channel, Summary.read(file, channel, info));
         } catch (IOException e) {
             channel.close();
             throw e;

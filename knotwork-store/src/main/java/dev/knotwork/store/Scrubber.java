@@ -7,12 +7,12 @@ import java.time.Duration;
 import java.util.List;
 
 /** One pass over every stored byte, at a limited rate, to find damage before anybody needs what it hit. */
-final class Verifier {
+final class Scrubber {
     private final long bytesPerSecond;
     private final long startNanos = System.nanoTime();
     private long bytes;
 
-    Verifier(long bytesPerSecond) {
+    Scrubber(long bytesPerSecond) {
         if (bytesPerSecond <= 0) {
             throw new IllegalArgumentException("The rate must be positive, not " + bytesPerSecond);
         }
@@ -28,9 +28,9 @@ final class Verifier {
     }
 
     void verify(Index index, Guard guard) throws IOException {
-        for (Run run : runs(index, guard)) {
+        for (IndexRun run : runs(index, guard)) {
             // A second opening checks the filter on disk, and outlives a merge.
-            try (Run own = Run.open(run.file(), run.info())) {
+            try (IndexRun own = IndexRun.open(run.file(), run.info())) {
                 ByteBuffer blocks = Blocks.buffer();
                 for (long next = 0; own.entriesIn(next) > 0; next += blocks.limit() / Blocks.BYTES) {
                     pace(own.read(next, blocks).limit());
@@ -44,7 +44,7 @@ final class Verifier {
         }
     }
 
-    private static List<Run> runs(Index index, Guard guard) throws IOException {
+    private static List<IndexRun> runs(Index index, Guard guard) throws IOException {
         guard.beginRead();
         try {
             return index.runs();

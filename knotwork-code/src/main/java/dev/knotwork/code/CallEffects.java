@@ -12,7 +12,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the effects of one method's calls to its own. */
-final class Calls {
+final class CallEffects {
     /** Stands for the arguments that a lambda is given later. */
     private static final Origin.Part LATER = new Origin.Part(new Origin.Parameter(-1), null);
 
@@ -21,11 +21,11 @@ final class Calls {
 
     private final Summaries summaries;
     private final Classes classes;
-    private final Member caller;
+    private final Symbol caller;
     private final Effects effects;
     private boolean changedLater;
 
-    Calls(Summaries summaries, Classes classes, Member caller, Effects effects) {
+    CallEffects(Summaries summaries, Classes classes, Symbol caller, Effects effects) {
         this.summaries = summaries;
         this.classes = classes;
         this.caller = caller;
@@ -42,7 +42,7 @@ final class Calls {
     }
 
     /** Something in this object changes: a field is assigned, or what is in it changes, if the field is known. */
-    void change(Set<Origin> object, @Nullable Member field, boolean assigned, @Nullable Member filler) {
+    void change(Set<Origin> object, @Nullable Symbol field, boolean assigned, @Nullable Symbol filler) {
         for (Origin origin : object) {
             Origin.Part target = null;
             if (origin instanceof Origin.Part part) {
@@ -67,14 +67,14 @@ final class Calls {
     }
 
     /** Whether a change in this field, made somewhere under a holder, is made in the state that it keeps. */
-    private boolean isWithin(Member field, @Nullable Member kept) {
+    private boolean isWithin(Symbol field, @Nullable Symbol kept) {
         return kept != null
                 && Classes.namedIn(kept.descriptor()).stream()
                         .anyMatch(type -> classes.ancestors(type).contains(field.owner()));
     }
 
     /** The origins of what is in a field of an object. */
-    static Set<Origin> follow(Set<Origin> object, @Nullable Member field) {
+    static Set<Origin> follow(Set<Origin> object, @Nullable Symbol field) {
         Set<Origin> value = new LinkedHashSet<>();
         for (Origin origin : object) {
             if (field == null) {
@@ -88,7 +88,7 @@ final class Calls {
         return value;
     }
 
-    static Set<Origin> holding(List<Set<Origin>> values, @Nullable Member in) {
+    static Set<Origin> holding(List<Set<Origin>> values, @Nullable Symbol in) {
         Set<Origin> holders = new LinkedHashSet<>();
         for (Set<Origin> value : values) {
             for (Origin origin : value) {
@@ -124,9 +124,9 @@ final class Calls {
     }
 
     /** Returns the origins of the result. */
-    Set<Origin> call(Member method, Opcode opcode, List<Set<Origin>> arguments, boolean discarded) {
+    Set<Origin> call(Symbol method, Opcode opcode, List<Set<Origin>> arguments, boolean discarded) {
         MethodModel declared = classes.isBundled(method.owner()) ? classes.resolve(method) : null;
-        Member target = declared == null ? method : Member.of(declared);
+        Symbol target = declared == null ? method : Symbol.of(declared);
         if (!classes.isBundled(target.owner())) {
             return callJdk(target, opcode == Opcode.INVOKESTATIC, arguments, discarded);
         }
@@ -145,9 +145,9 @@ final class Calls {
                 }
             }
             for (Origin returned : callee.returned) {
-                if (returned instanceof Origin.Part(Origin.Parameter(int index), Member via)) {
+                if (returned instanceof Origin.Part(Origin.Parameter(int index), Symbol via)) {
                     result.addAll(follow(argument(arguments, index), via));
-                } else if (returned instanceof Origin.Holder(Origin.Parameter(int index), Member in)) {
+                } else if (returned instanceof Origin.Holder(Origin.Parameter(int index), Symbol in)) {
                     result.addAll(holding(List.of(argument(arguments, index)), in));
                 } else {
                     result.add(returned);
@@ -161,7 +161,7 @@ final class Calls {
         return index >= 0 && index < arguments.size() ? arguments.get(index) : Set.of();
     }
 
-    private Set<Origin> callJdk(Member method, boolean isStatic, List<Set<Origin>> arguments, boolean discarded) {
+    private Set<Origin> callJdk(Symbol method, boolean isStatic, List<Set<Origin>> arguments, boolean discarded) {
         int changed = JdkCalls.changed(method, isStatic);
         for (int i = 0; i < arguments.size(); i++) {
             if (i != changed || !discarded || !JdkCalls.isBlind(method)) {

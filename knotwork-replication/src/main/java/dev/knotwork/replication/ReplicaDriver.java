@@ -23,7 +23,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.function.CheckedRunnable;
 
 /** Drives a {@link Replica} from Ratis's log, takes its checkpoints, and trims the log behind them. */
-final class Machine extends BaseStateMachine {
+final class ReplicaDriver extends BaseStateMachine {
     private static final CompletableFuture<Message> APPLIED = CompletableFuture.completedFuture(Message.EMPTY);
     private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
     private static final long STALE_NANOS = TimeUnit.SECONDS.toNanos(20);
@@ -55,7 +55,7 @@ final class Machine extends BaseStateMachine {
     /** Guarded by the division's monitor, under which Ratis changes roles. */
     private boolean leading;
 
-    Machine(MemberContext context, Replica replica) throws IOException {
+    ReplicaDriver(MemberContext context, Replica replica) throws IOException {
         this.context = context;
         this.replica = replica;
         folder = context.folder();

@@ -8,15 +8,15 @@ import java.util.List;
 import java.util.Set;
 
 /** The origins of a method's locals and stack at one instruction. A long or a double takes two places. */
-final class Frame {
+final class OriginFrame {
     private final List<Set<Origin>> slots;
 
-    Frame(int locals) {
+    OriginFrame(int locals) {
         slots = new ArrayList<>(Collections.nCopies(locals, Set.of()));
     }
 
     /** A copy of the first places of another. */
-    Frame(Frame other, int size) {
+    OriginFrame(OriginFrame other, int size) {
         slots = new ArrayList<>(other.slots.subList(0, size));
     }
 
@@ -65,7 +65,7 @@ final class Frame {
     }
 
     /** Adds the origins that another path brings here, and returns whether any is new. */
-    boolean absorb(Frame other) {
+    boolean absorb(OriginFrame other) {
         boolean grew = false;
         for (int i = 0; i < Math.min(size(), other.size()); i++) {
             if (!slots.get(i).containsAll(other.slots.get(i))) {

@@ -8,7 +8,7 @@ import java.util.concurrent.locks.ReentrantLock;
  * the allowance to fall, and no more than can be answered into memory. Once full it stays shut until an eighth has
  * been answered, so that calls leave in large jobs: each job costs a Raft entry.
  */
-final class Window {
+final class SendWindow {
     private static final int MOST_CALLS = 65_536;
 
     /** The most memory for calls in flight, and again for answers that wait for an earlier one. */
