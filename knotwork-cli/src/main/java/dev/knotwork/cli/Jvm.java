@@ -48,7 +48,7 @@ public final class Jvm {
                 .collect(joining(File.pathSeparator));
     }
 
-    private static List<String> flagsIn(String file) {
+    static List<String> flagsIn(String file) {
         try (InputStream in = requireNonNull(Jvm.class.getResourceAsStream("/jvm/" + file + ".args"))) {
             return new String(in.readAllBytes(), UTF_8)
                     .lines()

@@ -2,6 +2,7 @@ package dev.knotwork.cli;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.List;
 
 /** How the nodes of a local cluster share one machine. */
@@ -53,18 +54,21 @@ record Machine(int cores, long megabytes) {
         return Math.min(cores, Math.max(2, role == Role.WORKER ? slots : cores / 4));
     }
 
-    /**
-     * On a few cores, optimizing code that ran only while the nodes met would take half of the machine. So there a
-     * method must be ten times hotter than usual to earn it.
-     */
-    List<String> compilerFlags() {
-        return cores > FEW_CORES
-                ? List.of()
-                : List.of(
-                        "-XX:Tier4InvocationThreshold=50000",
-                        "-XX:Tier4MinInvocationThreshold=6000",
-                        "-XX:Tier4CompileThreshold=150000",
-                        "-XX:Tier4BackEdgeThreshold=400000");
+    /** On a few cores each message wakes several cold processes, and takes their time from the workers. */
+    int batching() {
+        return cores <= FEW_CORES ? 4 : 1;
+    }
+
+    /** On a few cores, the nodes' compilers would otherwise take much of the machine for the first minute. */
+    List<String> flags(Role role) {
+        if (cores > FEW_CORES) {
+            return List.of();
+        }
+        List<String> flags = new ArrayList<>(Jvm.flagsIn("few-cores"));
+        if (role != Role.WORKER) {
+            flags.addAll(Jvm.flagsIn("few-cores-server"));
+        }
+        return flags;
     }
 
     private int share(int percent, int nodes, int most) {

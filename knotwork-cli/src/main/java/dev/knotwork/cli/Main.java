@@ -1,11 +1,14 @@
 package dev.knotwork.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.knotwork.KnotworkException;
 import dev.knotwork.protocol.Address;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
@@ -25,8 +28,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
         version = "knotwork 0.1.0",
         sortOptions = false,
         sortSynopsis = false,
-        synopsisSubcommandLabel = "COMMAND",
-        subcommands = {
+        synopsisSubcommandLabel = "COMMAND")
+public final class Main {
+    private static final List<Class<?>> COMMANDS = List.of(
             StressCommand.class,
             RunCommand.class,
             CallCommand.class,
@@ -43,19 +47,31 @@ import picocli.CommandLine.UnmatchedArgumentException;
             CoordinatorCommand.class,
             HubCommand.class,
             WorkerCommand.class,
-            CredentialsCommand.class,
-            HelpCommand.class,
-        })
-public final class Main {
+            CredentialsCommand.class);
+
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(commandLine().execute(arguments));
+        // Reading every command's options would be a good part of the time that a node takes to start.
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(command -> arguments.length > 0 && arguments[0].equals(nameOf(command)))
+                .toList();
+        System.exit((named.isEmpty() ? commandLine() : commandLine(named)).execute(arguments));
     }
 
     /** The whole command, ready to execute. */
     public static CommandLine commandLine() {
-        return new CommandLine(new Main())
+        return commandLine(COMMANDS);
+    }
+
+    private static String nameOf(Class<?> command) {
+        return requireNonNull(command.getAnnotation(Command.class)).name();
+    }
+
+    private static CommandLine commandLine(List<Class<?>> commands) {
+        CommandLine root = new CommandLine(new Main());
+        commands.forEach(root::addSubcommand);
+        return root.addSubcommand(HelpCommand.class)
                 .registerConverter(Address.class, Main::address)
                 // An argument that starts with @ belongs to the user's program.
                 .setExpandAtFiles(false)

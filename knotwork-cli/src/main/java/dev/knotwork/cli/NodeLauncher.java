@@ -79,7 +79,7 @@ final class NodeLauncher {
         Role role = node.role();
         int share = machine.heap(role, cluster.count(role), cluster.slots());
         int heap = role == Role.WORKER ? requireNonNullElse(cluster.workerHeap(), share) : share;
-        List<String> flags = new ArrayList<>(machine.compilerFlags());
+        List<String> flags = new ArrayList<>(machine.flags(role));
         flags.add(node.mark());
         flags.add("-Xmx" + heap + "m");
         flags.add("-XX:ActiveProcessorCount=" + machine.cores(role, cluster.slots()));
@@ -94,7 +94,11 @@ final class NodeLauncher {
                     case COORDINATOR ->
                         List.of("--listen=" + node.address(), "--dir=" + node.dir(), "--shards=" + cluster.shards());
                     case HUB -> List.of("--listen=" + node.address());
-                    case WORKER -> List.of("--slots=" + cluster.slots(), "--drain=" + TO_DRAIN.toSeconds() + "s");
+                    case WORKER ->
+                        List.of(
+                                "--slots=" + cluster.slots(),
+                                "--batching=" + machine.batching(),
+                                "--drain=" + TO_DRAIN.toSeconds() + "s");
                 });
         if (temporary) {
             arguments.add("--exit-with-parent");

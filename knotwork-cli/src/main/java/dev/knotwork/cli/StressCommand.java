@@ -40,8 +40,8 @@ public final class StressCommand implements Callable<Integer> {
     /** The CPU that a run of the default size takes on each slot. */
     private static final double DEFAULT_SECONDS = 12;
 
-    /** The CPU that new nodes spend on compiling, which on a few cores leaves little for the run. */
-    private static final double COLD_SECONDS = 15;
+    /** The CPU that new nodes spend on compiling, which on a few cores is much of the run. */
+    private static final double COLD_SECONDS = 6;
 
     @Spec
     private CommandSpec spec;

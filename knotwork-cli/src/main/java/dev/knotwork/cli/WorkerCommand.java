@@ -30,6 +30,12 @@ final class WorkerCommand extends NodeCommand {
     int slots = Runtime.getRuntime().availableProcessors();
 
     @Option(
+            names = "--batching",
+            paramLabel = "N",
+            description = "Claims N times as much work ahead, and sends fewer, larger messages. Default: 1.")
+    int batching = 1;
+
+    @Option(
             names = "--drain",
             paramLabel = "TIME",
             converter = Span.class,
@@ -39,10 +45,11 @@ final class WorkerCommand extends NodeCommand {
     @Override
     void start(Credentials credentials) throws IOException {
         ClusterShape.requireRange("--slots", slots, 1, ClusterShape.MAX_SLOTS);
+        ClusterShape.requireRange("--batching", batching, 1, 8);
         List<Address> addresses = cluster.required();
         String host = Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
         String name = nameOr(host + "-" + ProcessHandle.current().pid());
-        WorkerConfig config = new WorkerConfig(name, addresses, slots, ownCommand(name, addresses));
+        WorkerConfig config = new WorkerConfig(name, addresses, slots, batching, ownCommand(name, addresses));
         CompletableFuture<Worker> worker = new CompletableFuture<>();
         SocketLoop loop = keep(SocketLoop.start(
                 "worker",

@@ -75,7 +75,8 @@ final class ScriptedWorker implements Engine, Callee, Quarantine {
         slots = new Slots(node, world.shape.slots(), this::wake);
         Hello hello = new Hello(Hello.Role.WORKER, node.name, Hello.HUB);
         scheduler = node.start(
-                Hello.HUB, made -> new Scheduler(made, new Uplink(made, hello, world.seeds(), incarnation), _ -> this));
+                Hello.HUB,
+                made -> new Scheduler(made, new Uplink(made, hello, world.seeds(), incarnation), 1, _ -> this));
         loop = Objects.requireNonNull(node.loops.get(Hello.HUB));
         world.workers.put(node, this);
     }

@@ -28,7 +28,7 @@ public final class Worker implements Endpoint {
         Hello hello = new Hello(Hello.Role.WORKER, config.name(), Hello.HUB);
         Uplink uplink = new Uplink(
                 loop, hello, config.cluster(), ThreadLocalRandom.current().nextLong());
-        scheduler = new Scheduler(loop, uplink, made -> new SlotEngine(loop, uplink, made, config));
+        scheduler = new Scheduler(loop, uplink, config.batching(), made -> new SlotEngine(loop, uplink, made, config));
         Printing.capture();
     }
 

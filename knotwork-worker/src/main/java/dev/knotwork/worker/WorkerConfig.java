@@ -6,6 +6,7 @@ import java.util.List;
 /**
  * @param cluster any of the cluster's coordinators or hubs
  * @param slots how many calls run user code at once
+ * @param batching multiplies the work that it claims ahead, and so how long its messages wait for company
  * @param ownCommand starts another worker like this one
  */
-public record WorkerConfig(String name, List<Address> cluster, int slots, List<String> ownCommand) {}
+public record WorkerConfig(String name, List<Address> cluster, int slots, int batching, List<String> ownCommand) {}

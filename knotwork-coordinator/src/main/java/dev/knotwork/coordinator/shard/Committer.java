@@ -25,7 +25,10 @@ final class Committer {
     /** An entry is closed at this size, which leaves room for the value that crosses it. */
     private static final int FULL_BYTES = Group.MAX_ENTRY_BYTES / 2;
 
-    private static final long MAX_LINGER_NANOS = 80_000_000;
+    private static final long MAX_LINGER_NANOS = 320_000_000;
+
+    /** The most that a slow group adds to the wait, whatever the workers can afford. */
+    private static final long SLOW_LINGER_NANOS = 80_000_000;
 
     /** What a result adds to an entry beside its value, at most. */
     private static final int HEAD_BYTES = 25;
@@ -67,8 +70,8 @@ final class Committer {
      * work, so the wait is stretched to keep Raft's share of the CPU small, however slow the coordinators are.
      */
     void hurry(long patience) {
-        this.patience = Math.min(
-                this.patience, patience == 0 ? 0 : Math.max(2 * Patience.ofWorkers(patience), 2 * appendNanos));
+        long slow = Math.min(2 * appendNanos, SLOW_LINGER_NANOS);
+        this.patience = Math.min(this.patience, patience == 0 ? 0 : Math.max(2 * Patience.ofWorkers(patience), slow));
     }
 
     /** The size of all that is not yet applied. */
@@ -110,7 +113,7 @@ final class Committer {
         long losses = results.losses();
         appends.append(batch.finish(calendar.millis()), () -> {
             sentBytes -= bytes;
-            appendNanos += (Math.min(now - sentAt, MAX_LINGER_NANOS) - appendNanos) / 8;
+            appendNanos += (Math.min(now - sentAt, SLOW_LINGER_NANOS) - appendNanos) / 8;
             // Nearly always no value lost, and then these are the stored ones without reading them back.
             boolean allWon = results.losses() == losses;
             commits.stream()

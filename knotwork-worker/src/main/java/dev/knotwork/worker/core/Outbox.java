@@ -26,7 +26,11 @@ final class Outbox {
     /** The patience of the last message, which is what the hub believes this worker can afford. */
     long lastPatience;
 
-    Outbox(Uplink uplink) {
+    /** How many times the usual work a frame should carry. It is more than 1 where frames are dear. */
+    final int batching;
+
+    Outbox(Uplink uplink, int batching) {
+        this.batching = batching;
         this.uplink = uplink;
     }
 

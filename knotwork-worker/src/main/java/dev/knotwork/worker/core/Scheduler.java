@@ -39,10 +39,10 @@ public final class Scheduler implements Endpoint {
     /** Whether {@link Outbox#now} has been read in this turn. */
     private boolean inTurn;
 
-    public Scheduler(Loop loop, Uplink uplink, Function<Scheduler, Engine> engine) {
+    public Scheduler(Loop loop, Uplink uplink, int batching, Function<Scheduler, Engine> engine) {
         this.loop = loop;
         this.uplink = uplink;
-        outbox = new Outbox(uplink);
+        outbox = new Outbox(uplink, batching);
         this.engine = engine.apply(this);
         calls = new Calls(outbox, this.engine.quarantine());
         stalls = new Stalls(calls, outbox);

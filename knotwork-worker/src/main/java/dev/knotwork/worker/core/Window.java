@@ -93,9 +93,9 @@ final class Window {
             calls /= 2;
         }
         double step = Math.max(100, nanos / steps);
-        double ample = slots * Math.min(AMPLE_NANOS / step, AMPLE_STEPS);
+        double ample = outbox.batching * slots * Math.min(AMPLE_NANOS / step, AMPLE_STEPS);
         double hidden = 2.0 * slots * outbox.roundTrip / step;
-        long most = Math.min((long) MOST_STEPS * slots, (long) FIRST_STEPS * slots + 2 * proven);
+        long most = Math.min((long) MOST_STEPS * outbox.batching * slots, (long) FIRST_STEPS * slots + 2 * proven);
         size = slots + (int) Math.min(Math.max(ample, hidden), (double) most);
         keep = (int) Math.min(4.0 * slots * outbox.bestRoundTrip / step, size);
         double inHand = idle ? 0 : plenty ? ample : Math.min(ample, load.ready());
