@@ -1,5 +1,7 @@
 package dev.knotwork.cli;
 
+import dev.knotwork.cli.text.FunctionTable;
+import dev.knotwork.cli.text.ProgressBar;
 import dev.knotwork.client.Session;
 import dev.knotwork.protocol.RunSummary;
 import dev.knotwork.protocol.Status;

@@ -1,6 +1,10 @@
 package dev.knotwork.cli;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.cli.program.Invocation;
+import dev.knotwork.cli.program.JarRun;
+import dev.knotwork.cli.program.MainThread;
+import dev.knotwork.cli.program.ValueJson;
 import dev.knotwork.client.Session;
 import dev.knotwork.code.Bundle;
 import dev.knotwork.code.Routine;

@@ -1,6 +1,7 @@
 package dev.knotwork.cli;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.cli.text.Units;
 import dev.knotwork.client.Session;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;

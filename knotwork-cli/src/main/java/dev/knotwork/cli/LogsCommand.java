@@ -1,5 +1,6 @@
 package dev.knotwork.cli;
 
+import dev.knotwork.cli.text.Table;
 import dev.knotwork.client.Session;
 import java.io.PrintWriter;
 import picocli.CommandLine.Command;

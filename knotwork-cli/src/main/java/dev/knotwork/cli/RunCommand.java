@@ -1,6 +1,10 @@
 package dev.knotwork.cli;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.cli.program.JarRun;
+import dev.knotwork.cli.program.MainThread;
+import dev.knotwork.cli.program.Verifier;
+import dev.knotwork.cli.text.FunctionTable;
 import dev.knotwork.client.Session;
 import dev.knotwork.code.Bundle;
 import java.io.IOException;
@@ -109,7 +113,7 @@ public final class RunCommand implements Callable<Integer> {
             Exit end = exit.join();
             if (main.silence()) {
                 if (!quiet && session.answered() > 0) {
-                    summarize(run, err);
+                    summarize(run, session, err);
                 }
                 if (session.hasUnanswered()) {
                     abandon(session, err);
@@ -135,9 +139,9 @@ public final class RunCommand implements Callable<Integer> {
         }
     }
 
-    private static void summarize(JarRun run, PrintWriter err) {
+    private static void summarize(JarRun run, Session session, PrintWriter err) {
         try {
-            FunctionTable.print(run.dispatcher().summary(), err);
+            FunctionTable.print(run.dispatcher().withRepeats(Replies.summary(session, session.id())), err);
         } catch (KnotworkException e) {
             err.println("knotwork: There is no table of functions. " + e.getMessage());
         }

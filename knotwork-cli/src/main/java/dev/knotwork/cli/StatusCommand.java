@@ -1,5 +1,7 @@
 package dev.knotwork.cli;
 
+import dev.knotwork.cli.text.Table;
+import dev.knotwork.cli.text.Units;
 import dev.knotwork.client.Session;
 import dev.knotwork.protocol.Status;
 import java.io.PrintWriter;

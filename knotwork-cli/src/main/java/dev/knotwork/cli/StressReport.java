@@ -2,6 +2,8 @@ package dev.knotwork.cli;
 
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
+import dev.knotwork.cli.text.Table;
+import dev.knotwork.cli.text.Units;
 import dev.knotwork.protocol.RunSummary;
 import java.io.PrintWriter;
 import java.util.List;

@@ -1,6 +1,7 @@
 package dev.knotwork.cli;
 
 import dev.knotwork.Cluster;
+import dev.knotwork.cli.text.ProgressBar;
 import dev.knotwork.stress.Evaluation;
 import dev.knotwork.stress.Model;
 import dev.knotwork.stress.Request;

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.knotwork.Knot;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.Ref;
+import dev.knotwork.cli.program.Invocation;
+import dev.knotwork.cli.program.ValueJson;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.ZonedDateTime;

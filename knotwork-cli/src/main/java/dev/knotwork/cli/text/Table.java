@@ -1,4 +1,4 @@
-package dev.knotwork.cli;
+package dev.knotwork.cli.text;
 
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -7,28 +7,28 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /** Text in aligned columns. */
-final class Table {
+public final class Table {
     private static final Pattern CONTROLS = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
 
     private final List<String> titles;
     private final List<List<String>> rows = new ArrayList<>();
 
     /** A title that starts with {@code >} aligns its column to the right. */
-    Table(String... titles) {
+    public Table(String... titles) {
         this.titles = List.of(titles);
         rows.add(this.titles.stream().map(title -> title.replace(">", "")).toList());
     }
 
-    void add(Object... cells) {
+    public void add(Object... cells) {
         rows.add(Arrays.stream(cells).map(cell -> printable(cell.toString())).toList());
     }
 
     /** One user's text must not be able to steer another's terminal. */
-    static String printable(String text) {
+    public static String printable(String text) {
         return CONTROLS.matcher(text).replaceAll("?");
     }
 
-    void print(PrintWriter out) {
+    public void print(PrintWriter out) {
         int[] widths = new int[titles.size()];
         for (List<String> row : rows) {
             Arrays.setAll(

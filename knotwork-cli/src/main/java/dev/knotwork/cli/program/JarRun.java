@@ -1,4 +1,4 @@
-package dev.knotwork.cli;
+package dev.knotwork.cli.program;
 
 import dev.knotwork.client.Session;
 import dev.knotwork.code.Bundle;
@@ -8,14 +8,14 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A user's jar, loaded in this process, whose {@code @Knot} calls make up one run. */
-final class JarRun {
+public final class JarRun {
     private final Bundle bundle;
     private final Session session;
     private final MainDispatcher dispatcher;
     private final Program program;
     private volatile boolean published;
 
-    JarRun(
+    public JarRun(
             Bundle bundle,
             Session session,
             boolean patient,
@@ -27,15 +27,15 @@ final class JarRun {
         this.program = Program.load(bundle, session.chunks(), dispatcher);
     }
 
-    static String nameOf(Path jar) {
+    public static String nameOf(Path jar) {
         return String.valueOf(jar.getFileName());
     }
 
-    Program program() {
+    public Program program() {
         return program;
     }
 
-    MainDispatcher dispatcher() {
+    public MainDispatcher dispatcher() {
         return dispatcher;
     }
 

@@ -1,20 +1,20 @@
-package dev.knotwork.cli;
+package dev.knotwork.cli.text;
 
 import java.util.Locale;
 
 /** Quantities as short text. */
-final class Units {
+public final class Units {
     private Units() {}
 
-    static String count(long count) {
+    public static String count(long count) {
         return String.format(Locale.ROOT, "%,d", count);
     }
 
-    static String percent(double share) {
+    public static String percent(double share) {
         return String.format(Locale.ROOT, "%.1f%%", 100 * share);
     }
 
-    static String time(double seconds) {
+    public static String time(double seconds) {
         if (seconds >= 120) {
             return seconds >= 7200 ? scaled(seconds / 3600, "h") : scaled(seconds / 60, "min");
         }
@@ -24,7 +24,7 @@ final class Units {
         return scaled(seconds * 1e6, "us");
     }
 
-    static String bytes(long bytes) {
+    public static String bytes(long bytes) {
         if (bytes >= 1_000_000) {
             return bytes >= 1_000_000_000 ? scaled(bytes / 1e9, "GB") : scaled(bytes / 1e6, "MB");
         }

@@ -1,4 +1,4 @@
-package dev.knotwork.cli;
+package dev.knotwork.cli.program;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -43,7 +43,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A function's values as JSON. Reading is strict, because a guess would give the answer to another question. */
-final class ValueJson {
+public final class ValueJson {
     private static final ObjectMapper MAPPER = JsonMapper.builder()
             .addModules(new Jdk8Module(), new JavaTimeModule(), knotworkTypes())
             .annotationIntrospector(new SealedTypes())
@@ -79,7 +79,7 @@ final class ValueJson {
         return MAPPER.readValue(json, MAPPER.constructType(type));
     }
 
-    static String write(@Nullable Object value, Type type) throws JsonProcessingException {
+    public static String write(@Nullable Object value, Type type) throws JsonProcessingException {
         return MAPPER.writerFor(MAPPER.constructType(type)).writeValueAsString(value);
     }
 

@@ -1,10 +1,10 @@
-package dev.knotwork.cli;
+package dev.knotwork.cli.text;
 
 import dev.knotwork.protocol.RunSummary;
 import java.io.PrintWriter;
 
 /** What each function did in a run. */
-final class FunctionTable {
+public final class FunctionTable {
     /** About what the cluster spends to claim, commit and copy one result. */
     private static final long SAVING_NANOS = 10_000;
 
@@ -13,7 +13,7 @@ final class FunctionTable {
 
     private FunctionTable() {}
 
-    static void print(RunSummary summary, PrintWriter out) {
+    public static void print(RunSummary summary, PrintWriter out) {
         if (summary.functions().isEmpty()) {
             return;
         }

@@ -1,5 +1,6 @@
-package dev.knotwork.cli;
+package dev.knotwork.cli.program;
 
+import dev.knotwork.cli.text.Table;
 import dev.knotwork.client.Call;
 import dev.knotwork.code.Routine;
 import dev.knotwork.values.Outcomes;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * cluster's answer. The calls that a body makes are answered by the cluster and sampled in turn. So a check costs one
  * body however large the tree beneath it, and a difference is blamed on the function that causes it.
  */
-final class Verifier {
+public final class Verifier {
     /** A function's call number {@code n} is checked with chance {@code FIRST / n}: about 100 in a million. */
     private static final int FIRST = 8;
 
@@ -89,7 +90,7 @@ final class Verifier {
     }
 
     /** Says what was found, and returns whether every function passed. */
-    boolean report(PrintWriter err) {
+    public boolean report(PrintWriter err) {
         impure.forEach((function, evidence) ->
                 err.println("knotwork: " + Table.printable(function + " is impure: " + evidence + ".")));
         err.println("knotwork: Verified " + checked + " calls of " + seen.size() + " functions. "

@@ -1,4 +1,4 @@
-package dev.knotwork.cli;
+package dev.knotwork.cli.program;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;

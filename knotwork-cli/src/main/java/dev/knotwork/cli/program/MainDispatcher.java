@@ -1,4 +1,4 @@
-package dev.knotwork.cli;
+package dev.knotwork.cli.program;
 
 import dev.knotwork.Fork;
 import dev.knotwork.client.Call;
@@ -18,7 +18,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the {@code @Knot} calls of a program that runs here into top-level calls on a cluster. */
-final class MainDispatcher implements Dispatcher {
+public final class MainDispatcher implements Dispatcher {
     /** How many lambdas of maps may be under way at once, and likewise of forks. Beyond it their callers run them. */
     private static final int MOST_THREADS = 16_384;
 
@@ -124,8 +124,9 @@ final class MainDispatcher implements Dispatcher {
         return one.asFork();
     }
 
-    RunSummary summary() {
-        return recent.addTo(Replies.summary(session, session.id()));
+    /** Adds the requests that were answered here, which the cluster never saw. */
+    public RunSummary withRepeats(RunSummary summary) {
+        return recent.addTo(summary);
     }
 
     private boolean mayUseThreads() {

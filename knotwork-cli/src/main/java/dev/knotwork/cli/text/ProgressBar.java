@@ -1,11 +1,11 @@
-package dev.knotwork.cli;
+package dev.knotwork.cli.text;
 
 import java.io.Console;
 import java.io.PrintStream;
 import java.util.Locale;
 
 /** Shows how far a run has come: one line redrawn on a terminal, and a line every few seconds in a log. */
-final class ProgressBar implements AutoCloseable {
+public final class ProgressBar implements AutoCloseable {
     private static final int WIDTH = 30;
     private static final long LOG_NANOS = 5_000_000_000L;
 
@@ -21,7 +21,7 @@ final class ProgressBar implements AutoCloseable {
         return console != null && console.isTerminal();
     }
 
-    synchronized void show(long done, long total, double perSecond) {
+    public synchronized void show(long done, long total, double perSecond) {
         if (closed) {
             return;
         }

@@ -1,4 +1,4 @@
-package dev.knotwork.cli;
+package dev.knotwork.cli.program;
 
 import dev.knotwork.Fork;
 import dev.knotwork.client.Blocking;
