@@ -12,7 +12,8 @@ import java.util.regex.Pattern;
 
 /**
  * The {@link Effects} of a bundle's methods. The authors' calls are all followed. A library's own calls are followed
- * only to static methods of the same class and where their names speak of settings, since its other writes are caches and pools that change no answer.
+ * only to static methods of the same class and where their names speak of settings, since its other
+ * writes are caches and pools that change no answer.
  */
 final class Summaries {
     private static final Pattern ABOUT_SETTINGS = Pattern.compile(

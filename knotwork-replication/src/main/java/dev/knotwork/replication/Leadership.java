@@ -44,7 +44,7 @@ final class Leadership {
         }
     }
 
-    /** Has a leader step down if it is cut off or stuck, and hand over once the preferred member has kept up for a while. */
+    /** Has a leader step down if it is cut off or stuck, and hand over to a preferred member that has kept up. */
     void review(RaftNode node) throws IOException {
         long now = System.nanoTime();
         long term = node.info().getCurrentTerm();

@@ -39,7 +39,7 @@ public interface Replica extends AutoCloseable {
     /** The first bytes of a file in the folder. They do not change while the file exists. */
     record Part(Path file, long length) {}
 
-    /** This member leads, and has applied all that earlier leaders committed. Called on any thread, and must not block. */
+    /** This member leads, and has applied all that earlier leaders committed. On any thread; it must not block. */
     void leading(long term);
 
     /** This member no longer leads. Called on any thread, and must not block. */

@@ -38,7 +38,8 @@ public final class Replication implements Closeable {
      *
      * @param advertised this coordinator's entry in {@code coordinators}
      * @param coordinators the same list, in the same order, on every coordinator
-     * @param groups by name, the same on every coordinator. Group n is led by coordinator n, counting round the list, whenever that one is fit.
+     * @param groups by name, the same on every coordinator. Group n is led by coordinator n, counting round the list,
+     *     whenever that one is fit.
      */
     public static Replication start(
             Address listen,

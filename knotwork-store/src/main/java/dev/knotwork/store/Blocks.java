@@ -2,7 +2,7 @@ package dev.knotwork.store;
 
 import java.nio.ByteBuffer;
 
-/** The layout of a {@link IndexRun}'s entries: pages of 341 times a hash (6) and a position (6), and then a checksum (4). */
+/** An {@link IndexRun}'s entries: pages of 341 times a hash (6) and a position (6), and then a checksum (4). */
 final class Blocks {
     static final int BYTES = 4096;
     static final int ENTRIES = 341;

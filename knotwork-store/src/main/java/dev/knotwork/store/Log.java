@@ -158,7 +158,7 @@ final class Log implements Closeable {
         return end;
     }
 
-    /** Drops all batches before this time. The segment that the cut falls in is rewritten, to free all of their disk. */
+    /** Drops all batches before this time. The segment that the cut falls in is rewritten, to free all their disk. */
     void forgetBefore(long time) throws IOException {
         long cut = firstSince(time);
         List<Segment> kept = new ArrayList<>();

@@ -2,7 +2,7 @@ package dev.knotwork.store;
 
 import java.util.Arrays;
 
-/** The log positions that a hash leads to: nearly always none or one. A position is a byte's offset in the whole log. */
+/** The log positions that a hash leads to: nearly always none or one. A position is a byte's offset in the log. */
 final class Positions {
     /** An index entry has 48 bits for a position. */
     static final long LIMIT = 1L << 48;

@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
-/** Makes a {@link IndexRun} from a known number of entries, given in order of hash. */
+/** Makes an {@link IndexRun} from a known number of entries, given in order of hash. */
 final class RunWriter implements Closeable {
     private final long id;
     private final Path file;

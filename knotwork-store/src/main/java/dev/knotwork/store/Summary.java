@@ -11,7 +11,7 @@ import java.nio.file.Path;
 import java.util.zip.CRC32C;
 
 /**
- * The part of a {@link IndexRun} that stays in memory, outside the heap: a Bloom filter, and then the first hash of each
+ * What of an {@link IndexRun} stays in memory, outside the heap: a Bloom filter, and then the first hash of each
  * block. A hash has one bit in each word of one cache line, so asking costs one cache miss.
  */
 final class Summary implements AutoCloseable {

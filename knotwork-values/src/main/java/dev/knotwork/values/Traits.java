@@ -25,7 +25,7 @@ final class Traits {
 
     private Traits() {}
 
-    /** {@code Stream.toList} and {@code List.of} share a class, and differ in how they answer {@code contains(null)}. */
+    /** {@code Stream.toList} and {@code List.of} share a class, and differ on {@code contains(null)}. */
     static Object allowsNulls(Object immutable) {
         List<?> list = (List<?>) immutable;
         if (list.getClass() != List.of().getClass()

@@ -19,7 +19,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** A status in Prometheus's text format. Nothing is kept between scrapes, so what leaves the cluster leaves here too. */
+/** A status in Prometheus's text format. Nothing is kept between scrapes, so what leaves the cluster leaves here. */
 final class Metrics {
     private static final String PREFIX = "knotwork_";
 
@@ -130,7 +130,7 @@ final class Metrics {
             return this;
         }
 
-        /** Two nodes may have been given one name. They are added up, since a repeated series would spoil the scrape. */
+        /** Two nodes may have one name. They are added up, since a repeated series would spoil the scrape. */
         private Map<Labels, Double> samples(ToDoubleFunction<T> value) {
             return items.stream().collect(Collectors.groupingBy(labels, Collectors.summingDouble(value)));
         }

@@ -4,7 +4,7 @@ import dev.knotwork.protocol.RunSummary;
 import dev.knotwork.protocol.Status;
 import java.util.List;
 
-/** The questions that are put to a cluster. Each may block, and throws {@code KnotworkException} if it has no answer. */
+/** The questions put to a cluster. Each may block, and throws {@code KnotworkException} if it has no answer. */
 public interface Source {
     Status status();
 
