@@ -54,9 +54,12 @@ record Machine(int cores, long megabytes) {
         return Math.min(cores, Math.max(2, role == Role.WORKER ? slots : cores / 4));
     }
 
-    /** On a few cores each message wakes several cold processes, and takes their time from the workers. */
-    int batching() {
-        return cores <= FEW_CORES ? 4 : 1;
+    /**
+     * On a few cores each message wakes several cold processes, and takes their time from the workers. But slots that
+     * share a core work off their claims slowly, so those must not claim more.
+     */
+    int batching(int allSlots) {
+        return cores <= FEW_CORES && allSlots <= cores ? 4 : 1;
     }
 
     /** On a few cores, the nodes' compilers would otherwise take much of the machine for the first minute. */

@@ -97,7 +97,7 @@ final class NodeLauncher {
                     case WORKER ->
                         List.of(
                                 "--slots=" + cluster.slots(),
-                                "--batching=" + machine.batching(),
+                                "--batching=" + machine.batching(cluster.count(Role.WORKER) * cluster.slots()),
                                 "--drain=" + TO_DRAIN.toSeconds() + "s");
                 });
         if (temporary) {
