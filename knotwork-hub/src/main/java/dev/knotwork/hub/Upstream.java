@@ -5,7 +5,7 @@ import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
-import dev.knotwork.protocol.relay.Dialer;
+import dev.knotwork.protocol.relay.CoordinatorDialer;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A hub's links to the members of one Raft group, and which of them it takes for the leader. */
 final class Upstream {
-    final Dialer dialer;
+    final CoordinatorDialer dialer;
 
     private final Loop loop;
     private final Runnable onNewLeader;
@@ -27,7 +27,7 @@ final class Upstream {
 
     Upstream(Loop loop, Hello hello, List<Address> coordinators, Runnable onNewLeader) {
         this.loop = loop;
-        this.dialer = new Dialer(loop, hello, coordinators);
+        this.dialer = new CoordinatorDialer(loop, hello, coordinators);
         this.onNewLeader = onNewLeader;
         this.lostAt = loop.now();
     }

@@ -10,7 +10,7 @@ import dev.knotwork.protocol.NodeMessage.Heat;
 import dev.knotwork.protocol.NodeMessage.Poll;
 import dev.knotwork.protocol.NodeMessage.ShardReport;
 import dev.knotwork.protocol.Status;
-import dev.knotwork.protocol.relay.Dialer;
+import dev.knotwork.protocol.relay.CoordinatorDialer;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,7 +28,7 @@ final class Coordinators implements Endpoint {
     private static final long POLL_NANOS = 1_000_000_000;
 
     private final List<Address> addresses;
-    private final List<Dialer> dialers;
+    private final List<CoordinatorDialer> dialers;
     private final Set<Link> links = new LinkedHashSet<>();
     private final Map<Link, ShardReport> reports = new LinkedHashMap<>();
     private final Map<Address, String> names = new HashMap<>();
@@ -37,7 +37,8 @@ final class Coordinators implements Endpoint {
     Coordinators(Loop loop, String name, List<Address> addresses, int shards) {
         this.addresses = addresses;
         this.dialers = IntStream.range(0, shards)
-                .mapToObj(shard -> new Dialer(loop, new Hello(Hello.Role.COORDINATOR, name, shard), List.of()))
+                .mapToObj(
+                        shard -> new CoordinatorDialer(loop, new Hello(Hello.Role.COORDINATOR, name, shard), List.of()))
                 .toList();
     }
 
@@ -79,7 +80,7 @@ final class Coordinators implements Endpoint {
             links.forEach(link -> link.send(new Poll(0), 0));
         }
         long next = nextPoll;
-        for (Dialer dialer : dialers) {
+        for (CoordinatorDialer dialer : dialers) {
             next = Math.min(next, dialer.tick(now));
         }
         return next;
@@ -122,7 +123,7 @@ final class Coordinators implements Endpoint {
         return reports.values().stream().flatMap(report -> report.hot().stream());
     }
 
-    private Dialer dialer(Link link) {
+    private CoordinatorDialer dialer(Link link) {
         return dialers.get(link.hello().service());
     }
 }

@@ -24,10 +24,10 @@ import org.jspecify.annotations.Nullable;
  * children never pass a last call back and forth.
  */
 public final class Market {
-    private static final Comparator<Trader> LATEST_SERVED = Comparator.comparingLong(trader -> -trader.served);
+    private static final Comparator<Position> LATEST_SERVED = Comparator.comparingLong(trader -> -trader.served);
 
     private final long run;
-    private final Map<Link, Trader> traders = new LinkedHashMap<>();
+    private final Map<Link, Position> traders = new LinkedHashMap<>();
     private final Map<Ticket, Dealt> tickets = new LinkedHashMap<>();
     private long turn;
 
@@ -65,12 +65,12 @@ public final class Market {
     }
 
     public void demand(Link from, Demand demand, long now) {
-        traders.computeIfAbsent(from, Trader::new).demand(demand, now);
+        traders.computeIfAbsent(from, Position::new).demand(demand, now);
     }
 
     /** Notes that a child sent up this many tasks, and returns whether they were asked for. */
     public boolean gave(Link from, int count) {
-        Trader trader = traders.get(from);
+        Position trader = traders.get(from);
         return trader != null && trader.gave(count);
     }
 
@@ -107,7 +107,7 @@ public final class Market {
 
     /** Deals each child what it wants, from a supply that is told which child and how many. */
     public void dealEach(BiFunction<Link, Integer, List<Task>> supply) {
-        for (Trader taker : select(trader -> trader.want)) {
+        for (Position taker : select(trader -> trader.want)) {
             List<Task> tasks = supply.apply(taker.link, taker.want);
             if (!tasks.isEmpty()) {
                 hand(taker, tasks);
@@ -149,9 +149,9 @@ public final class Market {
         if (missing <= 0 || totals.spare() == 0) {
             return;
         }
-        List<Trader> victims = select(Trader::spare);
+        List<Position> victims = select(Position::spare);
         victims.sort(Comparator.comparingInt(trader -> -trader.spare()));
-        for (Trader victim : victims) {
+        for (Position victim : victims) {
             int half = urgent > 0 ? Math.ceilDiv(victim.spare(), 2) : victim.spare() / 2;
             int count = (int) Math.min(Math.min(missing, half), Submit.MAX_TASKS);
             if (count == 0) {
@@ -166,7 +166,7 @@ public final class Market {
     /** Gives up on children that are slow to answer. Returns when to call it again. */
     public long tick(long now) {
         long next = Long.MAX_VALUE;
-        for (Trader trader : traders.values()) {
+        for (Position trader : traders.values()) {
             next = Math.min(next, trader.tick(now));
         }
         return next;
@@ -178,7 +178,7 @@ public final class Market {
         long idleNeed = 0;
         long spare = 0;
         long asked = 0;
-        for (Trader trader : traders.values()) {
+        for (Position trader : traders.values()) {
             want += trader.want;
             need += trader.need();
             idleNeed += trader.idle ? trader.want : 0;
@@ -192,11 +192,11 @@ public final class Market {
      * Gives each child a contiguous run, as even in length as their limits allow. When there are fewer tasks than
      * children, those served last get them, since they have the run's code loaded.
      */
-    private List<Task> spread(List<Task> tasks, ToIntFunction<Trader> limit) {
+    private List<Task> spread(List<Task> tasks, ToIntFunction<Position> limit) {
         if (tasks.isEmpty()) {
             return tasks;
         }
-        List<Trader> takers = select(limit);
+        List<Position> takers = select(limit);
         if (takers.size() > tasks.size()) {
             takers.sort(LATEST_SERVED);
             takers = takers.subList(0, tasks.size());
@@ -205,7 +205,7 @@ public final class Market {
         takers.sort(Comparator.comparingInt(limit));
         int next = 0;
         for (int i = 0; i < takers.size(); i++) {
-            Trader taker = takers.get(i);
+            Position taker = takers.get(i);
             int share = Math.min(limit.applyAsInt(taker), (tasks.size() - next) / (takers.size() - i));
             hand(taker, tasks.subList(next, next + share));
             next += share;
@@ -213,7 +213,7 @@ public final class Market {
         return tasks.subList(next, tasks.size());
     }
 
-    private void hand(Trader taker, List<Task> tasks) {
+    private void hand(Position taker, List<Task> tasks) {
         for (Task task : tasks) {
             if (task.ticket() != null) {
                 tickets.put(task.ticket(), new Dealt(task, taker.link));
@@ -223,9 +223,9 @@ public final class Market {
         taker.dealt(tasks.size(), ++turn);
     }
 
-    private List<Trader> select(ToIntFunction<Trader> amount) {
-        List<Trader> selected = new ArrayList<>();
-        for (Trader trader : traders.values()) {
+    private List<Position> select(ToIntFunction<Position> amount) {
+        List<Position> selected = new ArrayList<>();
+        for (Position trader : traders.values()) {
             if (amount.applyAsInt(trader) > 0) {
                 selected.add(trader);
             }

@@ -10,7 +10,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a link to one service on every coordinator. */
-public final class Dialer {
+public final class CoordinatorDialer {
     private static final long RETRY_NANOS = 250_000_000;
 
     private final Loop loop;
@@ -19,7 +19,7 @@ public final class Dialer {
     private List<Address> coordinators;
     private long nextRound;
 
-    public Dialer(Loop loop, Hello hello, List<Address> coordinators) {
+    public CoordinatorDialer(Loop loop, Hello hello, List<Address> coordinators) {
         this.loop = loop;
         this.hello = hello;
         this.coordinators = coordinators;

@@ -5,7 +5,7 @@ import dev.knotwork.protocol.WorkMessage.Demand;
 import dev.knotwork.protocol.WorkMessage.Give;
 
 /** One child's position in a {@link Market}: its last Demand, less what has been dealt to it or asked of it since. */
-final class Trader {
+final class Position {
     /** After this long, tasks that were asked for are sought elsewhere. */
     private static final long GIVE_NANOS = 100_000_000;
 
@@ -37,7 +37,7 @@ final class Trader {
         RESTING
     }
 
-    Trader(Link link) {
+    Position(Link link) {
         this.link = link;
     }
 
