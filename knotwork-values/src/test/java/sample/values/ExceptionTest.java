@@ -9,10 +9,12 @@ import dev.knotwork.Ref;
 import dev.knotwork.values.LostFields;
 import dev.knotwork.values.Outcomes;
 import java.io.IOException;
+import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
 import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.regex.Pattern;
@@ -38,7 +40,7 @@ class ExceptionTest {
     }
 
     private static final class Wordy extends RuntimeException {
-        private final StringBuilder words = new StringBuilder("many words");
+        private final StringJoiner words = new StringJoiner(" ").add("many words");
 
         @Override
         public String getMessage() {
@@ -46,7 +48,32 @@ class ExceptionTest {
         }
     }
 
+    /** Built as the exceptions of Commons Math are. */
+    private static final class Contextual extends RuntimeException {
+        private final Context context = new Context(this);
+
+        @Override
+        public String getMessage() {
+            return "bad " + context.arguments[0];
+        }
+    }
+
+    private static final class Context implements Serializable {
+        private final Throwable owner;
+        private final Object[] arguments = {-3.5};
+
+        Context(Throwable owner) {
+            this.owner = owner;
+        }
+    }
+
     private final Trip trip = new Trip();
+
+    @Test
+    void aSerializableFieldThatTheMessageNeedsArrives() {
+        Contextual copy = trip.rethrow(new Contextual());
+        assertThat(copy).hasMessage("bad -3.5").isSameAs(copy.context.owner);
+    }
 
     @Test
     void classMessageFieldsCausesAndSuppressedArrive() {

@@ -3,6 +3,8 @@ package sample.values;
 import dev.knotwork.Ref;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Currency;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -186,6 +189,7 @@ final class Samples {
                 () -> Collections.unmodifiableSequencedMap(new LinkedHashMap<>(hashed)),
                 () -> Collections.synchronizedMap(hashed),
                 () -> Collections.singletonMap(key(), scalar()),
+                () -> Stream.of(1, 2, 3).collect(Collectors.partitioningBy(n -> n > 1)),
                 Collections::emptyMap);
     }
 
@@ -239,6 +243,8 @@ final class Samples {
                 () -> Year.from(time),
                 () -> YearMonth.from(time),
                 () -> MonthDay.from(time),
+                () -> Currency.getInstance("CHF"),
+                () -> new MathContext(7, RoundingMode.FLOOR),
                 () -> Duration.ofNanos(number()),
                 () -> Period.of(1, 14, (int) number()),
                 () -> pick(() -> Instant.MIN, () -> LocalDate.MAX, () -> LocalDateTime.MIN));

@@ -37,6 +37,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -241,6 +243,7 @@ final class ContainerForms {
                         ? HashTables.concurrentMap(~bits, keys(parts)).keySet()
                         : HashTables.concurrentMap(trait, keys(parts)).keySet(true),
                 ConcurrentHashMap.newKeySet());
+        plain(FIXED, parts -> partition(parts[1], parts[3]), partition(1, 1));
     }
 
     private void with(
@@ -306,6 +309,15 @@ final class ContainerForms {
                 return map.containsKey(key);
             }
         };
+    }
+
+    /** What {@code partitioningBy} returns. */
+    private static Object partition(Object forFalse, Object forTrue) {
+        return Stream.of(false, true)
+                .collect(Collectors.partitioningBy(
+                        side -> side,
+                        Collectors.collectingAndThen(
+                                Collectors.toList(), sides -> sides.getFirst() ? forTrue : forFalse)));
     }
 
     private static <C extends Collection<Object>> C add(C collection, Object[] parts) {

@@ -5,6 +5,7 @@ import static dev.knotwork.values.SimpleForm.leaf;
 import dev.knotwork.Ref;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -22,6 +23,7 @@ import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Currency;
 import java.util.List;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
@@ -89,6 +91,18 @@ final class ScalarForms {
                 Form.Nature.LEAF,
                 (out, order) -> out.write(order.reversed(), Slot.ANY),
                 in -> Collections.reverseOrder((Comparator<?>) in.read(Slot.ANY))));
+        forms.add(leaf(
+                Currency.class,
+                (out, currency) -> out.writeString(currency.getCurrencyCode()),
+                in -> Currency.getInstance(in.readString())));
+        forms.add(leaf(
+                MathContext.class,
+                (out, context) -> out.writeString(context.toString()),
+                in -> new MathContext(in.readString())));
+        forms.add(leaf(
+                SerialField.class,
+                (out, field) -> out.writeBytes(field.bytes()),
+                in -> new SerialField(in.readBytes())));
         return forms;
     }
 

@@ -81,30 +81,36 @@ final class Throwables {
 
     private byte[] takeApart(Throwable thrown, String call) {
         positionOf(thrown);
-        List<Thrown> all = new ArrayList<>();
-        for (int i = 0; i < found.size(); i++) {
-            all.add(describe(found.get(i), i == 0 ? call : null));
-        }
-        if (leftOut != null) {
-            checkMessages(all, leftOut);
+        List<Thrown> all = describeAll(call, false);
+        String field = leftOut;
+        if (field != null && !keepsMessages(all)) {
+            all = describeAll(call, true);
+            if (!keepsMessages(all)) {
+                throw new Refusal("its message, '" + all.getFirst().message() + "', needs the field " + field);
+            }
         }
         int kind = found.stream().anyMatch(Outcomes::isCircumstanceItself) ? Envelope.FAILED : Envelope.THROWN;
         return Thrown.writeAll(new Encoder(values, kind), all);
     }
 
-    /** A field of an unsupported type is left out, unless the message depends on it. */
-    private void checkMessages(List<Thrown> all, String field) {
-        List<Throwable> copies = rebuild(values, all, List.of());
-        try {
-            if (IntStream.range(0, all.size())
-                    .allMatch(i -> Objects.equals(
-                            copies.get(i).getMessage(), all.get(i).message()))) {
-                return;
-            }
-        } catch (RuntimeException _) {
-            // Its getMessage tripped over the null.
+    /** @param serializing whether a field of an unsupported type is serialized if it can be, instead of left out */
+    private List<Thrown> describeAll(String call, boolean serializing) {
+        List<Thrown> all = new ArrayList<>();
+        for (int i = 0; i < found.size(); i++) {
+            all.add(describe(found.get(i), i == 0 ? call : null, serializing));
         }
-        throw new Refusal("its message, '" + all.getFirst().message() + "', needs the field " + field);
+        return all;
+    }
+
+    private boolean keepsMessages(List<Thrown> all) {
+        try {
+            List<Throwable> copies = rebuild(values, all, List.of());
+            return IntStream.range(0, all.size())
+                    .allMatch(i -> Objects.equals(
+                            copies.get(i).getMessage(), all.get(i).message()));
+        } catch (RuntimeException _) {
+            return false; // Its getMessage tripped over a null, or a field could not be read back.
+        }
     }
 
     private int positionOf(Throwable throwable) {
@@ -117,7 +123,7 @@ final class Throwables {
         });
     }
 
-    private Thrown describe(Throwable throwable, @Nullable String call) {
+    private Thrown describe(Throwable throwable, @Nullable String call, boolean serializing) {
         Layout layout = LAYOUTS.get(throwable.getClass());
         Map<String, byte[]> fields = new TreeMap<>();
         Map<String, Integer> links = new TreeMap<>();
@@ -130,6 +136,9 @@ final class Throwables {
                     fields.put(name, encodeField(value instanceof Class<?> type ? new ClassName(type) : value));
                 } catch (Refusal refusal) {
                     leaveOut(name, field, name + ", and " + refusal.getMessage(), fields);
+                    if (serializing) {
+                        fields.put(name, serialize(throwable, value));
+                    }
                 }
             } else if (LostFields.refusalOf(throwable, field.getName()) != null) {
                 fields.put(name, LOST);
@@ -155,6 +164,14 @@ final class Throwables {
         }
         leftOut = why;
         fields.put(name, LOST);
+    }
+
+    private byte[] serialize(Throwable throwable, Object value) {
+        try {
+            return encodeField(SerialField.of(throwable, value));
+        } catch (Refusal _) {
+            return LOST;
+        }
     }
 
     private byte[] encodeField(Object value) {
@@ -185,7 +202,14 @@ final class Throwables {
                     return;
                 }
                 Object value = Depth.<@Nullable Object>walk(() -> new Decoder(values, encoded).read(Slot.ANY));
-                set(throwable, name, value instanceof ClassName named ? named.type() : value);
+                set(
+                        throwable,
+                        name,
+                        switch (value) {
+                            case ClassName named -> named.type();
+                            case SerialField serial -> serial.read(values.forms, throwable, fieldOf(throwable, name));
+                            case null, default -> value;
+                        });
             });
             thrown.links().forEach((name, position) -> set(throwable, name, made.get(position)));
             if (thrown.cause() >= 0 && throwable.getCause() != made.get(thrown.cause())) {
