@@ -34,6 +34,7 @@ public final class Main {
             StressCommand.class,
             RunCommand.class,
             CallCommand.class,
+            ExplainCommand.class,
             RunsCommand.class,
             AttachCommand.class,
             LogsCommand.class,

@@ -8,6 +8,7 @@ import java.lang.classfile.attribute.RecordComponentInfo;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** Finds the classes whose objects a function can be given, although none of its code makes them. */
 final class Arrivals {
@@ -20,6 +21,9 @@ final class Arrivals {
     /** Any other container can bring a comparator with it. */
     private static final Set<String> NEVER_SORTED =
             Set.of("java/util/List", "java/util/ArrayList", "java/util/Optional", "dev/knotwork/Ref");
+
+    /** The libraries' enums that could sort an argument. */
+    final Set<String> libraryOrders = new TreeSet<>();
 
     private final Catalog catalog;
     private final Classes classes;
@@ -91,7 +95,7 @@ final class Arrivals {
                 addSubtypes(name); // A record, or a type with a codec, can be a collection too.
             }
             if (incoming && !NEVER_SORTED.contains(name)) {
-                addSubtypes("java/util/Comparator");
+                addComparators();
             }
         } else {
             boolean closed = classes.header(name).is(ClassFile.ACC_FINAL)
@@ -101,6 +105,21 @@ final class Arrivals {
                 addSubtypes(name);
             }
             addAnything(incoming && !closed);
+        }
+    }
+
+    private void addComparators() {
+        if (!seen.add("comparators")) {
+            return;
+        }
+        for (String type : catalog.subtypes("java/util/Comparator")) {
+            if (classes.isBundled(type)
+                    && !catalog.authored.contains(type)
+                    && classes.header(type).is(ClassFile.ACC_ENUM)) {
+                libraryOrders.add(type);
+            } else {
+                addValue(type, true, false);
+            }
         }
     }
 
@@ -144,7 +163,7 @@ final class Arrivals {
         List<String> authored =
                 values.stream().filter(catalog.authored::contains).toList();
         boolean tooMany = values.size() - authored.size() > MOST_LIBRARY_TYPES;
-        reach.doubt(tooMany ? Doubt.CODE : Doubt.NONE);
+        reach.doubt(tooMany ? Doubt.CODE : Doubt.NONE, () -> "a parameter that may be of any type");
         (tooMany ? authored : values).forEach(reach::instantiate);
     }
 }

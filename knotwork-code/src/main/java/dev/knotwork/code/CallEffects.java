@@ -169,6 +169,13 @@ final class CallEffects {
             }
         }
         change(argument(arguments, changed));
+        if (JdkCalls.binds(method)) {
+            for (Origin variable : argument(arguments, changed)) {
+                if (variable instanceof Origin.Part part) {
+                    effects.writes.add(new Effects.Write(part, true, null));
+                }
+            }
+        }
         Set<Origin> first = argument(arguments, 0);
         if (method.name().startsWith("forEach") && argument(arguments, 1).contains(new Origin.Changer())) {
             change(first);
@@ -178,9 +185,10 @@ final class CallEffects {
         if (read != null) {
             effects.reads.add(read);
         }
-        Origin.Root written = JdkCalls.settingWritten(method, key);
-        if (written != null && !(written instanceof Origin.Setting && key != null && NEUTRAL_LOCALES.contains(key))) {
-            effects.writes.add(new Effects.Write(new Origin.Part(written, null), true, null));
+        for (Origin.Root written : JdkCalls.settingsWritten(method, key)) {
+            if (!(written instanceof Setting && key != null && NEUTRAL_LOCALES.contains(key))) {
+                effects.writes.add(new Effects.Write(new Origin.Part(written, null), true, null));
+            }
         }
         if (method.owner().equals("java/lang/System") && method.name().equals("getProperties")) {
             return Set.of(new Origin.Part(new Origin.Property(null), null));

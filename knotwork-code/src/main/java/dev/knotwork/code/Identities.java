@@ -10,11 +10,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** Gives each function of a bundle its identity, or refuses it. docs/reruns.md states the rules. */
 final class Identities {
     /** Changes with the rules, so that no result is trusted that weaker ones let through. */
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
     private static final ClassFile WITHOUT_DEBUG_INFORMATION = ClassFile.of(
             ClassFile.ConstantPoolSharingOption.NEW_POOL,
@@ -43,10 +44,12 @@ final class Identities {
         Reach reach = new Reach(catalog, List.of(method));
         try {
             state.check(method, reach);
+            Set<Origin.Root> reads = state.readByAuthors(reach);
             return new Digest()
                     .add(VERSION, Runtime.version().feature(), function, Shapes.genericType(method))
                     .add(catalog.facts(method).digest, reach.digest())
-                    .add(bundle.surroundings().seenBy(function, state.readByAuthors(reach)))
+                    .add(bundle.surroundings().seenBy(function, reads))
+                    .add(bundle.surroundings().settingsSeenBy(function, reads))
                     .add(beyond.computeIfAbsent(reach.doubt(), this::digestBeyond))
                     .finish();
         } catch (KnotworkException refused) {
@@ -54,6 +57,20 @@ final class Identities {
             refusals.put(function, String.valueOf(refused.getMessage()));
             throw refused;
         }
+    }
+
+    /** The authors' functions, in order of class. */
+    synchronized List<Symbol> functions() {
+        return catalog.authored.stream()
+                .flatMap(type -> catalog.classes.methods(type).stream())
+                .filter(Classes::isKnot)
+                .map(Symbol::of)
+                .toList();
+    }
+
+    /** What a function's identity covers, in words. */
+    synchronized String explain(Symbol function) {
+        return new Reach(catalog, List.of(Objects.requireNonNull(catalog.classes.resolve(function)))).explain();
     }
 
     private Key digestBeyond(Doubt doubt) {

@@ -8,9 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the JDK's methods do to their arguments and to the JVM's settings, judged by their names. */
 final class JdkCalls {
-    private static final Origin.Setting LOCALE = new Origin.Setting("the default locale");
-    private static final Origin.Setting ZONE = new Origin.Setting("the default time zone");
-
     private static final Pattern CHANGES_RECEIVER = Pattern.compile(
             "(set|put|add|remove|retain|clear|compute|merge|replace|sort|offer|push|pop|poll|append|insert|delete|load"
                     + "|increment|decrement|getAnd|compareAnd|weakCompareAnd|lazySet|update|accumulate|reset"
@@ -52,11 +49,16 @@ final class JdkCalls {
                     + "|(floor|ceiling|higher|lower)(Entry)?|requireNonNull|asList|wrap|unmodifiable.*|synchronized.*"
                     + "|stream|filter|findFirst|findAny|append");
 
+    private static final Pattern BINDS = Pattern.compile("java/lang/(\\w*ThreadLocal\\.set|ScopedValue.*\\.where)");
+
     private JdkCalls() {}
 
     /** The position of the argument that it changes, counting a receiver as 0; or -1. */
     static int changed(Symbol method, boolean isStatic) {
         String name = method.name();
+        if (method.owner().startsWith("java/lang/ScopedValue") && name.equals("where")) {
+            return isStatic ? 0 : 1;
+        }
         if (isStatic) {
             boolean helper = method.owner().matches("java/util/(Arrays|Collections)|java/lang/System");
             return helper ? CHANGED_ARGUMENT.getOrDefault(name, -1) : -1;
@@ -71,6 +73,11 @@ final class JdkCalls {
                 : -1;
     }
 
+    /** Whether it gives a thread's variable a new value, which is as good as assigning the field that holds it. */
+    static boolean binds(Symbol method) {
+        return BINDS.matcher(method.owner() + "." + method.name()).matches();
+    }
+
     /** Whether it returns a part or a view of its receiver, or of its first argument if it is static. */
     static boolean returnsAPart(Symbol method) {
         return RETURNS_A_PART.matcher(method.name()).matches();
@@ -81,13 +88,11 @@ final class JdkCalls {
         return !method.name().matches("compute.*|merge|replaceAll|removeIf|sort|.*[uU]pdate.*|arraycopy");
     }
 
-    static Origin.@Nullable Root settingWritten(Symbol method, @Nullable String key) {
+    static List<? extends Origin.Root> settingsWritten(Symbol method, @Nullable String key) {
         return switch (method.owner() + "." + method.name()) {
             case "java/lang/System.setProperty", "java/lang/System.clearProperty", "java/lang/System.setProperties" ->
-                new Origin.Property(key);
-            case "java/util/Locale.setDefault" -> LOCALE;
-            case "java/util/TimeZone.setDefault" -> ZONE;
-            default -> null;
+                List.of(new Origin.Property(key));
+            default -> Setting.writtenBy(method);
         };
     }
 
@@ -105,18 +110,7 @@ final class JdkCalls {
                     "java/lang/Integer.getInteger",
                     "java/lang/Long.getLong",
                     "java/lang/Boolean.getBoolean" -> new Origin.Property(key);
-            case "java/util/Locale.getDefault",
-                    "java/lang/String.format",
-                    "java/lang/String.formatted",
-                    "java/text/MessageFormat.format",
-                    "java/text/DecimalFormat.<init>",
-                    "java/text/NumberFormat.getInstance",
-                    "java/text/NumberFormat.getNumberInstance",
-                    "java/text/NumberFormat.getCurrencyInstance",
-                    "java/text/NumberFormat.getPercentInstance" ->
-                method.descriptor().matches("\\(.*(Locale|Symbols);.*\\).*") ? null : LOCALE;
-            case "java/util/TimeZone.getDefault", "java/time/ZoneId.systemDefault" -> ZONE;
-            default -> null;
+            default -> Setting.readBy(method, key);
         };
     }
 }

@@ -16,16 +16,13 @@ sealed interface Origin {
     /** A lambda that changes what it is given. */
     record Changer() implements Origin {}
 
-    sealed interface Root {}
+    sealed interface Root permits Parameter, Field, Property, Variable, Setting {}
 
     /** A method's receiver is its parameter 0. */
     record Parameter(int index) implements Root {}
 
     /** A static field, or a field of an enum's constants. */
     record Field(Symbol field) implements Root {}
-
-    /** A setting of the JVM, in words. */
-    record Setting(String name) implements Root {}
 
     /** A system property; null if its name is computed. */
     record Property(@Nullable String name) implements Root {}

@@ -19,6 +19,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All the code that some functions can run, by rapid type analysis: a call on an object reaches its implementations in
@@ -52,6 +54,12 @@ final class Reach {
     private final List<MethodModel> entries = new ArrayList<>();
 
     private Doubt doubt = Doubt.NONE;
+    private String doubtedFor = "";
+
+    /** The method that led to each, which is missing for what a function's signature led to. */
+    private final Map<Symbol, Symbol> reachedFrom = new HashMap<>();
+
+    private @Nullable Symbol reading;
     private boolean namesClassFile;
     private boolean inLibrary;
 
@@ -67,8 +75,30 @@ final class Reach {
             arrivals.throughParameters(function);
             arrivals.throughResult(function);
         }
+        readAll();
+        addLibraryOrders();
+    }
+
+    private void readAll() {
         while (!unread.isEmpty()) {
             read(unread.remove());
+        }
+    }
+
+    /**
+     * Their code counts, but not their doubts unless they lead back to the authors' code. Guava has one that uses
+     * {@code Unsafe}, which would make every edit count for every function that takes a map.
+     */
+    private void addLibraryOrders() {
+        Doubt before = doubt;
+        String cause = doubtedFor;
+        int known = methods.size();
+        reading = null;
+        arrivals.libraryOrders.forEach(this::instantiate);
+        readAll();
+        if (methods.keySet().stream().skip(known).map(Symbol::owner).noneMatch(catalog.authored::contains)) {
+            doubt = before;
+            doubtedFor = cause;
         }
     }
 
@@ -76,9 +106,26 @@ final class Reach {
         return namesClassFile && doubt != Doubt.NONE ? Doubt.EVERYTHING : doubt;
     }
 
-    void doubt(Doubt more) {
+    /** @param cause what the method that is being read does, or else the function */
+    void doubt(Doubt more, Supplier<String> cause) {
         // Libraries look at stacks to log and to report errors, which would make every comment count.
-        doubt = doubt.or(inLibrary && more == Doubt.EVERYTHING ? Doubt.CODE : more);
+        Doubt wider = doubt.or(inLibrary && more == Doubt.EVERYTHING ? Doubt.CODE : more);
+        if (wider != doubt) {
+            doubt = wider;
+            doubtedFor = cause.get();
+            for (Symbol method = reading; method != null; method = reachedFrom.get(method)) {
+                doubtedFor = method.label() + " -> " + doubtedFor;
+            }
+        }
+    }
+
+    String explain() {
+        return switch (doubt()) {
+            case NONE -> "Only the code that it reaches.";
+            case RESOURCES -> "The code that it reaches and every resource, because of " + doubtedFor;
+            case CODE -> "All code and resources, because of " + doubtedFor;
+            case EVERYTHING -> "Every byte, line numbers included, because of " + doubtedFor;
+        };
     }
 
     Key digest() {
@@ -110,6 +157,9 @@ final class Reach {
         boolean bundled = classes.isBundled(member.owner());
         if (bundled && methods.putIfAbsent(member, method) == null) {
             unread.add(method);
+            if (reading != null) {
+                reachedFrom.put(member, reading);
+            }
         }
         return bundled;
     }
@@ -120,7 +170,8 @@ final class Reach {
             lines.add("method " + Symbol.of(method) + " " + facts.digest);
         }
         inLibrary = !catalog.authored.contains(Symbol.of(method).owner());
-        doubt(facts.doubt);
+        reading = Symbol.of(method);
+        doubt(facts.doubt, () -> "native or dynamic code");
         namesClassFile |= facts.namesClassFile;
         facts.types.forEach(this::touch);
         facts.made.forEach(this::instantiate);
@@ -173,7 +224,7 @@ final class Reach {
     private void link(Symbol call) {
         touch(call.owner());
         if (LOGGERS.contains(call.owner()) && !call.descriptor().endsWith(")V")) {
-            doubt(Doubt.CODE);
+            doubt(Doubt.CODE, call::label);
         }
         if (call.owner().equals(Doubt.RESOURCE_BUNDLE)) {
             catalog.subtypes(call.owner()).forEach(this::makeByName);
@@ -183,7 +234,7 @@ final class Reach {
         if (!classes.isBundled(target.owner())) {
             Doubt inCall = Doubt.ofCall(target);
             // An optional library that is absent holds no code.
-            doubt(inCall == Doubt.NONE || classes.model(target.owner()) != null ? inCall : Doubt.NONE);
+            doubt(inCall == Doubt.NONE || classes.model(target.owner()) != null ? inCall : Doubt.NONE, target::label);
         }
     }
 

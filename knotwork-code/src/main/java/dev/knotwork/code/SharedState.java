@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Refuses a function that reads static state which the rest of the program changes. The rest runs in the user's own
  * process, so a worker would see only what the class initializers left. It is every authored method that no function
- * reaches, with all that those call.
+ * reaches, with all that those call. Likewise for a variable that only other functions set, since they may run on other
+ * workers and it is no part of a call's key.
  */
 final class SharedState {
     /** @param by a method, or an annotation with no member's name */
@@ -32,6 +33,7 @@ final class SharedState {
     private final Classes classes;
     private final Summaries summaries;
     private final Map<Origin.Root, List<Change>> changes = new LinkedHashMap<>();
+    private final Map<Origin.Root, Symbol> setByFunctions = new LinkedHashMap<>();
     private final List<Effects.Alias> aliases = new ArrayList<>();
     private final List<MethodModel> functions = new ArrayList<>();
     private boolean surveyed;
@@ -51,7 +53,7 @@ final class SharedState {
             return;
         }
         survey();
-        if (changes.isEmpty()) {
+        if (changes.isEmpty() && setByFunctions.isEmpty()) {
             return;
         }
         Set<Symbol> late = reach.afterInitialization();
@@ -69,8 +71,30 @@ final class SharedState {
                         throw new KnotworkException(explain(Symbol.of(function), member, root, change));
                     }
                 }
+                Symbol setter = setByFunctions.get(root);
+                if (setter != null && !sets(reach, late, root)) {
+                    throw new KnotworkException(reading(Symbol.of(function), member, root) + ", which "
+                            + setter.label() + " sets. Calls run on different workers and are saved by their arguments"
+                            + " alone, so pass the value as an argument.");
+                }
             }
         }
+    }
+
+    /** Whether a function may give the variable its value by itself, as with a lazy cache or a scratch buffer. */
+    private boolean sets(Reach reach, Set<Symbol> late, Origin.Root root) {
+        return reach.methods.entrySet().stream()
+                .filter(method -> late.contains(method.getKey())
+                        && catalog.authored.contains(method.getKey().owner()))
+                .flatMap(method -> summaries.of(method.getValue()).writes.stream())
+                .anyMatch(write -> write.target().root().equals(root));
+    }
+
+    /** Whether it gives one of the authors' variables a new value. A change within a collection may be a cache's. */
+    private boolean setsVariable(Effects.Write write) {
+        return write.target().root() instanceof Origin.Field(Symbol field)
+                && catalog.authored.contains(field.owner())
+                && write.replacesRoot();
     }
 
     /** The state that the authors' own code reads. */
@@ -111,11 +135,15 @@ final class SharedState {
         for (String type : catalog.authored) {
             for (MethodModel method : classes.methods(type)) {
                 Symbol by = Symbol.of(method);
+                Effects effects = summaries.of(method);
                 if (Classes.isKnot(method)) {
                     functions.add(method);
+                    effects.writes.stream()
+                            .filter(this::setsVariable)
+                            .forEach(write ->
+                                    setByFunctions.putIfAbsent(write.target().root(), by));
                     continue;
                 }
-                Effects effects = summaries.of(method);
                 aliases.addAll(effects.aliases);
                 surveyReflection(method);
                 for (Effects.Write write : effects.writes) {
@@ -233,12 +261,16 @@ final class SharedState {
 
     private static String explain(Symbol function, Symbol reader, Origin.Root root, Change change) {
         Origin.Root changed = change.write().target().root();
-        return sourceName(function) + " reads " + describe(root)
-                + (sourceName(reader).equals(sourceName(function)) ? "" : " in " + sourceName(reader))
+        return reading(function, reader, root)
                 + ", and " + sourceName(change.by()) + " can change "
                 + (changed.equals(root) ? "it" : describe(changed))
                 + ". Workers do not share static state with your process, so they would not see the change. Pass the"
                 + " value as an argument (in a Ref if it is large), or set it only in its class's initializer.";
+    }
+
+    private static String reading(Symbol function, Symbol reader, Origin.Root root) {
+        return sourceName(function) + " reads " + describe(root)
+                + (sourceName(reader).equals(sourceName(function)) ? "" : " in " + sourceName(reader));
     }
 
     private static String sourceName(Symbol method) {
@@ -252,7 +284,7 @@ final class SharedState {
     private static String describe(Origin.Root root) {
         return switch (root) {
             case Origin.Field(Symbol field) -> "the field " + field.label();
-            case Origin.Setting(String name) -> name;
+            case Setting setting -> setting.label();
             case Origin.Property(String name) -> name == null ? "a system property" : "the system property " + name;
             case Origin.Parameter _, Origin.Variable _ -> throw new IllegalArgumentException();
         };

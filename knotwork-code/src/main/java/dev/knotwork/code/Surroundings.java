@@ -9,9 +9,11 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.constantpool.MethodRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.constantpool.StringEntry;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
@@ -20,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The system properties and environment variables that a program's own code names, as they were in the user's process.
- * Only digests of their values travel, since they may be secrets.
+ * Only digests of their values travel, since they may be secrets. Also that process's default locale and time zone.
  */
-record Surroundings(List<Value> values) {
+record Surroundings(List<Value> values, Locale locale, ZoneId zone) {
     record Value(boolean variable, String name, Key digest) {
         static @Nullable Value here(boolean variable, String name) {
             String value = variable ? System.getenv(name) : System.getProperty(name);
@@ -41,12 +43,16 @@ record Surroundings(List<Value> values) {
     static Surroundings capture(Collection<Library.Entry> authored) {
         SortedSet<String> names = new TreeSet<>();
         boolean reads = false;
+        boolean setsLocale = false;
         for (Library.Entry entry : authored) {
             for (PoolEntry constant : ClassFile.of().parse(entry.bytes()).constantPool()) {
                 if (constant instanceof StringEntry text && !text.stringValue().isEmpty()) {
                     names.add(text.stringValue());
                 }
-                reads |= constant instanceof MethodRefEntry call && JdkCalls.readsSurroundings(Symbol.of(call));
+                if (constant instanceof MethodRefEntry call) {
+                    reads |= JdkCalls.readsSurroundings(Symbol.of(call));
+                    setsLocale |= Setting.writtenBy(Symbol.of(call)).contains(Setting.LOCALE);
+                }
             }
         }
         List<Value> values = new ArrayList<>();
@@ -58,7 +64,8 @@ record Surroundings(List<Value> values) {
                 }
             }
         }
-        return new Surroundings(values);
+        // Main has yet to run, and SharedState lets it set only a locale that formats like this one.
+        return new Surroundings(values, setsLocale ? Locale.US : localeHere(), ZoneId.systemDefault());
     }
 
     static Surroundings read(DataInput in) throws IOException {
@@ -66,7 +73,7 @@ record Surroundings(List<Value> values) {
         for (int left = in.readInt(); left > 0; left--) {
             values.add(new Value(in.readBoolean(), in.readUTF(), new Key(in.readLong(), in.readLong())));
         }
-        return new Surroundings(values);
+        return new Surroundings(values, Locale.forLanguageTag(in.readUTF()), ZoneId.of(in.readUTF()));
     }
 
     void write(DataOutput out) throws IOException {
@@ -77,6 +84,8 @@ record Surroundings(List<Value> values) {
             out.writeLong(value.digest.high());
             out.writeLong(value.digest.low());
         }
+        out.writeUTF(locale.toLanguageTag());
+        out.writeUTF(zone.getId());
     }
 
     /** The ones that a function reads, which are part of its identity. It is refused if one is different here. */
@@ -91,5 +100,30 @@ record Surroundings(List<Value> values) {
             }
         }
         return seen;
+    }
+
+    /** Likewise for what it sees of the default locale and time zone. */
+    List<String> settingsSeenBy(Symbol function, Set<Origin.Root> reads) {
+        List<String> seen = new ArrayList<>();
+        for (Setting setting : Setting.values()) {
+            if (reads.contains(setting)) {
+                String value = setting.under(locale, zone);
+                if (!value.equals(setting.under(localeHere(), ZoneId.systemDefault()))) {
+                    throw new KnotworkException(function.label() + " uses " + setting.label() + ", which is "
+                            + (setting == Setting.ZONE
+                                    ? zone + " in your process and " + ZoneId.systemDefault()
+                                            + " on the worker. Name the zone, or pass it as an argument."
+                                    : locale + " in your process and " + localeHere()
+                                            + " on the worker. Name one, as in String.format(Locale.ROOT, ...), or"
+                                            + " start main with Locale.setDefault(Locale.US)."));
+                }
+                seen.add(value);
+            }
+        }
+        return seen;
+    }
+
+    private static Locale localeHere() {
+        return Locale.getDefault(Locale.Category.FORMAT);
     }
 }

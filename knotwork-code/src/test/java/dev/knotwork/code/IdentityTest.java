@@ -99,6 +99,39 @@ class IdentityTest {
     }
 
     @Test
+    void aLibrarysReflectiveComparatorCountsButCastsNoDoubt() throws Exception {
+        String library = """
+                package org.other; public class Model {
+                    public enum Fast implements Comparator<Object> {
+                        ORDER;
+                        public int compare(Object a, Object b) { return Model.class.getMethods().length * %d; }
+                    }
+                }""";
+        String model = "@Knot static int f(Map<String, String> map) { return map.size(); } int other() { return %d; }";
+        Sample one = Sample.compile(library.formatted(2));
+        Key first = identity(one.linkedTo(model.formatted(1)), "f");
+        assertThat(identity(one.linkedTo(model.formatted(2)), "f")).isEqualTo(first);
+        assertThat(identity(Sample.compile(library.formatted(3)).linkedTo(model.formatted(1)), "f"))
+                .isNotEqualTo(first);
+    }
+
+    @Test
+    void anExplanationNamesThePathToADoubt() {
+        Sample sample = Sample.of("""
+                static int rate;
+                static int count() { return Model.class.getMethods().length; }
+                @Knot static int plain() { return 1; }
+                @Knot static int wide() { return count(); }
+                @Knot static int refused() { return rate; }
+                static void main() { rate = 2; }""");
+        assertThat(Explanation.of(sample.bundle()))
+                .satisfiesExactly(
+                        plain -> assertThat(plain.text()).startsWith("Only the code"),
+                        wide -> assertThat(wide.text()).endsWith("Model.wide() -> Model.count() -> Class.getMethods()"),
+                        refused -> assertThat(refused.identity()).isNull());
+    }
+
+    @Test
     void aCodecCountsHoweverItIsRegistered() throws Exception {
         String model = """
                 static class Money { long cents; }

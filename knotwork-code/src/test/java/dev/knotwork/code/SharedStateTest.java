@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.knotwork.KnotworkException;
+import java.util.Locale;
+import java.util.TimeZone;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,6 +49,10 @@ class SharedStateTest {
             E.rate | enum E { A; double rate; } | E.valueOf(args[0]).rate = 1; | return E.A.rate;
             property rate | '' | System.setProperty("rate", "2"); | return Integer.getInteger("rate");
             property rate | '' | System.getProperties().load(System.in); | return System.getProperty("rate");
+            Model.X | static final ScopedValue<Double> X = ScopedValue.newInstance(); | ScopedValue.where(X, 2.0).run(Model::f); | return X.orElse(0.0);
+            which Model.g() sets | static double rate; @Knot static Object g() { rate = 2; return f(); } | g(); | return rate;
+            which Model.g() sets | static double rate; static void set(double r) { rate = r; } static { set(1); } @Knot static Object g() { set(2); return f(); } | g(); | return rate;
+            which Model.g() sets | static final ThreadLocal<Double> X = new ThreadLocal<>(); @Knot static Object g() { X.set(2.0); return f(); } | g(); | return X.get();
             default locale | '' | Locale.setDefault(Locale.GERMANY); | return String.format("%f", 1.5);
             """)
     void stateThatMainChangesIsRefused(String named, String members, String main, String body) throws Exception {
@@ -62,6 +70,9 @@ class SharedStateTest {
             static int[] table; static int[] table() { if (table == null) table = new int[3]; return table; } | table(); | return table()[0];
             static final Map<Integer, Integer> MEMO = new ConcurrentHashMap<>(); static int g(int i) { return MEMO.computeIfAbsent(i, k -> k); } | g(1); | return g(2);
             static final Map<Integer, Integer> MEMO = new HashMap<>(); @Knot static int g() { MEMO.put(1, 1); return 1; } | g(); | return MEMO.getOrDefault(1, 1);
+            static int[] table; static int[] table() { if (table == null) table = new int[3]; return table; } @Knot static int g() { return table()[1]; } | g(); | return table()[0];
+            static int calls; @Knot static int g() { calls++; return 1; } | g(); | calls++; return 1;
+            static final ThreadLocal<int[]> X = ThreadLocal.withInitial(() -> new int[1]); @Knot static int g() { X.get()[0] = 2; return X.get()[0]; } | g(); | return X.get().length;
             static int calls; | calls = 0; System.out.println(calls); | calls++; return 1;
             static final AtomicLong CALLS = new AtomicLong(); | System.out.println(CALLS.get()); | return CALLS.incrementAndGet();
             static final AtomicLong CALLS = new AtomicLong(); | CALLS.set(0); | CALLS.incrementAndGet(); return 1;
@@ -79,6 +90,40 @@ class SharedStateTest {
             """)
     void soundProgramsAreNotRefused(String members, String main, String body) throws Exception {
         assertThat(function(members, main, body).identity()).isNotNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            de-DE | UTC        | default locale    | '' | return String.format("%.2f", 1.5);
+            de-DE | UTC        | default locale    | '' | return java.time.format.DateTimeFormatter.ofPattern("MMMM");
+            ar-EG | UTC        | default locale    | '' | return "%d".formatted(1);
+            en-US | Asia/Tokyo | default time zone | '' | return java.time.ZoneId.systemDefault();
+            en-GB | Asia/Tokyo |                   | '' | return String.format("%,.2f", 1.5);
+            en-US | Etc/UTC    |                   | '' | return java.time.ZoneId.systemDefault().getRules();
+            de-DE | UTC        |                   | '' | return "%s has %d".formatted("a", 1) + String.format(Locale.ROOT, "%f", 1.5);
+            de-DE | UTC        |                   | '' | return java.time.format.DateTimeFormatter.ofPattern("yyyy-MM-dd");
+            de-DE | UTC        |                   | Locale.setDefault(Locale.US); | return String.format("%.2f", 1.5);
+            """)
+    void aUsersLocaleAndZoneMustMatchTheWorkersWhereTheyShow(
+            String locale, String zone, @Nullable String refused, String main, String body) {
+        Sample sample = Sample.of("@Knot static Object f() { " + body + " } static void main() { " + main + " }");
+        Bundle bundle = under(locale, zone, sample::bundle);
+        Explanation onWorker =
+                under("en-US", "UTC", () -> Explanation.of(bundle).getFirst());
+        assertThat(onWorker.text()).contains(refused == null ? "Only the code" : refused);
+    }
+
+    private static <T> T under(String locale, String zone, Supplier<T> work) {
+        Locale localeBefore = Locale.getDefault();
+        TimeZone zoneBefore = TimeZone.getDefault();
+        Locale.setDefault(Locale.forLanguageTag(locale));
+        TimeZone.setDefault(TimeZone.getTimeZone(zone));
+        try {
+            return work.get();
+        } finally {
+            Locale.setDefault(localeBefore);
+            TimeZone.setDefault(zoneBefore);
+        }
     }
 
     @Test
