@@ -59,6 +59,12 @@ public class Habits {
     }
 
     @Knot
+    static int least(int[] numbers) {
+        java.util.Arrays.sort(numbers);
+        return numbers[0];
+    }
+
+    @Knot
     static long relay(int salt) {
         return process(salt) + square(salt);
     }
@@ -81,6 +87,7 @@ public class Habits {
                 System.exit(7);
             }
             case "throw" -> outer(36);
+            case "sorts" -> least(new int[] {2, 1});
             case "impure" -> relay(4);
             case "sleep" -> sleep(Integer.parseInt(args[1]));
             default -> throw new IllegalArgumentException(args[0]);

@@ -173,6 +173,14 @@ class ClientTest {
     }
 
     @Test
+    void verifyNamesAFunctionThatChangesItsArgument() throws Exception {
+        assertThat(cluster.knotwork("run", "--verify", habits.jar(), "sorts")
+                        .await()
+                        .err())
+                .contains("Habits.least(int[]) is impure: for [2, 1] it changed an argument");
+    }
+
+    @Test
     void callPrintsJsonAndLogsFindsWhatWasPrinted() throws Exception {
         assertThat(cluster.knotwork("call", habits.jar(), "Habits.pair", "\"x\"", "-3")
                         .await()

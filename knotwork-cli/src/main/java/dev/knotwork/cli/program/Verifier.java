@@ -1,6 +1,7 @@
 package dev.knotwork.cli.program;
 
 import dev.knotwork.cli.text.Table;
+import dev.knotwork.KnotworkException;
 import dev.knotwork.client.Call;
 import dev.knotwork.code.Routine;
 import dev.knotwork.values.Outcomes;
@@ -45,16 +46,24 @@ public final class Verifier {
         void check() {
             Signature signature = function.signature();
             Outcome there = outcomeOf(signature, call::result);
-            Outcome here = there == null
-                    ? null
-                    : outcomeOf(signature, () -> function.runBody(signature.decodeArguments(call.arguments())));
-            if (there != null && here != null) {
+            if (there == null) {
+                return;
+            }
+            @Nullable Object[] arguments = signature.decodeArguments(call.arguments());
+            byte[] before = signature.encodeArguments(arguments);
+            Outcome here = outcomeOf(signature, () -> function.runBody(arguments));
+            if (here != null) {
                 checked.incrementAndGet();
                 if (!Objects.deepEquals(there.identity, here.identity)) {
                     impure.putIfAbsent(
                             function.label(),
                             "for " + signature.describeArguments(call.arguments()) + " it " + there.text
                                     + " on the cluster, and " + here.text + " here");
+                } else if (!encodeTo(before, signature, arguments)) {
+                    impure.putIfAbsent(
+                            function.label(),
+                            "for " + signature.describeArguments(call.arguments())
+                                    + " it changed an argument, which its caller sees only in plain Java");
                 }
             }
         }
@@ -70,6 +79,14 @@ public final class Verifier {
     Sample sample(Routine function, Call call) {
         long number = seen.computeIfAbsent(function, _ -> new AtomicLong()).incrementAndGet();
         return ThreadLocalRandom.current().nextLong(number) < FIRST ? new Sample(function, call) : null;
+    }
+
+    private static boolean encodeTo(byte[] expected, Signature signature, @Nullable Object[] arguments) {
+        try {
+            return Arrays.equals(expected, signature.encodeArguments(arguments));
+        } catch (KnotworkException _) {
+            return false; // The body put something unsupported into one.
+        }
     }
 
     /** Null after a failure of circumstance, which says nothing about the function. */
