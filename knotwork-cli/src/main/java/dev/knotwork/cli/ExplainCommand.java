@@ -1,6 +1,7 @@
 package dev.knotwork.cli;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.cli.text.Table;
 import dev.knotwork.code.Bundle;
 import dev.knotwork.code.Explanation;
 import java.io.PrintWriter;

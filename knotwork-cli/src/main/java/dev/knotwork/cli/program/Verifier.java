@@ -1,7 +1,7 @@
 package dev.knotwork.cli.program;
 
-import dev.knotwork.cli.text.Table;
 import dev.knotwork.KnotworkException;
+import dev.knotwork.cli.text.Table;
 import dev.knotwork.client.Call;
 import dev.knotwork.code.Routine;
 import dev.knotwork.values.Outcomes;
