@@ -39,7 +39,19 @@ make_build() {
   mv knotwork-cli/target/lib "$staging" &&
     cp knotwork-cli/target/knotwork-cli-*.jar knotwork-cli/src/main/resources/jvm/*.args "$staging" || return
   [[ -d $1 ]] || mv "$staging" "$1" || return
+  if (($(nproc) <= 4)); then
+    cache_classes "$1" >"$log" 2>&1 </dev/null 9>&- || echo "knotwork: nodes will start slowly. See $PWD/$log."
+  fi
   remove_unused_builds "$1"
+}
+
+# On a few cores, loading the same classes in every node is a third of the time that a cluster takes to start.
+cache_classes() {
+  local scratch=$PWD/target/builds/.training
+  rm -rf "$scratch" && mkdir -m 700 "$scratch" || return
+  KNOTWORK_CREDENTIALS=$scratch timeout --foreground -k 10 180 "$JAVA_HOME/bin/java" "@$1/common.args" "@$1/cached.args" \
+    -XX:TieredStopAtLevel=1 "-XX:AOTCacheOutput=$scratch/classes.aot" -cp "$1/*" dev.knotwork.cli.Training "$scratch" &&
+    mv "$scratch/classes.aot" "$1" && rm -rf "$scratch"
 }
 
 # A build is in use if a process names it. A recent one is spared too, since a process may be about to.

@@ -8,6 +8,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +36,12 @@ public final class Jvm {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(flags);
+        for (String own : ManagementFactory.getRuntimeMXBean().getInputArguments()) {
+            if (own.startsWith("-XX:AOTCache=")) {
+                command.addAll(flagsIn("cached"));
+                command.add(own);
+            }
+        }
         Stream.of(System.getenv().getOrDefault("KNOTWORK_JAVA_OPTS", "").split("\\s+"))
                 .filter(flag -> !flag.isEmpty())
                 .forEach(command::add);
