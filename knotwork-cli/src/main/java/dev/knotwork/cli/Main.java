@@ -71,7 +71,8 @@ public final class Main {
 
     private static CommandLine commandLine(List<Class<?>> commands) {
         CommandLine root = new CommandLine(new Main());
-        commands.forEach(root::addSubcommand);
+        // Given only the class, picocli would skip the command's model transformer.
+        commands.forEach(command -> root.addSubcommand(new CommandLine(command)));
         return root.addSubcommand(HelpCommand.class)
                 .registerConverter(Address.class, Main::address)
                 // An argument that starts with @ belongs to the user's program.
