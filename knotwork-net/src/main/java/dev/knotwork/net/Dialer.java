@@ -37,7 +37,7 @@ final class Dialer extends ChannelInboundHandlerAdapter {
     private final Frames incoming = new Frames(this::answered);
 
     private @Nullable SocketChannel channel;
-    private long deadline;
+    private volatile long deadline;
     private boolean connected;
     private boolean heard;
     private boolean welcomed;
@@ -53,6 +53,8 @@ final class Dialer extends ChannelInboundHandlerAdapter {
         try {
             RESOLVERS.execute(() -> {
                 InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
+                // The wait for a busy loop's next turn is no fault of the server's.
+                deadline = Long.MAX_VALUE;
                 loop.execute(() -> connect(resolved));
             });
         } catch (RejectedExecutionException e) {

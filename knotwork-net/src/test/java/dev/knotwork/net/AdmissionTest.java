@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -174,6 +175,19 @@ class AdmissionTest {
             node.caller.next(Opened.class);
             node.hub.next(Opened.class);
         }
+    }
+
+    @Test
+    void aCallerDoesNotBlameTheServerForItsOwnQueueOfTasks() throws Exception {
+        SocketLoop loop = node.caller.loop;
+        loop.execute(() -> {
+            for (int i = 0; i < 350; i++) {
+                loop.execute(() -> LockSupport.parkNanos(10_000_000));
+            }
+            loop.connect(node.address, Node.WORKER);
+        });
+        node.caller.next(Opened.class);
+        node.hub.next(Opened.class);
     }
 
     @Test
