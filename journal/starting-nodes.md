@@ -33,3 +33,5 @@ busy. Trust the large ratios only.
 Stopping C2 for the curve arithmetic alone (51 against 49, on 32 cores) and turning off huge pages (45 against 45) changed
 nothing. Two other runs with the higher thresholds went badly, on cores that other work was also using: one took 283 s
 from start to end where the default took 141 s, and one had executed nothing when it ended. The cause was not found.
+
+[Running on two cores](few-cores.md) has the later work, which raised the thresholds further and took up the cache after all.
