@@ -7,10 +7,12 @@ import dev.knotwork.faults.check.Verdict;
 import dev.knotwork.faults.record.History;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("heavy") // On 4 cores or fewer, only bin/test --full runs it.
 class FaultsTest {
     @Test
     void thePromisesHoldThroughAShortRun(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path temp) throws IOException {

@@ -29,7 +29,10 @@ class ManyWorkersTest {
 
     @BeforeAll
     static void start() throws IOException {
-        cluster = TestCluster.start("--workers", "" + WORKERS, "--slots", "1");
+        // Either way there are several hubs, since each coordinator has one.
+        cluster = Command.FULL
+                ? TestCluster.start("--workers=" + WORKERS, "--slots=1")
+                : TestCluster.start("--workers=" + WORKERS, "--slots=1", "--coordinators=1", "--hubs=2");
     }
 
     @AfterAll

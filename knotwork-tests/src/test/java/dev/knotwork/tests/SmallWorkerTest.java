@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -39,6 +40,7 @@ class SmallWorkerTest {
         assertThat(cluster.run(shapes, "chain", 10_000)).isEqualTo(shapes.plainOutput("chain", 10_000));
     }
 
+    @Tag("heavy") // On 4 cores or fewer, only bin/test --full runs it.
     @Test
     void aMapOverAMillionCalls() throws Exception {
         assertThat(cluster.run(shapes, "wide", 1_000_000)).isEqualTo(shapes.plainOutput("wide", 1_000_000));

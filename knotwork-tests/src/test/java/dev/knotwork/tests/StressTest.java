@@ -9,9 +9,11 @@ import java.io.IOException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The main job, across restarts and the loss of nodes. */
+@Tag("heavy") // On 4 cores or fewer, only bin/test --full runs it.
 class StressTest {
     private static TestCluster cluster;
 
