@@ -65,6 +65,11 @@ public class Habits {
     }
 
     @Knot
+    static Object scripts() {
+        return new java.util.HashSet<>(java.util.EnumSet.allOf(Character.UnicodeScript.class));
+    }
+
+    @Knot
     static long relay(int salt) {
         return process(salt) + square(salt);
     }
@@ -88,6 +93,7 @@ public class Habits {
             }
             case "throw" -> outer(36);
             case "sorts" -> least(new int[] {2, 1});
+            case "groups" -> scripts();
             case "impure" -> relay(4);
             case "sleep" -> sleep(Integer.parseInt(args[1]));
             default -> throw new IllegalArgumentException(args[0]);

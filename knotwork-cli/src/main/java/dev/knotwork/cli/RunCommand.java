@@ -84,7 +84,7 @@ public final class RunCommand implements Callable<Integer> {
             throw new KnotworkException(jar + " names no Main-Class. Build it with `jar --main-class NAME`.");
         }
         PrintWriter err = spec.commandLine().getErr();
-        if (!verify && arguments.contains("--verify")) {
+        if (!verify && !quiet && arguments.contains("--verify")) {
             err.println(
                     "knotwork: --verify follows the jar, so it goes to the program. To verify, put it before the jar.");
         }

@@ -181,6 +181,14 @@ class ClientTest {
     }
 
     @Test
+    void verifyOnlyRemarksOnTheOrderOfHashedEnums() throws Exception {
+        Command.Result result =
+                cluster.knotwork("run", "--verify", habits.jar(), "groups").await();
+        assertThat(result.err()).contains("Habits.scripts() returned the same entries here in another order");
+        assertThat(result.status()).isZero();
+    }
+
+    @Test
     void callPrintsJsonAndLogsFindsWhatWasPrinted() throws Exception {
         assertThat(cluster.knotwork("call", habits.jar(), "Habits.pair", "\"x\"", "-3")
                         .await()

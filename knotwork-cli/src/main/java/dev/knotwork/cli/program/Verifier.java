@@ -10,8 +10,10 @@ import java.io.PrintWriter;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -29,10 +31,21 @@ public final class Verifier {
 
     private final Map<Routine, AtomicLong> seen = new ConcurrentHashMap<>();
     private final Map<String, String> impure = new ConcurrentSkipListMap<>();
+    private final Set<String> reordered = new ConcurrentSkipListSet<>();
     private final AtomicLong checked = new AtomicLong();
 
     /** @param identity the encoded result, or the class and message of the exception */
-    private record Outcome(Object identity, String text) {}
+    private record Outcome(Object identity, @Nullable Object result, String text) {
+        /** Whether the two are equal and print the same characters, as hash tables with enums for keys are. */
+        boolean isReordering(Outcome other) {
+            return result != null
+                    && Objects.deepEquals(result, other.result)
+                    && !text.equals(other.text)
+                    && Arrays.equals(
+                            text.chars().sorted().toArray(),
+                            other.text.chars().sorted().toArray());
+        }
+    }
 
     final class Sample {
         private final Routine function;
@@ -54,11 +67,13 @@ public final class Verifier {
             Outcome here = outcomeOf(signature, () -> function.runBody(arguments));
             if (here != null) {
                 checked.incrementAndGet();
-                if (!Objects.deepEquals(there.identity, here.identity)) {
+                if (there.isReordering(here)) {
+                    reordered.add(function.label());
+                } else if (!Objects.deepEquals(there.identity, here.identity)) {
                     impure.putIfAbsent(
                             function.label(),
-                            "for " + signature.describeArguments(call.arguments()) + " it " + there.text
-                                    + " on the cluster, and " + here.text + " here");
+                            "for " + signature.describeArguments(call.arguments()) + " it " + shortened(there.text)
+                                    + " on the cluster, and " + shortened(here.text) + " here");
                 } else if (!encodeTo(before, signature, arguments)) {
                     impure.putIfAbsent(
                             function.label(),
@@ -95,10 +110,10 @@ public final class Verifier {
             Object result = body.run();
             String text = Arrays.deepToString(new Object[] {result});
             return new Outcome(
-                    signature.encodeResult(result), "returned " + shortened(text.substring(1, text.length() - 1)));
+                    signature.encodeResult(result), result, "returned " + text.substring(1, text.length() - 1));
         } catch (Throwable thrown) {
             String text = thrown.getClass().getName() + ": " + thrown.getMessage();
-            return Outcomes.isCircumstance(thrown) ? null : new Outcome(text, "threw " + shortened(text));
+            return Outcomes.isCircumstance(thrown) ? null : new Outcome(text, null, "threw " + text);
         }
     }
 
@@ -108,6 +123,9 @@ public final class Verifier {
 
     /** Says what was found, and returns whether every function passed. */
     public boolean report(PrintWriter err) {
+        reordered.forEach(function -> err.println("knotwork: " + Table.printable(function)
+                + " returned the same entries here in another order, as a HashMap with enums for keys does."
+                + " A sum over them can differ in its last digits, so prefer an EnumMap or a TreeMap."));
         impure.forEach((function, evidence) ->
                 err.println("knotwork: " + Table.printable(function + " is impure: " + evidence + ".")));
         err.println("knotwork: Verified " + checked + " calls of " + seen.size() + " functions. "
