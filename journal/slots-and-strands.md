@@ -51,3 +51,6 @@ Memory narrows the window by depth, because a request at depth d may be the top 
 with one child always allowed for each parent, as the starting design has it. On a shared grid that lets every one of a thousand parents
 start a chain of a thousand, so the limit would hold nothing. A closed window therefore opens one request at a time, and only when nothing
 else on the worker is moving. The million-cell grid then ran in 256 MB with 24,000 calls live.
+
+In the simulator's `night`, with 160 workers and one seed, a window 1.5 and 2.5 times wider while there is plenty of work used 96.6% and 96.8% of
+the capacity, against 95.3%. We have not taken it: a wider window holds claims longer, which we have not measured on the other shapes.

@@ -11,6 +11,7 @@ import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.values.Outcomes;
 import dev.knotwork.values.Signature;
 import java.util.ArrayDeque;
@@ -44,9 +45,13 @@ final class Client implements Network.Tap {
     /** The calls that the cluster has promised to finish, less those that are known to have. */
     private final Set<Long> accepted = new LinkedHashSet<>();
 
+    private final ArrayDeque<Long> unsent;
+    private final boolean paced;
+    private long allowed = 256;
+    private long unanswered;
     private boolean cancelling;
 
-    Client(World world, List<Long> ids) {
+    Client(World world, List<Long> ids, boolean paced) {
         this.world = world;
         machine = world.network.add("client-" + world.clients.size());
         node = new Node(world.network, machine, machine.name);
@@ -54,13 +59,14 @@ final class Client implements Network.Tap {
         run = world.clock.random.nextLong();
         RunMessage.Open open = new RunMessage.Open(run, "simulated", machine.name);
         endpoint = node.start(Hello.HUB, loop -> new RunEndpoint(loop, world.seeds(), open, _ -> {}));
-        ids.forEach(this::submit);
+        unsent = new ArrayDeque<>(ids);
+        this.paced = paced;
         look();
     }
 
     /** Whether it has all its answers, or has died. */
     boolean isDone() {
-        return calls.isEmpty() || !node.isAlive();
+        return (calls.isEmpty() && unsent.isEmpty()) || !node.isAlive();
     }
 
     /** An accepted call that should have a saved result by now, and has not. */
@@ -103,6 +109,11 @@ final class Client implements Network.Tap {
                 }
             }
         }
+        if (!paced || unanswered <= allowed * 7 / 8) {
+            for (; !unsent.isEmpty() && (!paced || unanswered < allowed); unanswered++) {
+                submit(unsent.remove());
+            }
+        }
         if (!calls.isEmpty()) {
             node.after(LOOK_NANOS, this::look);
         }
@@ -112,8 +123,17 @@ final class Client implements Network.Tap {
     public void sent(SimLink link, Message message) {
         if (link.node == node && message instanceof RunMessage.Submit submit) {
             jobs.put(submit.job(), submit.tasks());
+        } else if (message instanceof RunMessage.Allowance allowance && allowance.run() == run) {
+            allowed = Math.min(65_536, allowance.calls() / 2);
         } else if (message instanceof RunMessage.Accepted job && job.run() == run) {
             jobs.getOrDefault(job.job(), List.of()).forEach(task -> accepted.add(Program.idOf(task.arguments())));
+        }
+    }
+
+    @Override
+    public void received(SimLink link, Message message) {
+        if (link.node == node && message instanceof WorkMessage.Answer) {
+            unanswered--;
         }
     }
 

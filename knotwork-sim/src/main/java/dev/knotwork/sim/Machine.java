@@ -15,6 +15,9 @@ final class Machine {
 
     boolean powered = true;
 
+    /** How many times longer than usual its calls take. */
+    int slowness = 1;
+
     /** Each bit is a partition, and machines that differ in any cannot reach each other. */
     long sides;
 

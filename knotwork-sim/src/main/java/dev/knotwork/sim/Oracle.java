@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Knows what is saved and what has run, and holds everything that anybody sees against it. */
@@ -40,6 +41,10 @@ final class Oracle implements Network.Tap {
 
     int distinct() {
         return executions.size();
+    }
+
+    LongStream executed() {
+        return executions.keySet().stream().mapToLong(id -> id);
     }
 
     long executions() {

@@ -24,6 +24,8 @@ enum Scenario {
     SPINE,
     ONE_MAP,
     GATE,
+    NIGHT,
+    ROUGH_NIGHT,
     CYCLE;
 
     void play(Trial trial) {
@@ -46,6 +48,8 @@ enum Scenario {
             case SPINE -> Balance.spine(trial);
             case ONE_MAP -> Balance.oneMap(trial);
             case GATE -> Balance.gate(trial);
+            case NIGHT -> Night.play(trial, false);
+            case ROUGH_NIGHT -> Night.play(trial, true);
             case CYCLE -> Scale.cycle(trial);
         }
     }

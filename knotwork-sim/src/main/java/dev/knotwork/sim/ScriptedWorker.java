@@ -51,7 +51,7 @@ final class ScriptedWorker implements Engine, Callee, Quarantine {
     long executions;
 
     private final SimLoop loop;
-    private final boolean isChild;
+    final boolean isChild;
     private final long incarnation;
     private final ArrayDeque<Runnable> news = new ArrayDeque<>();
     private final SequencedMap<Key, Outcome> cache = new LinkedHashMap<>();

@@ -2,6 +2,7 @@ package dev.knotwork.sim;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,8 @@ import picocli.CommandLine.Parameters;
 @Command(name = "simulate", description = "Plays scenarios on a simulated cluster, and checks the promises.")
 public final class Simulate implements Callable<Integer> {
     @Parameters(paramLabel = "SCENARIO", description = "Any of: ${COMPLETION-CANDIDATES}. Default: all.")
-    private List<Scenario> scenarios = List.of(Scenario.values());
+    private List<Scenario> scenarios =
+            List.copyOf(EnumSet.complementOf(EnumSet.of(Scenario.NIGHT, Scenario.ROUGH_NIGHT)));
 
     @Option(names = "--seed", description = "The first seed. Default: 1.")
     private long seed = 1;

@@ -43,7 +43,7 @@ final class Slots {
 
     /** Called by a step as its last act, to compute for a while and then carry on. */
     void work(long nanos, Runnable then) {
-        stay = nanos;
+        stay = nanos * node.machine.slowness;
         sequel = then;
     }
 

@@ -84,7 +84,15 @@ final class World {
     }
 
     Client submit(List<Long> ids) {
-        Client client = new Client(this, ids);
+        return add(new Client(this, ids, false));
+    }
+
+    /** Submits calls no faster than the cluster allows, as {@code Cluster.map} does. */
+    Client submitPaced(List<Long> ids) {
+        return add(new Client(this, ids, true));
+    }
+
+    private Client add(Client client) {
         clients.add(client);
         network.taps.add(client);
         return client;

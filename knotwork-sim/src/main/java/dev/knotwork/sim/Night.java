@@ -1,0 +1,116 @@
+package dev.knotwork.sim;
+
+import static dev.knotwork.sim.Clock.MICROS;
+import static dev.knotwork.sim.Clock.SECONDS;
+
+import dev.knotwork.sim.Script.Call;
+import dev.knotwork.sim.Script.Each;
+import dev.knotwork.sim.Script.Work;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * A stretch of the nightly run: a graph with the stress model's statistics at COST 1000, on one-slot workers. Messages
+ * take time but no CPU, so this shows what the scheduling loses, and not what the network costs.
+ */
+final class Night implements Program {
+    private static final int PORTFOLIOS = 40_000;
+    private static final int VALUATIONS_FOR_A_WORKER = 200;
+    private static final long POSITION_NANOS = 835 * MICROS;
+    private static final int DEEPEST = 10;
+
+    /** A call's number holds its kind, which for a portfolio or a book is its level, its scenario and a name. */
+    private static final int POSITION = 11;
+
+    private static final int CURVE = 12;
+
+    private static long id(int kind, long scenario, long name) {
+        return ((long) kind << 58) | (scenario << 50) | (name & ((1L << 50) - 1));
+    }
+
+    @Override
+    public Script script(long id) {
+        int kind = (int) (id >>> 58);
+        long scenario = (id >>> 50) & 255;
+        SplittableRandom data = new SplittableRandom(id(kind, 0, id));
+        long nanos = POSITION_NANOS * (new SplittableRandom(id).nextInt(128) == 0 ? 20 : 1);
+        if (kind == CURVE) {
+            return Script.of(new Work(5 * nanos));
+        }
+        if (kind == POSITION) {
+            return Script.of(curve(scenario, data), curve(scenario, data), new Work(nanos));
+        }
+        int holdings = Math.min(500, 2 + 3000 / (1 + data.nextInt(1000)));
+        int draw = data.nextInt(100);
+        int books = kind == DEEPEST || draw < 55 ? 0 : draw < 85 ? 1 : 2;
+        List<Long> children = IntStream.range(0, holdings)
+                .mapToObj(i -> id(
+                        i < books ? kind + 1 : POSITION,
+                        scenario,
+                        i < books && data.nextInt(4) == 0 ? zipf(data, PORTFOLIOS) : data.nextLong()))
+                .toList();
+        return Script.of(new Each(children, true));
+    }
+
+    private static Call curve(long scenario, SplittableRandom data) {
+        return new Call(id(CURVE, scenario, zipf(data, 10 * PORTFOLIOS)), false);
+    }
+
+    private static int zipf(SplittableRandom data, int size) {
+        return (int) Math.pow(size, data.nextDouble());
+    }
+
+    /** @param rough 1% of the workers are ten times slower, and 5% and a coordinator lose power at the peak */
+    static void play(Trial trial, boolean rough) {
+        int workers = trial.workers(800);
+        Night night = new Night();
+        World world = trial.start(Shape.of(workers), night);
+        List<Machine> machines = world.workerMachines;
+        int slow = rough ? workers / 100 : 0;
+        machines.subList(0, slow).forEach(machine -> machine.slowness = 10);
+        int lost = rough ? workers / 20 : 0;
+        long lostAt = 5 * SECONDS;
+        if (rough) {
+            world.clock.after(lostAt, () -> {
+                Faults faults = new Faults(world, trial::log);
+                faults.strike(Faults.Kind.POWER_LOSS, machines.subList(workers - lost, workers), 3600 * SECONDS);
+                faults.strike(Faults.Kind.POWER_LOSS, List.of(world.coordinators.get(1)), 3600 * SECONDS);
+            });
+        }
+        world.submitPaced(LongStream.range(0, (long) VALUATIONS_FOR_A_WORKER * workers)
+                .mapToObj(i -> id(1, i / PORTFOLIOS, i % PORTFOLIOS))
+                .toList());
+        List<Long> percentBusy = new ArrayList<>();
+        world.clock.every(
+                SECONDS / 2,
+                () -> percentBusy.add(100
+                        * world.liveWorkers().stream()
+                                .filter(worker -> worker.slots.idle() == 0)
+                                .count()
+                        / workers));
+        long took = world.finish(600 * SECONDS);
+        trial.note(
+                "half seconds with under 90% of the workers busy",
+                percentBusy.stream().filter(percent -> percent < 90).count());
+        long work = world.oracle.executed().map(night::workOf).sum();
+        double capacity = (workers - lost - 0.9 * slow) * (double) took + (double) lost * lostAt;
+        trial.noteSeconds("seconds", took);
+        trial.noteSeconds("seconds beyond perfect", (long) (took * (1 - work / capacity)));
+        trial.note("percent of the capacity used", Math.round(1000 * work / capacity) / 10.0);
+        LongSummaryStatistics executions = world.liveWorkers().stream()
+                .filter(worker -> worker.node.machine.slowness == 1 && !worker.isChild)
+                .mapToLong(worker -> worker.executions)
+                .summaryStatistics();
+        trial.note(
+                "least executions, in percent of the mean",
+                Math.round(100 * executions.getMin() / executions.getAverage()));
+    }
+
+    private long workOf(long id) {
+        return script(id).steps().getLast() instanceof Work work ? work.nanos() : 0;
+    }
+}

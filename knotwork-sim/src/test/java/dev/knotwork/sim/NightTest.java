@@ -1,0 +1,16 @@
+package dev.knotwork.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class NightTest {
+    /** The time is simulated, so the figure is the same on any machine. */
+    @Test
+    void aFewWorkersAreKeptBusyAndRunEachCallOnce() {
+        var figures = new Trial(Scenario.NIGHT, 1, 4, null).run().figures;
+        assertThat(figures.get("percent of the capacity used").doubleValue()).isGreaterThan(90);
+        assertThat(figures.get("executions").longValue())
+                .isEqualTo(figures.get("calls").longValue());
+    }
+}
