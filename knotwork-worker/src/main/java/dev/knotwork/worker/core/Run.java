@@ -91,7 +91,7 @@ final class Run {
 
     /** Whether it has been taking on work too fast. While calls are dealt, it works in bursts of a window. */
     boolean isSurging() {
-        return surge.isHigh(dealing ? 2 * window.size : 0);
+        return held > 0 && surge.isHigh(dealing ? 2 * window.size : 0);
     }
 
     boolean hasMemory() {
