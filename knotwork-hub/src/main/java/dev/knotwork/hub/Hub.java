@@ -186,7 +186,7 @@ public final class Hub implements Endpoint {
         }
         stranded = outage >= STRANDED_NANOS;
         if (stranded) {
-            evacuate(now);
+            evacuate(now, outage < 2 * STRANDED_NANOS);
         }
         if (now >= nextReport) {
             nextReport = now + REPORT_NANOS;
@@ -311,11 +311,12 @@ public final class Hub implements Endpoint {
         return !directory.hubs().isEmpty() && workers.move(worker, nextOf(directory.hubs()), loop.now());
     }
 
-    private void evacuate(long now) {
+    /** @param firstTry later tries go round all the coordinators, as those below may not reach the likeliest either */
+    private void evacuate(long now, boolean firstTry) {
         List<Address> others = new ArrayList<>(directory == null ? config.coordinators() : directory.coordinators());
         others.remove(config.address());
         // A coordinator that this hub reaches is on its side of any cut, and so is probably stranded too.
-        if (!others.stream().allMatch(control::reaches)) {
+        if (firstTry && !others.stream().allMatch(control::reaches)) {
             others.removeIf(control::reaches);
         }
         if (!others.isEmpty()) {
