@@ -36,6 +36,11 @@ final class Client implements AutoCloseable {
         this.recorder = recorder;
     }
 
+    /** A connection's first call ships the class path, which on a busy machine can outlast a fault. */
+    void shipCode() {
+        cluster.call(() -> 0);
+    }
+
     /** Returns once the call has been accepted, or else with nothing. */
     Optional<Request> send(Call call) {
         Request request = new Request(call);

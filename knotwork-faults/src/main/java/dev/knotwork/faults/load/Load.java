@@ -84,6 +84,7 @@ public final class Load implements AutoCloseable {
         try (Cluster cluster = target.connect(_ -> {})) {
             warmUp(cluster, world, target.status().workers().size());
         }
+        clients.parallelStream().forEach(Client::shipCode);
         recorder.note(BEGAN, world.text());
         for (int i = 0; i < CLIENTS * CALLERS_PER_CLIENT; i++) {
             Client client = clients.get(i % CLIENTS);
