@@ -115,8 +115,12 @@ final class CallEffects {
         }
         arguments.addAll(Collections.nCopies(lambda.instantiated().parameterCount(), Set.of(LATER)));
         changedLater = false;
-        call(lambda.target(), lambda.isStatic() ? Opcode.INVOKESTATIC : Opcode.INVOKEVIRTUAL, arguments, false);
+        Set<Origin> returned =
+                call(lambda.target(), lambda.isStatic() ? Opcode.INVOKESTATIC : Opcode.INVOKEVIRTUAL, arguments, false);
         Set<Origin> result = holding(captured, null);
+        if (lambda.instantiated().parameterCount() == 0) {
+            result.addAll(holding(List.of(returned), null));
+        }
         if (changedLater) {
             result.add(new Origin.Changer());
         }
@@ -169,6 +173,11 @@ final class CallEffects {
             }
         }
         change(argument(arguments, changed));
+        for (Origin supplier : argument(arguments, JdkCalls.filledSupplier(method, isStatic))) {
+            if (supplier instanceof Origin.Holder holder) {
+                change(Set.of(new Origin.Part(holder.root(), null)));
+            }
+        }
         if (JdkCalls.binds(method)) {
             for (Origin variable : argument(arguments, changed)) {
                 if (variable instanceof Origin.Part part) {

@@ -1,5 +1,7 @@
 package dev.knotwork.code;
 
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -71,6 +73,18 @@ final class JdkCalls {
                         && UNCHANGING.stream().noneMatch(method.toString()::startsWith)
                 ? 0
                 : -1;
+    }
+
+    /** The position of the supplier whose container a collector fills, as with {@code toCollection}; or -1. */
+    static int filledSupplier(Symbol method, boolean isStatic) {
+        if (!method.owner().equals("java/util/stream/Collectors")
+                && !method.name().equals("collect")) {
+            return -1;
+        }
+        int position = MethodTypeDesc.ofDescriptor(method.descriptor())
+                .parameterList()
+                .indexOf(ClassDesc.of("java.util.function.Supplier"));
+        return position < 0 || isStatic ? position : position + 1;
     }
 
     /** Whether it gives a thread's variable a new value, which is as good as assigning the field that holds it. */

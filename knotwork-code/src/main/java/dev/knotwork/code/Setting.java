@@ -38,10 +38,14 @@ enum Setting implements Origin.Root {
             case "java/util/Locale.getDefault", "java/text/NumberFormat.getCurrencyInstance" -> LOCALE;
             case "java/util/TimeZone.getDefault",
                     "java/time/ZoneId.systemDefault",
-                    "java/time/Clock.systemDefaultZone" -> ZONE;
+                    "java/time/Clock.systemDefaultZone",
+                    "java/text/SimpleDateFormat.<init>",
+                    "java/util/Date.toString" -> ZONE;
+            case "java/util/Calendar.getInstance", "java/util/GregorianCalendar.<init>" ->
+                method.descriptor().contains("TimeZone;") ? null : ZONE;
             default -> null;
         };
-        return read == null || method.descriptor().matches("\\(.*(Locale|Symbols);.*\\).*") ? null : read;
+        return read != ZONE && method.descriptor().matches("\\(.*(Locale|Symbols);.*\\).*") ? null : read;
     }
 
     static List<Setting> writtenBy(Symbol method) {

@@ -43,6 +43,8 @@ class SharedStateTest {
             Model.X | static final double[][] X = new double[2][2]; | for (double[] row : X) Arrays.fill(row, 1); | return X[0][0];
             Model.X | static final double[] X = new double[2]; | System.arraycopy(new double[2], 0, X, 0, 2); | return X.clone();
             Model.X | static final List<int[]> X = List.of(new int[1]); | X.forEach(row -> row[0] = 1); | return X.get(0)[0];
+            Model.X | static final List<String> X = new ArrayList<>(); | Arrays.stream(args).collect(java.util.stream.Collectors.toCollection(() -> X)); | return X.size();
+            Model.X | static final List<String> X = new ArrayList<>(); | Arrays.stream(args).collect(() -> X, List::add, List::addAll); | return X.size();
             Model.X | static final AtomicLong X = new AtomicLong(); | X.set(4); | return X.get();
             Model.X | static final Properties X = new Properties(); | X.load(System.in); | return X.getProperty("a");
             C.ONE | static class C { static final C ONE = new C(); int n; static C get() { return ONE; } void set(int m) { n = m; } } | C.get().set(3); | return C.get().n;
@@ -98,6 +100,9 @@ class SharedStateTest {
             de-DE | UTC        | default locale    | '' | return java.time.format.DateTimeFormatter.ofPattern("MMMM");
             ar-EG | UTC        | default locale    | '' | return "%d".formatted(1);
             en-US | Asia/Tokyo | default time zone | '' | return java.time.ZoneId.systemDefault();
+            en-US | Asia/Tokyo | default time zone | '' | return new java.text.SimpleDateFormat("d", Locale.ROOT).format(0L);
+            en-US | Asia/Tokyo | default time zone | '' | return Calendar.getInstance().get(Calendar.HOUR);
+            en-US | Asia/Tokyo |                   | '' | return Calendar.getInstance(TimeZone.getTimeZone("UTC")).get(Calendar.HOUR);
             en-GB | Asia/Tokyo |                   | '' | return String.format("%,.2f", 1.5);
             en-US | Etc/UTC    |                   | '' | return java.time.ZoneId.systemDefault().getRules();
             de-DE | UTC        |                   | '' | return "%s has %d".formatted("a", 1) + String.format(Locale.ROOT, "%f", 1.5);
