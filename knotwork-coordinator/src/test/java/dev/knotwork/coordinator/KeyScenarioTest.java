@@ -209,6 +209,10 @@ class KeyScenarioTest extends Scenario {
         elect(1);
         say(stranger, new Claim(key(2)));
         assertThat(stranger.take(Granted.class)).containsExactly(new Granted(key(2), Suspicion.NONE));
+        network.run(2000);
+        assertThat(stranger.take(Granted.class)).isEmpty();
+        say(holder, new Commit(KEY, ONE));
+        assertThat(values(stranger)).containsExactly(1);
     }
 
     @Test

@@ -37,7 +37,7 @@ public final class Load implements AutoCloseable {
     private static final int FLOODERS = 1024;
 
     /** The overload goes on until this many calls have been refused, or for this long. */
-    private static final int FLOOD_REFUSALS = 5000;
+    private static final int FLOOD_REFUSALS = 10_000;
 
     private static final Duration FLOOD = Duration.ofSeconds(20);
     private static final Duration BETWEEN_FLOODS = Duration.ofSeconds(30);
