@@ -166,9 +166,10 @@ class OperationsTest {
 
     @Test
     void coordinatorsRestartInTurnAndOneIsReplacedUnderLoad() throws Exception {
+        Command gate = startGated();
         Command stress = cluster.knotwork(SLOW.arguments());
         await().atMost(Command.LIMIT)
-                .until(OperationsTest::running, runs -> runs.stream().anyMatch(run -> run.finished() > 0));
+                .until(OperationsTest::running, runs -> runs.stream().anyMatch(run -> run.finished() > ITEMS));
 
         for (String name : List.of("coordinator-1", "coordinator-2", "coordinator-3")) {
             cluster.stop(name).join();
@@ -177,8 +178,10 @@ class OperationsTest {
             }
             cluster.restart();
         }
+        open();
 
         assertThat(SLOW.executionsOf(stress)).isPositive();
+        assertThat(gate.await().output()).isEqualTo(expected);
     }
 
     @Test
