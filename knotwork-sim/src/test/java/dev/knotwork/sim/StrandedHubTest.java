@@ -12,23 +12,26 @@ class StrandedHubTest {
     @Test
     void workersGetAwayThoughTheyCannotReachTheLeaderThatTheirHubHasLost() {
         Trial trial = new Trial(Scenario.CALM, 1, 0, null);
-        World world = trial.start(Shape.of(10), Programs.tree(30, 2, 50 * MILLIS));
+        World world = trial.start(Shape.of(10), Programs.tree(30, 1, 50 * MILLIS));
         Machine leader = world.groups.getFirst().leader().orElseThrow();
         Machine control = world.groups.getLast().leader().orElseThrow();
         Machine hub = world.coordinators.stream()
                 .filter(machine -> machine != leader && machine != control)
                 .findFirst()
                 .orElseThrow();
-        Client client = world.submit(List.of(0L));
-        world.clock.pass(SECONDS);
-
         world.oracle.allowReruns();
         Stream.concat(Stream.of(hub), world.workerMachines.stream()).forEach(machine -> {
             machine.cutFrom.add(leader);
             leader.cutFrom.add(machine);
         });
 
-        world.finish(60 * SECONDS);
-        assertThat(client.outcomes).hasSize(1);
+        world.clock.pass(40 * SECONDS);
+        assertThat(world.liveWorkers().stream()
+                        .flatMap(worker -> worker.node.links().stream())
+                        .filter(SimLink::isOpen))
+                .hasSize(10)
+                .noneMatch(link -> link.remote == hub);
+        world.submit(List.of(0L));
+        world.finish(10 * SECONDS);
     }
 }
