@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -56,6 +57,7 @@ class ManyWorkersTest {
     }
 
     /** An even share needs a free core for each worker, so only the full set asks for one. */
+    @Tag("heavy") // On 4 cores or fewer, only bin/test --full runs it.
     @Test
     void oneCallOverALopsidedTreeGivesEveryWorkerAShare() throws Exception {
         UserProgram tree = UserProgram.named("LopsidedTree");
