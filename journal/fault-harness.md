@@ -59,3 +59,10 @@ limit and the longest at 19.3 s. There were three causes, none of which a killed
 
 The second and third were worked out from the record's times and the code.
 With these changes the same 15 cuts held, and the longest wait was 9.3 s, still for hubs cut from one leader.
+
+## A hang that the fix for stranded hubs brought in
+
+A hub that has lost a leader first sent its workers only to the coordinators that it could not reach, since those are on the other side of the
+cut. One simulated seed in 500 then never finished: the workers could not reach that coordinator either, so they came straight back, for ever.
+Now only the first try goes there, and later ones go round all the coordinators. Our first test of it passed without the fix, because
+the run happened to finish elsewhere. `StrandedHubTest` checks instead that every worker has left the hub, and fails without it.
