@@ -16,11 +16,14 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -51,6 +54,7 @@ final class Transport implements Closeable {
     private static final int CONNECT_MILLIS = 2000;
     private static final int STALL_MILLIS = 6000;
     private static final int IDLE_MILLIS = 120_000;
+    private static final long ACCEPT_PAUSE_NANOS = 10_000_000;
     private static final int MAX_LINKS = 512;
     private static final int MAX_STRANGERS = 256;
     private static final int SPARE_LINKS = 8;
@@ -65,6 +69,9 @@ final class Transport implements Closeable {
 
     /** Incoming links that have not proved who they are. The oldest gives way, so they cannot shut out a peer. */
     private final Queue<Connection> strangers = new ArrayBlockingQueue<>(MAX_STRANGERS);
+
+    /** Those of them that have no thread yet. */
+    private final BlockingDeque<Connection> unserved = new LinkedBlockingDeque<>();
 
     private final List<Queue<Connection>> spare;
     private final Set<String> complaints = ConcurrentHashMap.newKeySet();
@@ -104,7 +111,8 @@ final class Transport implements Closeable {
     }
 
     void serve(Service service) {
-        threads.newThread(() -> accept(service)).start();
+        threads.newThread(this::accept).start();
+        threads.newThread(() -> startThreads(service)).start();
     }
 
     /** Runs an exchange that is safe to repeat. A spare link may have died unseen, so then a new one is tried. */
@@ -212,7 +220,7 @@ final class Transport implements Closeable {
         return link;
     }
 
-    private void accept(Service service) {
+    private void accept() {
         while (!listener.isClosed()) {
             try {
                 Connection link = secure(listener.accept(), false);
@@ -222,16 +230,32 @@ final class Transport implements Closeable {
                 if (links.size() > MAX_LINKS) {
                     drop(link);
                 } else {
-                    threads.newThread(() -> converse(link, service)).start();
+                    unserved.addLast(link);
                 }
             } catch (IOException e) {
                 LOG.debug("Could not accept a link", e);
+                LockSupport.parkNanos(ACCEPT_PAUSE_NANOS);
             }
+        }
+    }
+
+    /** Starting a thread can take tens of milliseconds on a busy machine, so the newest link goes first. */
+    private void startThreads(Service service) {
+        try {
+            while (!listener.isClosed()) {
+                Connection link = unserved.pollLast(1, TimeUnit.SECONDS);
+                if (link != null && !link.isClosed()) {
+                    threads.newThread(() -> converse(link, service)).start();
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
         }
     }
 
     private void drop(Connection link) {
         link.close();
+        unserved.remove(link);
         strangers.remove(link);
         links.remove(link);
     }
