@@ -41,9 +41,10 @@ the protocol or the scheduler, play a few thousand.
 
 - Nine of the first 400 seeds did not finish or drain in 300 s, and looked like a fault in finding cycles. Their bodies
   caught the cycle's error and carried on. A failure is not saved, so each path through the shared graph ran into the
-  cycle again and paid a second or more: 57,991 executions of 1,656 calls in one seed. Programs with cycles no longer
-  catch, so this cost is still in the product and is not tested. Making a body fail at its next call once it has seen a
-  failure would end it, but would turn a loop that retries into an endless one.
+  cycle again and paid a second or more: 57,991 executions of 1,656 calls in one seed. For a while programs with cycles were
+  simply not allowed to catch, which hid the cost. Making a body fail at its next call after any failure would turn a loop that retries
+  into an endless one. Retrying a cycle is endless anyway, so now that one failure sticks to the body that saw it. With catching back,
+  2 of 600 seeds had overrun 600 s before this, and none did after.
 - Two reports of a call without a holder were the checker's. In one the holder was only delayed. The other went away
   when the checker stopped carrying claims over from a closed link.
 - `fill` first used a tree of 50^5 calls. Its inner calls cost nothing, so 800 workers opened them faster than one

@@ -104,8 +104,7 @@ final class RandomProgram implements Program {
                 clock.oneIn(slow) ? clock.spread(SECONDS, 12 * SECONDS) : clock.spread(meanNanos / 20, 4 * meanNanos);
         steps.add(clock.random.nextInt(steps.size() + 1), new Work(nanos));
         steps.addAll(Collections.nCopies(forks, new Join()));
-        // A body that caught a cycle's error would go on to run into it again, once for each path through the graph.
-        return new Script(steps, ending(), clock.oneIn(2) && cyclic == NEVER);
+        return new Script(steps, ending(), clock.oneIn(2));
     }
 
     private Ending ending() {

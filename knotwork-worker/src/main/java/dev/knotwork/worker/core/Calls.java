@@ -119,7 +119,7 @@ final class Calls {
     private @Nullable Call attach(Request request) {
         Frame frame = request.frame;
         Outcome known = frame.closed || !request.isNeeded() ? Outcome.ABANDONED : request.callee.recall(request.key);
-        known = known == null ? frame.tooDeep : known;
+        known = known == null ? frame.endless : known;
         if (known != null) {
             answer(request, known);
             return null;
@@ -310,7 +310,7 @@ final class Calls {
 
     /** In endless recursion that branches, waiting for the other branches to reach the limit too would take for ever. */
     private void giveUp(Frame frame, Outcome tooDeep) {
-        frame.tooDeep = tooDeep;
+        frame.endless = tooDeep;
         frame.run.abstainUntil = outbox.now + ABSTAIN_NANOS;
         for (Request request; (request = frame.requests) != null; ) {
             refuse(request, tooDeep);
@@ -321,6 +321,9 @@ final class Calls {
         call.remove(request);
         request.frame.remove(request);
         request.frame.activeAt = outbox.now;
+        if (outcome.isCycle && request.isNeeded()) {
+            request.frame.endless = outcome;
+        }
         answer(request, outcome);
     }
 

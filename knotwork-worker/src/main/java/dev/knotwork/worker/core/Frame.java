@@ -31,9 +31,10 @@ public final class Frame {
     /** It has ended, or nobody wants it any more, so it is to make no more requests. */
     volatile boolean closed;
 
-    /** One of its calls went too deep, and all its others are given the same failure. */
+    /** One of its calls went too deep or round a cycle. Its later ones get the same failure, or a body that catches it
+     * would meet it again on every path through the graph. */
     @Nullable
-    Outcome tooDeep;
+    Outcome endless;
 
     private volatile boolean outOfMemory;
 

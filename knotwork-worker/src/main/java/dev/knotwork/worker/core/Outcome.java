@@ -1,5 +1,6 @@
 package dev.knotwork.worker.core;
 
+import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.Keyed;
 import dev.knotwork.values.Outcomes;
@@ -14,6 +15,7 @@ public final class Outcome extends Keyed {
     public static final String TOO_DEEP = "Calls are nested too deep";
 
     public final byte[] bytes;
+    final boolean isCycle;
 
     /** Where the engine keeps a decoded result that callers may share. */
     public volatile @Nullable Object decoded;
@@ -21,9 +23,14 @@ public final class Outcome extends Keyed {
     public Outcome(Key key, byte[] bytes) {
         super(key);
         this.bytes = bytes;
+        isCycle = failedWith(WorkMessage.Break.CYCLE);
     }
 
     boolean isTooDeep() {
-        return Outcomes.isFailure(bytes) && Outcomes.describe(bytes).contains(TOO_DEEP);
+        return failedWith(TOO_DEEP);
+    }
+
+    private boolean failedWith(String words) {
+        return Outcomes.isFailure(bytes) && Outcomes.describe(bytes).contains(words);
     }
 }
