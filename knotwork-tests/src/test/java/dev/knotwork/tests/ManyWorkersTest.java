@@ -56,10 +56,9 @@ class ManyWorkersTest {
         assertThat(after - before).isBetween(1L, (long) cluster.status().hubs().size());
     }
 
-    /** An even share needs a free core for each worker, so only the full set asks for one. */
     @Tag("heavy") // On 4 cores or fewer, only bin/test --full runs it.
     @Test
-    void oneCallOverALopsidedTreeGivesEveryWorkerAShare() throws Exception {
+    void oneCallOverALopsidedTreeGivesEveryWorkerAnEvenShare() throws Exception {
         UserProgram tree = UserProgram.named("LopsidedTree");
         int leaves = 15_000;
         // Calls of another length share no results, and see that each worker has loaded the program.
@@ -75,10 +74,7 @@ class ManyWorkersTest {
         long all = shares.stream().mapToLong(share -> share).sum();
         assertThat(all).isEqualTo(2 * leaves - 1);
         long mean = all / WORKERS;
-        assertThat(shares).allSatisfy(share -> assertThat(share).isGreaterThan(mean / 10));
-        if (Command.FULL) {
-            assertThat(shares).allSatisfy(share -> assertThat(share).isCloseTo(mean, withinPercentage(15)));
-        }
+        assertThat(shares).allSatisfy(share -> assertThat(share).isCloseTo(mean, withinPercentage(15)));
     }
 
     /** All the requests that the shards have had, once every caller has arrived and no more requests come. */
