@@ -44,7 +44,7 @@ the protocol or the scheduler, play a few thousand.
   cycle again and paid a second or more: 57,991 executions of 1,656 calls in one seed. For a while programs with cycles were
   simply not allowed to catch, which hid the cost. Making a body fail at its next call after any failure would turn a loop that retries
   into an endless one. Retrying a cycle is endless anyway, so now that one failure sticks to the body that saw it. With catching back,
-  2 of 600 seeds had overrun 600 s before this, and none did after.
+  1 of 600 seeds had overrun 600 s for this reason, and none did after.
 - Two reports of a call without a holder were the checker's. In one the holder was only delayed. The other went away
   when the checker stopped carrying claims over from a closed link.
 - `fill` first used a tree of 50^5 calls. Its inner calls cost nothing, so 800 workers opened them faster than one
