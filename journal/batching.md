@@ -28,3 +28,17 @@ lingers for twice as long as its entries have been taking, and a worker for a qu
 | Patient while there is plenty (3 runs) | 75-76% | 12-13 us | 8-9 us |
 | Lingering by the entries' own latency, and prefetching (1 run) | 80% | 8.8 us | 6.7 us |
 
+
+## Against a fixed delay
+
+Commit `36a2fb2` can fix every worker's patience, with `-Dknotwork.fixedMicros`. One run each on 32 quiet cores, warm, with `--hubs 1`.
+The hop is the `hop` benchmark cut to a chain of 100, on an idle cluster.
+
+| Patience | Efficiency at COST 100 | Coordinators' CPU for a call | A saved hop |
+| --- | --- | --- | --- |
+| Always 0 | 64.0% | 53 us | 3.4 ms, then 2.4 ms |
+| Always 20 ms | 64.4% | 22 us | 121 ms |
+| Adaptive | 74.6% | 28 us | 4.9 ms, then 3.1 ms |
+
+The long delay did not even win on throughput. It used the least CPU, but left cores idle: the nodes kept 26 of 32 busy, against 30.
+Adaptive patience beats both by ten points, and its hop was about a millisecond slower than with no delay at all.
