@@ -9,7 +9,7 @@ set tics nomirror
 set key bottom right
 
 set output "by-call-size.svg"
-set title "Five coordinators and all workers on one machine, all 32 cores counted"
+set title "The stress model on one machine, all 32 cores counted"
 set xlabel "Size of a call: about 1.7 µs for each unit of COST"
 set logscale x
 set xrange [7:1400]
@@ -22,7 +22,7 @@ plot "efficiency.dat" index "knotwork" using 1:2:3:4 with yerrorlines title "Kno
      "" index "goal" with points title "Goal" linecolor "black" pointtype 2 pointsize 1.3
 
 set output "by-workers.svg"
-set title "One-slot workers at COST 1000, on the same 32 cores as the coordinators"
+set title "One-slot workers at COST 1000, on one 32-core machine"
 set xlabel "Workers, whose slots alone are counted"
 unset logscale x
 set xrange [0:34]
