@@ -74,7 +74,11 @@ class ManyWorkersTest {
         long all = shares.stream().mapToLong(share -> share).sum();
         assertThat(all).isEqualTo(2 * leaves - 1);
         long mean = all / WORKERS;
-        assertThat(shares).allSatisfy(share -> assertThat(share).isCloseTo(mean, withinPercentage(15)));
+        assertThat(shares).allSatisfy(share -> assertThat(share).isGreaterThan(mean / 10));
+        // How even the shares are is a benchmark: it depends on what else the machine is doing.
+        if (Command.FULL) {
+            assertThat(shares).allSatisfy(share -> assertThat(share).isCloseTo(mean, withinPercentage(15)));
+        }
     }
 
     /** All the requests that the shards have had, once every caller has arrived and no more requests come. */
