@@ -24,6 +24,7 @@
     <module>knotwork-stress</module>
     <module>knotwork-cli</module>
     <module>knotwork-bench</module>
+    <module>knotwork-crowd</module>
     <module>knotwork-sim</module>
     <module>knotwork-tests</module>
     <module>knotwork-faults</module>

@@ -64,6 +64,9 @@ public final class StressCommand implements Callable<Integer> {
     @Option(names = "--warm-up", paramLabel = "SECONDS", description = "First runs other seeds for this long, untimed.")
     private int warmUp;
 
+    @Option(names = "--sleep", description = "Calls sleep in place of their work, to try many workers on few cores.")
+    private boolean sleep;
+
     @Option(names = "--csv", paramLabel = "FILE", description = "Writes every valuation to this file.")
     private @Nullable Path csv;
 
@@ -82,8 +85,8 @@ public final class StressCommand implements Callable<Integer> {
         ClusterShape.requireRange("--scenarios", scenarios, 1, Integer.MAX_VALUE / portfolios);
         ClusterShape.requireRange("--cost", cost, 0, 10_000_000);
         ClusterShape.requireRange("--warm-up", warmUp, 0, 3600);
-        Model model = new Model(seed, portfolios, cost);
-        double nanosPerRound = nanosPerRound();
+        Model model = new Model(seed, portfolios, cost, sleep);
+        double nanosPerRound = sleep ? Model.SLEEP_NANOS_PER_ROUND : nanosPerRound();
         StressRun run;
         RunSummary summary;
         List<Status.Worker> workers;
@@ -93,7 +96,7 @@ public final class StressCommand implements Callable<Integer> {
                 Session questions = target.session("")) {
             workers = Replies.ask(questions, Status.class, "status").workers();
             int slots = Math.max(1, slotsOf(workers));
-            cores = target.isOnThisMachine() ? Runtime.getRuntime().availableProcessors() : slots;
+            cores = target.isOnThisMachine() && !sleep ? Runtime.getRuntime().availableProcessors() : slots;
             if (workers.isEmpty()) {
                 Session.STANDARD_ERROR.accept("The cluster has no workers, so the run will wait for one.");
             }
@@ -170,6 +173,11 @@ public final class StressCommand implements Callable<Integer> {
                 cores,
                 workers.size(),
                 slotsOf(workers),
+                summary.workers().stream()
+                                .mapToLong(RunSummary.Totals::cpuNanos)
+                                .sum()
+                        / 1e9
+                        / (Math.max(1, slotsOf(workers)) * run.seconds()),
                 leastBusyShare(workers, summary),
                 run.longestStall().toNanos() / 1e9,
                 expected.requests(),

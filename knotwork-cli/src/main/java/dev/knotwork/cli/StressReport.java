@@ -14,6 +14,7 @@ import java.util.Locale;
  *
  * @param requests the calls that the model asks for, duplicates included
  * @param cores what efficiency divides by: all of this machine's for a local cluster, or else the workers' slots
+ * @param busyShare how much of the slots' time went into calls
  * @param leastBusyShare the least busy worker's time in calls for each slot, over the mean
  */
 @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
@@ -30,6 +31,7 @@ record StressReport(
         int cores,
         int workers,
         int slots,
+        double busyShare,
         double leastBusyShare,
         double longestStallSeconds,
         long requests,
@@ -70,9 +72,10 @@ record StressReport(
         line(
                 out,
                 "Workers",
-                "%d with %d slots; the least busy did %s of the mean",
+                "%d with %d slots, which were in calls for %s of the time; the least busy did %s of the mean",
                 workers,
                 slots,
+                Units.percent(busyShare),
                 Units.percent(leastBusyShare));
         if (executions < distinctCalls) {
             out.println(

@@ -140,7 +140,7 @@ public final class Evaluation {
         }
 
         long result(long state) {
-            return (Firm.isHeavy(state) ? heavy : light).from(state);
+            return model.asleep() ? state : (Firm.isHeavy(state) ? heavy : light).from(state);
         }
     }
 }

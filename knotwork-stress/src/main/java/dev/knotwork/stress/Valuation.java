@@ -6,6 +6,7 @@ import static dev.knotwork.stress.Draws.mix;
 import dev.knotwork.Knot;
 import dev.knotwork.Knotwork;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
 /** The functions of the stress model. */
@@ -67,7 +68,12 @@ public final class Valuation {
     }
 
     private static long work(Model model, long state, int weight) {
-        return burn(state, Firm.rounds(model, weight, Firm.isHeavy(state)));
+        long rounds = Firm.rounds(model, weight, Firm.isHeavy(state));
+        if (model.asleep()) {
+            LockSupport.parkNanos((long) (rounds * Model.SLEEP_NANOS_PER_ROUND));
+            return state;
+        }
+        return burn(state, rounds);
     }
 
     /** Stands for real arithmetic: rounds of a xorshift generator, which the compiler cannot shorten. */

@@ -1,0 +1,5 @@
+/** Many workers in one process. */
+@NullMarked
+package dev.knotwork.crowd;
+
+import org.jspecify.annotations.NullMarked;
