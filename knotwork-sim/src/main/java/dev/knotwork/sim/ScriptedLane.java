@@ -113,8 +113,8 @@ final class ScriptedLane implements Lane {
     }
 
     @Override
-    public void setUrgent(boolean now) {
-        urgent = now;
+    public void pace(long patience, long stepNanos, int ready) {
+        urgent = patience == 0;
     }
 
     @Override

@@ -48,8 +48,7 @@ final class Body extends Strand {
             strand.tainted(exhausted);
             outcome = EXHAUSTED;
         } finally {
-            byte[] result = outcome;
-            strand.lane.post(scheduler -> scheduler.finish(frame, result));
+            strand.post(new Inbox.Finished(frame, outcome));
         }
     }
 

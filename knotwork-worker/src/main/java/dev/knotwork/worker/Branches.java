@@ -76,12 +76,12 @@ final class Branches extends Group {
     }
 
     /** Lets other strands start on the items. */
-    void announce() {
-        offer(List.of());
+    void announce(Strand strand) {
+        offer(strand, List.of());
     }
 
-    private void offer(List<Request> requests) {
-        lane.post(scheduler -> scheduler.offer(this, requests));
+    private void offer(Strand strand, List<Request> requests) {
+        strand.post(scheduler -> scheduler.offer(this, requests));
     }
 
     /** Takes a turn, waits for the rest, and returns the results or throws the first exception in order. */
@@ -90,7 +90,7 @@ final class Branches extends Group {
             parent.turn.beforeWaiting(null);
         }
         if (!deferring && items.length > 1) {
-            announce();
+            announce(parent);
         }
         new Turn(parent).take();
         parent.await(new Joining());
@@ -285,7 +285,7 @@ final class Branches extends Group {
 
         private void flush() {
             if (!made.isEmpty() || untouched() > 0) {
-                offer(made);
+                offer(strand, made);
                 made = new ArrayList<>();
             }
         }

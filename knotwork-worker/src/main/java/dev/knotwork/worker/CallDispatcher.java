@@ -91,7 +91,7 @@ final class CallDispatcher implements Dispatcher {
             return forkHere(branch);
         }
         Branches branches = new Branches(strand, new Object[1], _ -> branch.get(), deferring);
-        branches.announce();
+        branches.announce(strand);
         return new Fork<@Nullable Object>() {
             private volatile @Nullable List<@Nullable Object> result;
 

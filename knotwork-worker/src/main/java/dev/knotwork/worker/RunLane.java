@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class RunLane implements Lane, FairShare.Contender {
     private static final int QUEUE_CHUNK = 256;
 
+    /** A step may wait behind others on one slot for one such share of its run's patience. */
+    private static final int PATIENCE_SHARES = 16;
+
     private static final int RUNNING = 0;
     private static final int STEPS = 1;
     private static final int NANOS = 2;
@@ -28,6 +31,13 @@ final class RunLane implements Lane, FairShare.Contender {
     private final Queue<Strand> others = new MpmcUnboundedXaddArrayQueue<>(QUEUE_CHUNK);
     private final SlotCounters counters;
     private volatile boolean urgent = true;
+
+    /** How many steps a slot takes at once. */
+    private volatile int handful = 1;
+
+    /** How many ready steps make it worth waking a slot. */
+    private int stepsToWakeFor = 1;
+
     private long stepsSeen = -1;
 
     RunLane(SlotEngine engine, Slots slots, RunRecord record) {
@@ -66,21 +76,36 @@ final class RunLane implements Lane, FairShare.Contender {
         }
     }
 
-    @Nullable
-    Strand take() {
-        Strand strand = started.poll();
-        return strand != null ? strand : takeUnstarted(awaited, others);
+    /** Moves the next few steps to the start of an array, and returns how many. */
+    int take(@Nullable Strand[] hand) {
+        int most = handful;
+        return take(others, hand, take(awaited, hand, take(started, hand, 0, most), most), most);
+    }
+
+    private static int take(Queue<Strand> queue, @Nullable Strand[] hand, int from, int most) {
+        int count = from;
+        for (Strand strand; count < most && (strand = queue.poll()) != null; ) {
+            hand[count++] = strand;
+        }
+        return count;
+    }
+
+    /** Queues again what a slot took and has not run. */
+    void putBack(Strand strand) {
+        queue(strand instanceof Body && !strand.hasBegun() ? awaited : started, strand);
     }
 
     @Override
     public @Nullable Frame takeBack() {
-        Strand strand = takeUnstarted(others, awaited);
+        Strand other = others.poll();
+        Strand strand = other != null ? other : awaited.poll();
         return strand == null ? null : strand.frame;
     }
 
-    private static @Nullable Strand takeUnstarted(Queue<Strand> first, Queue<Strand> second) {
-        Strand strand = first.poll();
-        return strand != null ? strand : second.poll();
+    /** How many more slots it could use, given that some are in short steps and will soon come for more. */
+    int slotsWanted(int moving) {
+        int ready = started.size() + awaited.size() + others.size();
+        return stepsToWakeFor == 1 ? ready : Math.max(0, Math.ceilDiv(ready, stepsToWakeFor) - moving);
     }
 
     boolean hasWork() {
@@ -103,12 +128,11 @@ final class RunLane implements Lane, FairShare.Contender {
         return share >= floor ? share : counters.add(slot, SHARE, floor - share);
     }
 
-    void stepBegan(int slot) {
-        counters.add(slot, RUNNING, 1);
+    void running(int slot, int change) {
+        counters.add(slot, RUNNING, change);
     }
 
     void stepEnded(int slot, long nanos) {
-        counters.add(slot, RUNNING, -1);
         counters.add(slot, STEPS, 1);
         counters.add(slot, NANOS, nanos);
         counters.add(slot, SHARE, nanos);
@@ -128,15 +152,20 @@ final class RunLane implements Lane, FairShare.Contender {
     }
 
     @Override
-    public void setUrgent(boolean now) {
-        if (urgent != now) {
-            urgent = now;
+    public void pace(long patience, long stepNanos, int ready) {
+        if (urgent != (patience == 0)) {
+            urgent = patience == 0;
+        }
+        stepsToWakeFor = Math.clamp(patience / PATIENCE_SHARES / stepNanos, 1, Integer.MAX_VALUE);
+        int now = Math.clamp(Math.min(stepsToWakeFor, ready / 2 / slots.count()), 1, Hand.MOST_STEPS);
+        if (handful != now) {
+            handful = now;
         }
     }
 
-    /** Tells the scheduler something, from any thread. */
-    void post(SlotEngine.News news) {
-        engine.post(news, urgent);
+    /** Tells the scheduler something, from the strand that a slot is carrying. */
+    void post(int slot, Inbox.News news) {
+        engine.inbox.post(slot, news, urgent);
     }
 
     @Override

@@ -7,30 +7,25 @@ import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.Uplink;
 import dev.knotwork.worker.core.Engine;
+import dev.knotwork.worker.core.Frame;
 import dev.knotwork.worker.core.Lane;
 import dev.knotwork.worker.core.Quarantine;
 import dev.knotwork.worker.core.Scheduler;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import org.jctools.queues.MpscUnboundedXaddArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Runs frames as user code on slots, and carries their news back to the scheduler's thread. */
 final class SlotEngine implements Engine {
-    /** Something that a strand has to tell the scheduler. */
-    interface News {
-        void tell(Scheduler scheduler);
-    }
-
     private static final long CHORES_NANOS = 100_000_000;
 
     final Programs programs;
+    final Inbox inbox;
     final @Nullable Dock dock;
 
     private final Loop loop;
@@ -41,12 +36,11 @@ final class SlotEngine implements Engine {
     private final Slots slots;
     private final Quarantine quarantine;
     private final Set<RunLane> lanes = new LinkedHashSet<>();
-    private final Queue<News> inbox = new MpscUnboundedXaddArrayQueue<>(1024);
     private final AtomicBoolean woken = new AtomicBoolean();
     private final long incarnation = ThreadLocalRandom.current().nextLong();
     private long executionsOfClosedRuns;
     private @Nullable Thread schedulerThread;
-    private int queuedInTurn;
+    private boolean queuedInTurn;
     private long choresAt;
 
     SlotEngine(Loop loop, Uplink uplink, Scheduler scheduler, WorkerConfig config) {
@@ -57,28 +51,17 @@ final class SlotEngine implements Engine {
         programs = new Programs(new CachedChunks(chunks));
         dock = Dock.ofThisProcess(this::wakeScheduler);
         Restart.standBy(dock != null);
-        quarantine = dock != null
-                ? dock
-                : new Trials(
-                        config.ownCommand(), (frame, outcome) -> post(ready -> ready.finish(frame, outcome), true));
+        inbox = new Inbox(config.slots() + Slots.RESERVES, this::wakeScheduler);
+        quarantine = dock != null ? dock : new Trials(config.ownCommand(), this::finish);
         boolean alone = dock != null && dock.oneAtATime;
         slots = alone
                 ? new Slots(1, 0, this::wakeScheduler)
                 : new Slots(config.slots(), Slots.RESERVES, this::wakeScheduler);
     }
 
-    /** Waking the scheduler costs more than a short call, so news waits for its next turn while slots have work. */
-    @SuppressWarnings("StaticAssignmentOfThrowable") // There may be no stack left for a call.
-    void post(News news, boolean urgent) {
-        try {
-            inbox.add(news);
-            if (urgent) {
-                wakeScheduler();
-            }
-        } catch (Error halfDone) {
-            Restart.cause = halfDone;
-            throw halfDone;
-        }
+    /** Ends a frame from a thread that is no strand. */
+    void finish(Frame frame, byte[] outcome) {
+        inbox.post(Inbox.NO_SLOT, new Inbox.Finished(frame, outcome), true);
     }
 
     private void wakeScheduler() {
@@ -91,9 +74,7 @@ final class SlotEngine implements Engine {
     public void catchUp(long now) {
         schedulerThread = Thread.currentThread();
         woken.set(false);
-        for (News news; (news = inbox.poll()) != null; ) {
-            news.tell(scheduler);
-        }
+        inbox.tellAll(scheduler);
         if (dock != null) {
             dock.handOver(scheduler);
         }
@@ -114,7 +95,7 @@ final class SlotEngine implements Engine {
     /** A strand was queued. A slot woken at once would drain the queue and sleep again for each strand of a turn. */
     void queued() {
         if (Thread.currentThread() == schedulerThread) {
-            queuedInTurn++;
+            queuedInTurn = true;
         } else {
             slots.wakeOne();
         }
@@ -122,10 +103,8 @@ final class SlotEngine implements Engine {
 
     @Override
     public void dispatch() {
-        while (queuedInTurn > 0 && slots.wakeOne()) {
-            queuedInTurn--;
-        }
-        queuedInTurn = 0;
+        slots.wakeEnough(queuedInTurn);
+        queuedInTurn = false;
     }
 
     @Override

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class Slots {
     private static final long STUCK_NANOS = 30_000_000;
 
+    /** After this long in one step, a slot is not counted on for any other. */
+    private static final long LONG_NANOS = 1_000_000;
+
     /** A virtual thread's stack can grow as large as its carrier's. Only what is used takes memory. */
     private static final long STACK_BYTES = 64L << 20;
 
@@ -36,6 +39,9 @@ final class Slots {
 
     /** How many slots, counting from the first, are all stuck. */
     private volatile int stuck;
+
+    /** How many slots the watchdog last found in short steps. */
+    private int moving;
 
     Slots(int count, int reserves, Runnable onIdle) {
         this.onIdle = onIdle;
@@ -73,8 +79,17 @@ final class Slots {
     /** The watchdog: notes whether the slots are stuck, and calls on a reserve if so. */
     void watch() {
         long now = System.nanoTime();
+        moving = 0;
+        for (Slot slot : slots) {
+            long inStep = slot.nanosInStep(now);
+            if (inStep > LONG_NANOS) {
+                slot.hand.putBack();
+            } else if (inStep > 0) {
+                moving++;
+            }
+        }
         int count = 0;
-        while (count < slots.length && slots[count].isStuck(now)) {
+        while (count < slots.length && slots[count].nanosInStep(now) > STUCK_NANOS) {
             count++;
         }
         if (count != stuck) {
@@ -101,6 +116,25 @@ final class Slots {
         lanes = Stream.of(lanes).filter(lane -> lane.listed).toArray(RunLane[]::new);
     }
 
+    /**
+     * Wakes as many slots as the lanes can keep busy for long enough to be worth it. Call it after {@link #watch}.
+     *
+     * @param anyNew a reserve has declined what was queued before, and would again
+     */
+    void wakeEnough(boolean anyNew) {
+        if (idle.get() > 0) {
+            int wanted = 0;
+            for (RunLane lane : lanes) {
+                wanted += lane.slotsWanted(moving);
+            }
+            while (wanted > 0 && wakeOne()) {
+                wanted--;
+            }
+        } else if (anyNew) {
+            wakeOne();
+        }
+    }
+
     /** Called after queueing a strand. Returns whether there was a slot to wake. */
     boolean wakeOne() {
         if (idle.get() > 0) {
@@ -118,6 +152,7 @@ final class Slots {
         final int index;
         final Thread thread;
         final AtomicBoolean asleep = new AtomicBoolean();
+        final Hand hand = new Hand();
 
         /** When its present step began, or 0 between steps. */
         volatile long since;
@@ -132,9 +167,9 @@ final class Slots {
             thread = Restart.essential("slot-" + index).stackSize(STACK_BYTES).unstarted(this::run);
         }
 
-        boolean isStuck(long now) {
+        long nanosInStep(long now) {
             long began = since;
-            return began != 0 && now - began > STUCK_NANOS;
+            return began == 0 ? 0 : Math.max(1, now - began);
         }
 
         long busyNanos(long now) {
@@ -167,13 +202,17 @@ final class Slots {
                     strand = sleep();
                     now = System.nanoTime();
                 }
-                now = carry(strand, now);
+                RunLane lane = strand.lane;
+                lane.running(index, 1);
+                for (; strand != null; strand = hand.next()) {
+                    now = carry(strand, now);
+                }
+                lane.running(index, -1);
             }
         }
 
         private long carry(Strand strand, long began) {
             since = began;
-            strand.lane.stepBegan(index);
             strand.step(index);
             long ended = System.nanoTime();
             strand.lane.stepEnded(index, ended - began);
@@ -223,7 +262,7 @@ final class Slots {
                 RunLane chosen = fairShare.choose(
                         listed,
                         lane -> reserve ? lane.needsReserve(index < regular + OPEN_RESERVES) : alone || lane.hasWork());
-                Strand strand = chosen == null ? null : chosen.take();
+                Strand strand = chosen == null ? null : hand.fillFrom(chosen);
                 if (strand != null || chosen == null || alone) {
                     return strand;
                 }

@@ -74,6 +74,20 @@ abstract class Strand implements Executor, Runnable {
         return VirtualThreads.schedulerOf(thread) instanceof Strand strand && strand.thread == thread ? strand : null;
     }
 
+    final boolean hasBegun() {
+        return thread != null;
+    }
+
+    /** Reads what its next step will need, and returns any number made from that. */
+    final long touch() {
+        return thread == null ? frame.touch() : thread.threadId();
+    }
+
+    /** Tells the scheduler something. Only its own thread may call this. */
+    final void post(Inbox.News news) {
+        lane.post(slotIndex, news);
+    }
+
     /** What the thread does. */
     abstract void work();
 

@@ -26,9 +26,9 @@ final class TaskStrand extends Strand {
             boolean onTrial = lane.engine.dock != null && task.ticket() != null;
             if (!function.routine.isKnot()) {
                 if (task.suspicion() == Suspicion.STRONG && !onTrial) {
-                    lane.post(_ -> lane.engine.quarantine().run(frame));
+                    post(_ -> lane.engine.quarantine().run(frame));
                 } else {
-                    finish(lane, frame, Body.evaluate(this, function, task.arguments()));
+                    finish(Body.evaluate(this, function, task.arguments()));
                 }
                 return;
             }
@@ -36,16 +36,16 @@ final class TaskStrand extends Strand {
                 function.tally(lane.record).add(slotIndex, Tally.Figure.REQUESTS, 1);
             }
             Request request = new Forwarded(frame, function, task.arguments());
-            lane.post(onTrial ? scheduler -> scheduler.insist(request) : scheduler -> scheduler.ask(request));
+            post(onTrial ? scheduler -> scheduler.insist(request) : scheduler -> scheduler.ask(request));
         } catch (RuntimeException | Error failure) {
             tainted(failure);
             String reason = failure instanceof KnotworkException ? failure.getMessage() : null;
-            finish(lane, frame, Outcomes.failure(reason != null ? reason : task.routine() + " cannot run: " + failure));
+            finish(Outcomes.failure(reason != null ? reason : task.routine() + " cannot run: " + failure));
         }
     }
 
-    private static void finish(RunLane lane, Frame frame, byte[] outcome) {
-        lane.post(scheduler -> scheduler.finish(frame, outcome));
+    private void finish(byte[] outcome) {
+        post(new Inbox.Finished(frame, outcome));
     }
 
     /** A call whose outcome is the task's, as it stands, so no thread waits to decode it. */
@@ -61,7 +61,7 @@ final class TaskStrand extends Strand {
 
         @Override
         protected void answer(Outcome outcome) {
-            finish((RunLane) frame.lane(), frame, outcome.bytes);
+            ((RunLane) frame.lane()).post(Inbox.NO_SLOT, new Inbox.Finished(frame, outcome.bytes));
         }
     }
 }

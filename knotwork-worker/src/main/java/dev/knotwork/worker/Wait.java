@@ -9,7 +9,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** A request that the calling strand waits for. */
-final class Wait extends Request implements Strand.Awaited, SlotEngine.News {
+final class Wait extends Request implements Strand.Awaited, Inbox.News {
     private final Thread thread = Thread.currentThread();
     private final Strand strand;
     private final Waiter waiter;
@@ -26,7 +26,7 @@ final class Wait extends Request implements Strand.Awaited, SlotEngine.News {
         Wait wait = new Wait(strand, function, key, arguments);
         Branches.Turn turn = strand.turn;
         if (turn == null || !turn.beforeWaiting(wait.waiter == Waiter.BRANCH ? wait : null)) {
-            strand.lane.post(wait);
+            strand.post(wait);
         }
         while (true) {
             strand.await(wait);
@@ -72,7 +72,7 @@ final class Wait extends Request implements Strand.Awaited, SlotEngine.News {
     }
 
     @Override
-    protected long touch() {
+    public long touch() {
         return super.touch() + thread.threadId() + strand.slotIndex;
     }
 

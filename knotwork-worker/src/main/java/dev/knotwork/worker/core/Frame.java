@@ -78,6 +78,11 @@ public final class Frame {
         return Objects.requireNonNull(call).arguments;
     }
 
+    /** Reads what beginning or ending it will need, and returns any number made from that. */
+    public long touch() {
+        return call == null ? depth : call.arguments.length;
+    }
+
     /** Notes that it ran out of memory beside other calls. If it fails, it is tried again in {@link Quarantine}. */
     public void ranOutOfMemory() {
         outOfMemory = true;

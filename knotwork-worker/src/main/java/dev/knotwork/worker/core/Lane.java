@@ -25,8 +25,11 @@ public interface Lane {
      */
     record Load(int ready, int unstarted, int running, int blocked, long steps, long nanos) {}
 
-    /** Whether the scheduler wants a turn as soon as one of this lane's frames has something to tell. */
-    void setUrgent(boolean urgent);
+    /**
+     * Says how much delay it may trade for cheaper hand-offs. With no patience, the scheduler wants a turn as soon as a
+     * frame has something to tell.
+     */
+    void pace(long patience, long stepNanos, int ready);
 
     /** The run is over. Its frames still drain. */
     void close();

@@ -101,7 +101,7 @@ final class Run {
     void measure() {
         load = lane.load();
         window.update(load, outbox, load.ready() < engine.idleSlots(), plenty);
-        lane.setUrgent(window.patience == 0);
+        lane.pace(window.patience, Math.max(1, window.nanosFor(engine.slots())), load.ready());
     }
 
     /** Opens requests, and then tasks, until the window is full. */
