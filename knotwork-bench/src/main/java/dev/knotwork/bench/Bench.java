@@ -31,6 +31,10 @@ public final class Bench {
         shapes.put("hot", seed -> LargeValues.hotResults(seed, 20 * cores, 5000));
         shapes.put("vectors", seed -> LargeValues.vectors(seed, 50 * cores, 2000));
         shapes.put("ref", seed -> LargeValues.sharedRef(seed, 100 * cores, 1000));
+        shapes.put("knapsack", seed -> Textbook.knapsack(seed, 120 * cores, 1000));
+        shapes.put("merge-sort", seed -> Textbook.mergeSort(seed, 500 * cores, 20_000));
+        shapes.put("calibration", seed -> Textbook.calibration(seed, 100, 20 * cores, 5000));
+        shapes.put("projection", seed -> Textbook.projection(seed, 500 * cores, 1000));
         int millionMicros = 10 * cores;
         shapes.put("million-map", seed -> Graphs.direct(new Graph.Flat(seed, 1_000_000, millionMicros, true)));
         shapes.put("million-run", seed -> Graphs.direct(new Graph.Flat(seed, 1_000_000, millionMicros, false)));

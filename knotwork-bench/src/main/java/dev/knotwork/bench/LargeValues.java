@@ -2,6 +2,7 @@ package dev.knotwork.bench;
 
 import static dev.knotwork.bench.Work.below;
 import static dev.knotwork.bench.Work.hash;
+import static dev.knotwork.bench.Work.upTo;
 
 import dev.knotwork.Knot;
 import dev.knotwork.Knotwork;
@@ -119,10 +120,6 @@ final class LargeValues {
 
     private static long total(int groups, IntToLongFunction item) {
         return IntStream.range(0, groups * GROUP).mapToLong(item).sum();
-    }
-
-    private static List<Integer> upTo(int count) {
-        return IntStream.range(0, count).boxed().toList();
     }
 
     private static long sum(List<Long> values) {

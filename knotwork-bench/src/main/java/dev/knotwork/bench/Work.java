@@ -1,6 +1,8 @@
 package dev.knotwork.bench;
 
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /** Stands for real arithmetic. It takes time but does not change the answer, so checking a run is quick. */
 final class Work {
@@ -32,6 +34,10 @@ final class Work {
 
     static long hash(long first, long second) {
         return new SplittableRandom(new SplittableRandom(first).nextLong() + second).nextLong();
+    }
+
+    static List<Integer> upTo(int count) {
+        return IntStream.range(0, count).boxed().toList();
     }
 
     static int below(long hash, int limit) {
