@@ -22,12 +22,25 @@ final class Function implements Callee {
     /** Marks a result that has been downloaded, and that each caller decodes for itself. */
     private static final Object COPIED = new Object();
 
+    private static final int CREDIT_PER_DUPLICATE = 1024;
+    private static final int MOST_CREDIT = 1 << 16;
+
+    /** The scheduler changes it for each call, so it is kept apart from what the slots read. */
+    private static final class Credit {
+        int results;
+    }
+
     final Routine routine;
     final CallDispatcher dispatcher;
     private final KeyCache<Outcome> cache;
 
-    /** Most functions are never called twice with the same arguments, and would only churn the cache. */
+    /**
+     * Most functions are never called twice with the same arguments, and would only churn the cache. A stolen call can
+     * look like a duplicate, so each duplicate pays for only so many results.
+     */
     private volatile boolean worthCaching;
+
+    private final Credit credit = new Credit();
 
     /** It has been seen to join a fork under a lock that the branch may need, so its forks run where they are made. */
     volatile boolean joinsUnderLock;
@@ -64,12 +77,16 @@ final class Function implements Callee {
         if (!worthCaching) {
             worthCaching = true;
         }
+        credit.results = Math.min(MOST_CREDIT, credit.results + CREDIT_PER_DUPLICATE);
     }
 
     @Override
     public void remember(Outcome outcome) {
         if (worthCaching) {
             cache.put(outcome);
+            if (--credit.results == 0) {
+                worthCaching = false;
+            }
         }
     }
 
