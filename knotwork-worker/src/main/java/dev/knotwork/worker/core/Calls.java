@@ -230,6 +230,7 @@ final class Calls {
         if (current) {
             call.frame = null;
             frame.run.window.callEnded();
+            frame.run.callEndedAt = outbox.now;
             if (!Outcomes.isFailure(outcome)) {
                 call.result = outcome;
                 call.become(State.COMMITTING, call.run);

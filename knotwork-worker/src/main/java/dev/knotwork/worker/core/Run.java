@@ -56,6 +56,9 @@ final class Run {
      */
     long abstainUntil;
 
+    /** When one of its calls last ended here. */
+    long callEndedAt;
+
     /** More work could be opened if the window were wider. */
     private boolean plenty;
 

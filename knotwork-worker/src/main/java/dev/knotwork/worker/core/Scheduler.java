@@ -205,7 +205,7 @@ public final class Scheduler implements Endpoint {
         calls.reclaim(engine.idleSlots());
         if (now >= reportAt) {
             reportAt = now + REPORT_NANOS;
-            stalls.report();
+            stalls.report(runs.values().stream().map(trader -> trader.run));
             report(false, LEISURE_NANOS);
         }
         long pause = reportAt - now;
