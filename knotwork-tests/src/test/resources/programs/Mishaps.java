@@ -6,6 +6,8 @@ import dev.knotwork.Knot;
 import dev.knotwork.Knotwork;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedList;
@@ -50,6 +52,11 @@ public class Mishaps {
                 }
             }
             case "killed" -> show(() -> relay(dir, 0, 2));
+            case "crashes" -> {
+                Fork<Integer> sound = Knotwork.fork(() -> innocents(dir, 0));
+                show(() -> crashes(dir, 500));
+                show(sound::join);
+            }
             default -> beside(dir, arguments[0], Integer.parseInt(arguments[2]));
         }
     }
@@ -65,6 +72,11 @@ public class Mishaps {
         show(() -> before.join() + after.join());
         touch(dir, "cured");
         show(() -> guardian(dir, kind, 0));
+    }
+
+    @Knot
+    static int crashes(String dir, int count) {
+        return Knotwork.map(range(count), i -> guardian(dir, "segfault", i)).size();
     }
 
     @Knot
@@ -103,6 +115,7 @@ public class Mishaps {
             case "exit" -> System.exit(3);
             case "halt" -> Runtime.getRuntime().halt(3);
             case "reflection" -> Runtime.class.getMethod("halt", int.class).invoke(Runtime.getRuntime(), 3);
+            case "segfault" -> MemorySegment.ofAddress(8).reinterpret(8).set(ValueLayout.JAVA_LONG, 0, 1);
             case "huge" -> {
                 return new long[Integer.MAX_VALUE - 8].length;
             }

@@ -99,12 +99,17 @@ abstract class NodeCommand implements Callable<Integer> {
         }
     }
 
-    private static void haltAtEndOf(InputStream parent) {
+    /** Ends the process at once. */
+    void halt() {
+        Runtime.getRuntime().halt(0);
+    }
+
+    private void haltAtEndOf(InputStream parent) {
         try {
             parent.transferTo(OutputStream.nullOutputStream());
         } catch (IOException e) {
             LOG.warn("Lost touch with the parent process", e);
         }
-        Runtime.getRuntime().halt(0);
+        halt();
     }
 }

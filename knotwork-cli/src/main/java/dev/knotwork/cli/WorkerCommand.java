@@ -50,6 +50,7 @@ final class WorkerCommand extends NodeCommand {
         String host = Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
         String name = nameOr(host + "-" + ProcessHandle.current().pid());
         WorkerConfig config = new WorkerConfig(name, addresses, slots, batching, ownCommand(name, addresses));
+        Restart.allow();
         CompletableFuture<Worker> worker = new CompletableFuture<>();
         SocketLoop loop = keep(SocketLoop.start(
                 "worker",
@@ -67,6 +68,7 @@ final class WorkerCommand extends NodeCommand {
         // A call can end the JVM too, by reflection or from a library. That is a crash, and must leave it suspect.
         if (Thread.getAllStackTraces().keySet().stream()
                 .anyMatch(thread -> thread.getName().matches("SIG\\w+ handler"))) {
+            Restart.forgo(0);
             LOG.info("Finishing its calls, for at most {} s", drain.toSeconds());
             CountDownLatch left = new CountDownLatch(1);
             loop.execute(() -> worker.drain(drain, left::countDown));
@@ -74,12 +76,19 @@ final class WorkerCommand extends NodeCommand {
         }
     }
 
+    @Override
+    void halt() {
+        Restart.forgo(0);
+        super.halt();
+    }
+
     /** Starts another worker like this one, with the heap and the cores that {@code up} may have given it. */
     private List<String> ownCommand(String name, List<Address> addresses) {
-        List<String> sizes = ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        List<String> flags = new ArrayList<>(Jvm.flagsIn("child"));
+        ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .filter(flag -> flag.startsWith("-Xmx") || flag.startsWith("-XX:ActiveProcessorCount"))
-                .toList();
-        List<String> command = new ArrayList<>(Jvm.command(Role.WORKER, sizes));
+                .forEach(flags::add);
+        List<String> command = new ArrayList<>(Jvm.command(Role.WORKER, flags));
         String list = addresses.stream().map(Address::toString).collect(joining(","));
         String childName = name.substring(0, Math.min(name.length(), 90)) + ".child";
         command.addAll(List.of("worker", "--name=" + childName, "--cluster=" + list, "--slots=" + slots));

@@ -102,24 +102,34 @@ class BadProgramTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            exit       | 6 | 0 | tried to exit its JVM
-            halt       | 6 | 0 | tried to halt its JVM
-            reflection | 1 | 1 | Mishaps.harm.* halted or crashed its JVM
-            heap       | 2 | 0 | OutOfMemoryError.*
+            exit       | 6 | tried to exit its JVM
+            halt       | 6 | tried to halt its JVM
+            reflection | 1 | Mishaps.harm.* halted or crashed its JVM
+            segfault   | 6 | Mishaps.harm.* halted or crashed its JVM
+            heap       | 2 | 'OutOfMemoryError|ran out of memory'
             """)
-    void aHarmfulCallFailsAloneAndIsTriedAgainLater(String kind, int count, int lost, String error) throws Exception {
-        assertHarmless(kind, count, lost, error);
+    void aHarmfulCallFailsAloneAndIsTriedAgainLater(String kind, int count, String error) throws Exception {
+        assertHarmless(kind, count, error);
+    }
+
+    @Test
+    void aMapOver500CallsThatCrashTheirJvmEndsNoWorker() throws Exception {
+        assertThat(lines("crashes"))
+                .satisfiesExactly(
+                        map -> assertThat(map).containsPattern("Mishaps.harm.* halted or crashed its JVM"),
+                        sound -> assertThat(sound).isEqualTo("100"));
+        assertThat(liveWorkers()).isEqualTo(WORKERS);
     }
 
     @EnabledIfSystemProperty(named = "knotwork.full", matches = "true")
     @ParameterizedTest
     @CsvSource({"huge, 6", "heap, 6", "leak, 3"})
     void callsThatExhaustEveryHeapEndNoWorker(String kind, int count) throws Exception {
-        assertHarmless(kind, count, 0, "OutOfMemoryError");
+        assertHarmless(kind, count, "OutOfMemoryError|ran out of memory");
     }
 
     @Test
-    void aClientsLambdaThatHaltsItsJvmCostsOneWorker() throws IOException {
+    void aClientsLambdaThatHaltsItsJvmEndsNoWorker() throws IOException {
         try (Cluster client = Cluster.connect(
                 cluster.local().address(), cluster.local().credentials().path())) {
             assertThatThrownBy(() -> client.call(
@@ -128,7 +138,7 @@ class BadProgramTest {
                     .hasMessageContaining("halted or crashed its JVM");
             assertThat(client.call(() -> 7)).isEqualTo(7);
         }
-        assertThat(liveWorkers()).isEqualTo(WORKERS - 1);
+        assertThat(liveWorkers()).isEqualTo(WORKERS);
     }
 
     /** After the first kill the call runs in a worker's child. The kills take turns between child and worker. */
@@ -159,13 +169,12 @@ class BadProgramTest {
         assertThat(cluster.run(customs)).isEqualTo(customs.plainOutput());
     }
 
-    private void assertHarmless(String kind, int count, int lost, String error) throws Exception {
+    private void assertHarmless(String kind, int count, String error) throws Exception {
         List<String> lines = lines(kind, count);
 
         assertThat(lines).hasSize(count + 2).endsWith("200", "7");
-        assertThat(lines.subList(0, count))
-                .allSatisfy(line -> assertThat(line).containsPattern(error + (lost == 0 ? "|ran out of memory" : "")));
-        assertThat(liveWorkers()).isEqualTo(WORKERS - lost);
+        assertThat(lines.subList(0, count)).allSatisfy(line -> assertThat(line).containsPattern(error));
+        assertThat(liveWorkers()).isEqualTo(WORKERS);
     }
 
     private List<String> lines(String kind, Object... more) throws IOException, InterruptedException {

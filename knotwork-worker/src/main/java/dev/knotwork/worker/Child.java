@@ -32,7 +32,7 @@ final class Child {
     private volatile long deadline = System.nanoTime() + START_NANOS;
 
     /** Returns once the process has connected. The files by which they meet are gone by then. */
-    Child(List<String> command, boolean oneAtATime, Consumer<Answer> onAnswer) throws IOException {
+    Child(List<String> command, boolean oneAtATime, String guilty, Consumer<Answer> onAnswer) throws IOException {
         Path folder = Files.createTempDirectory("knotwork");
         try (ServerSocketChannel door = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
             door.bind(UnixDomainSocketAddress.of(folder.resolve(Dock.SOCKET)));
@@ -40,6 +40,7 @@ final class Child {
             ProcessBuilder builder = new ProcessBuilder(command).redirectOutput(Redirect.INHERIT);
             builder.redirectError(Redirect.INHERIT).environment().put(Dock.FOLDER, folder.toString());
             builder.environment().put(Dock.ONE_AT_A_TIME, String.valueOf(oneAtATime));
+            builder.environment().put(Dock.GUILTY, guilty);
             process = builder.start();
             pipe = new Pipe(accept(door));
         } finally {

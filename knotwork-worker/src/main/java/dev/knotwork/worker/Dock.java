@@ -32,10 +32,15 @@ final class Dock implements Quarantine {
     static final String NOTEBOOK = "notebook";
     static final String ONE_AT_A_TIME = "KNOTWORK_TRIAL_ONE_AT_A_TIME";
 
+    /** The marks of the functions that have a guilty call, separated by spaces. */
+    static final String GUILTY = "KNOTWORK_TRIAL_GUILTY";
+
     /** The exit status after running out of memory. */
     static final int EXHAUSTED = 71;
 
     final boolean oneAtATime = Boolean.parseBoolean(System.getenv(ONE_AT_A_TIME));
+
+    final Reprieve reprieve = new Reprieve(System.getenv().getOrDefault(GUILTY, ""));
 
     private final Notebook notebook;
     private final Pipe parent;
@@ -78,6 +83,7 @@ final class Dock implements Quarantine {
 
     void handOver(Scheduler scheduler) {
         arrived.removeIf(scheduler::adopt);
+        reprieve.tick();
     }
 
     void showSignOfLife() {
@@ -109,11 +115,12 @@ final class Dock implements Quarantine {
         if (!oneAtATime) {
             return;
         }
+        reprieve.somethingRan();
         Task task = frame.task();
         if (task == null) {
-            notebook.write(frame.key(), frame.callee().label());
+            notebook.write(frame.key(), frame, frame.callee().label());
         } else if (task.ticket() != null) {
-            notebook.write(keyOf(task.ticket().job()), task.routine());
+            notebook.write(keyOf(task.ticket().job()), frame, task.routine());
         }
     }
 }

@@ -54,7 +54,10 @@ final class RunLane implements Lane, FairShare.Contender {
             resume(new TaskStrand(this, frame, task, engine.programs));
             return;
         }
-        queue(isAwaited ? awaited : others, new Body(this, frame));
+        Body body = new Body(this, frame);
+        if (engine.dock == null || !engine.dock.reprieve.holds(body)) {
+            queue(isAwaited ? awaited : others, body);
+        }
     }
 
     /** Queues a strand that carries on work already begun. */

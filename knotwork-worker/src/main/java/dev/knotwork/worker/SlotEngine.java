@@ -27,6 +27,7 @@ final class SlotEngine implements Engine {
     final Programs programs;
     final Inbox inbox;
     final @Nullable Dock dock;
+    final Distrust distrust;
 
     private final Loop loop;
     private final Scheduler scheduler;
@@ -50,9 +51,14 @@ final class SlotEngine implements Engine {
         chunks = new Chunks(loop, uplink);
         programs = new Programs(new CachedChunks(chunks));
         dock = Dock.ofThisProcess(this::wakeScheduler);
-        Restart.standBy(dock != null);
+        String lastWords = System.getenv().getOrDefault(Relaunch.LAST_WORDS, "");
+        distrust = new Distrust(config.slots() + Slots.RESERVES, lastWords, System.nanoTime());
+        if (dock == null) {
+            Restart.whenTheJvmEnds(distrust.lastWords);
+        }
+        Restart.standBy();
         inbox = new Inbox(config.slots() + Slots.RESERVES, this::wakeScheduler);
-        quarantine = dock != null ? dock : new Trials(config.ownCommand(), this::finish);
+        quarantine = dock != null ? dock : new Suspects(config.ownCommand(), distrust, this::finish);
         boolean alone = dock != null && dock.oneAtATime;
         slots = alone
                 ? new Slots(1, 0, this::wakeScheduler)
@@ -84,8 +90,8 @@ final class SlotEngine implements Engine {
             slots.unlistQuiet();
             chunks.expire(now);
             heap.look();
-            if (quarantine instanceof Trials trials) {
-                trials.watch();
+            if (quarantine instanceof Suspects suspects) {
+                suspects.watch();
             } else if (dock != null) {
                 dock.showSignOfLife();
             }

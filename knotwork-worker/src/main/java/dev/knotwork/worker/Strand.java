@@ -109,6 +109,7 @@ abstract class Strand implements Executor, Runnable {
         if (lane.engine.dock != null) {
             lane.engine.dock.note(frame);
         }
+        lane.engine.distrust.enter(index, Distrust.markOf(frame));
         if (thread == null) {
             thread = VirtualThreads.create(this, this);
             thread.start();
@@ -117,6 +118,7 @@ abstract class Strand implements Executor, Runnable {
             state = ON_SLOT;
             Objects.requireNonNull(continuation).run();
         } while (!leaveSlot(thread));
+        lane.engine.distrust.leave(index);
     }
 
     private boolean leaveSlot(Thread self) {

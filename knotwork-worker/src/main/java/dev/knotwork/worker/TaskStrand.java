@@ -25,7 +25,9 @@ final class TaskStrand extends Strand {
             Function function = programs.functionOf(task);
             boolean onTrial = lane.engine.dock != null && task.ticket() != null;
             if (!function.routine.isKnot()) {
-                if (task.suspicion() == Suspicion.STRONG && !onTrial) {
+                boolean suspect = task.suspicion() == Suspicion.STRONG
+                        || lane.engine.quarantine().distrusts(function);
+                if (suspect && !onTrial) {
                     post(_ -> lane.engine.quarantine().run(frame));
                 } else {
                     finish(Body.evaluate(this, function, task.arguments()));

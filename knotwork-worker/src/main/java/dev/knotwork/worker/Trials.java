@@ -1,5 +1,7 @@
 package dev.knotwork.worker;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
@@ -8,11 +10,11 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.Outcomes;
 import dev.knotwork.worker.core.Frame;
 import dev.knotwork.worker.core.Outcome;
-import dev.knotwork.worker.core.Quarantine;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
@@ -30,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * call that this child dies in is found guilty. Verdicts are forgotten when no trial is open, so a later call tries
  * again.
  */
-final class Trials implements Quarantine {
+final class Trials {
     private static final Logger LOG = LoggerFactory.getLogger(Trials.class);
 
     /** A kill from outside says little about the call, unless it keeps happening, as it does for want of memory. */
@@ -43,30 +45,45 @@ final class Trials implements Quarantine {
 
     private static final long IDLE_NANOS = 10_000_000_000L;
 
+    /** @param mark that of the call's function */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Verdict(long mark, byte[] failure) {}
+
     private final List<String> command;
     private final BiConsumer<Frame, byte[]> finish;
+    private final BiConsumer<Trials, Notebook.Note> convicted;
 
     /** By their numbers, which rise. The scheduler's budget bounds them, as it does all frames. */
     private final ConcurrentNavigableMap<Long, Frame> open = new ConcurrentSkipListMap<>();
 
     private final Semaphore news = new Semaphore(0);
-    private final Map<Key, byte[]> verdicts = new HashMap<>();
+    private final Map<Key, Verdict> verdicts = new ConcurrentHashMap<>();
     private final Map<Key, Integer> kills = new HashMap<>();
     private long lastNumber;
     private int falseStarts;
     private volatile @Nullable Child child;
 
-    /** @param finish takes a frame and its outcome to the scheduler, from any thread */
-    Trials(List<String> command, BiConsumer<Frame, byte[]> finish) {
+    /** The actions are called from other threads. */
+    Trials(List<String> command, BiConsumer<Frame, byte[]> finish, BiConsumer<Trials, Notebook.Note> convicted) {
+        this.convicted = convicted;
         this.command = command;
         this.finish = finish;
         Restart.essential("trials").start(this::serve);
     }
 
-    @Override
-    public void run(Frame frame) {
+    synchronized void open(Frame frame) {
         open.put(++lastNumber, frame);
         news.release();
+    }
+
+    /** Moves a run's trials, with the verdicts so far. Call it on a conviction, when there is no child. */
+    void handOver(long run, Trials other) {
+        open.forEach((number, frame) -> {
+            if (frame.runId() == run && open.remove(number, frame)) {
+                other.verdicts.putAll(verdicts);
+                other.open(frame);
+            }
+        });
     }
 
     /** Call it now and then. The trials' own thread cannot watch, since a frozen child blocks it. */
@@ -81,7 +98,8 @@ final class Trials implements Quarantine {
         try {
             while (true) {
                 news.acquire();
-                boolean oneAtATime = open.values().stream().anyMatch(Frame::hasRunOutOfMemory);
+                boolean oneAtATime =
+                        !verdicts.isEmpty() || open.values().stream().anyMatch(Frame::hasRunOutOfMemory);
                 while (anyOpen()) {
                     tryInChild(oneAtATime);
                     oneAtATime = true;
@@ -96,8 +114,12 @@ final class Trials implements Quarantine {
     private void tryInChild(boolean oneAtATime) throws InterruptedException {
         LOG.info("Trying {} suspect calls in a child process{}", open.size(), oneAtATime ? ", one at a time" : "");
         try {
-            Child current =
-                    new Child(command, oneAtATime, answer -> end(answer.ticket().job(), answer.outcome()));
+            String guilty = verdicts.values().stream()
+                    .map(verdict -> Long.toString(verdict.mark()))
+                    .distinct()
+                    .collect(joining(" "));
+            Child current = new Child(
+                    command, oneAtATime, guilty, answer -> end(answer.ticket().job(), answer.outcome()));
             child = current;
             if (feed(current, oneAtATime)) {
                 current.retire();
@@ -116,7 +138,7 @@ final class Trials implements Quarantine {
 
     /** Sends a child every trial, until it dies or is no longer needed. Returns whether it lives. */
     private boolean feed(Child current, boolean oneAtATime) throws InterruptedException {
-        verdicts.forEach((key, failure) -> current.send(new KeyMessage.Failed(key, failure)));
+        verdicts.forEach((key, verdict) -> current.send(new KeyMessage.Failed(key, verdict.failure())));
         long sent = 0;
         long busyAt = System.nanoTime();
         while (current.process.isAlive()) {
@@ -151,13 +173,14 @@ final class Trials implements Quarantine {
         String harm = status == Dock.EXHAUSTED
                 ? "ran out of memory"
                 : "halted or crashed its JVM, with exit status " + status;
-        byte[] verdict = Outcomes.failure(
-                "A call of " + note.label() + " " + harm + ", even when it was run alone in a process of its own.");
-        verdicts.put(note.key(), verdict);
+        LOG.warn("{} {}", note.label(), harm);
+        byte[] verdict = Outcomes.failure("A call of " + note.label() + " " + harm + Outcome.GUILTY);
+        verdicts.put(note.key(), new Verdict(note.mark(), verdict));
         endAll(
                 (number, frame) -> note.key().equals(Dock.keyOf(number))
                         || (frame.task() == null && note.key().equals(frame.key())),
                 verdict);
+        convicted.accept(this, note);
     }
 
     private void falseStart(String why) {

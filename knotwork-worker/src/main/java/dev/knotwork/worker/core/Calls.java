@@ -178,6 +178,9 @@ final class Calls {
                 chosen = other;
             }
         }
+        if (quarantine.distrusts(call.callee)) {
+            call.suspicion = Suspicion.STRONG;
+        }
         byte[] verdict = quarantine.verdict(call.key());
         if (verdict != null) {
             fail(call, verdict);
@@ -296,9 +299,13 @@ final class Calls {
         table.remove(call);
         call.become(State.GONE, call.run);
         boolean tooDeep = call.waiters != null && outcome.isTooDeep();
+        boolean hopeless = tooDeep || (call.waiters != null && outcome.isGuilty());
         for (Request request; (request = call.waiters) != null; ) {
             detach(call, request, outcome);
             if (tooDeep) {
+                request.frame.run.abstainUntil = outbox.now + ABSTAIN_NANOS;
+            }
+            if (hopeless) {
                 giveUp(request.frame, outcome);
             }
         }
@@ -309,12 +316,11 @@ final class Calls {
         }
     }
 
-    /** In endless recursion that branches, waiting for the other branches to reach the limit too would take for ever. */
-    private void giveUp(Frame frame, Outcome tooDeep) {
-        frame.endless = tooDeep;
-        frame.run.abstainUntil = outbox.now + ABSTAIN_NANOS;
+    /** Waiting for its other branches to reach the depth limit too, or to end a child process each, would take for ever. */
+    private void giveUp(Frame frame, Outcome failure) {
+        frame.endless = failure;
         for (Request request; (request = frame.requests) != null; ) {
-            refuse(request, tooDeep);
+            refuse(request, failure);
         }
     }
 

@@ -14,6 +14,9 @@ public final class Outcome extends Keyed {
     /** Begins the message of a call that is refused for its depth. */
     public static final String TOO_DEEP = "Calls are nested too deep";
 
+    /** Ends the message of a call that is found to kill its JVM. */
+    public static final String GUILTY = ", even when it was run alone in a process of its own.";
+
     public final byte[] bytes;
     final boolean isCycle;
 
@@ -28,6 +31,10 @@ public final class Outcome extends Keyed {
 
     boolean isTooDeep() {
         return failedWith(TOO_DEEP);
+    }
+
+    boolean isGuilty() {
+        return failedWith(GUILTY);
     }
 
     private boolean failedWith(String words) {

@@ -9,6 +9,11 @@ public interface Quarantine {
     /** Runs a frame in another process, and ends it with {@link Scheduler#finish}. The claim stays with this worker. */
     void run(Frame frame);
 
+    /** Whether every call of a function is a suspect, because others have lately killed a JVM. */
+    default boolean distrusts(Callee callee) {
+        return false;
+    }
+
     /** Whether this worker is itself that process. It then runs suspects, and asks its hub for no other work. */
     default boolean isHere() {
         return false;

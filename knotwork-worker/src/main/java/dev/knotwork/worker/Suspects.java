@@ -1,0 +1,71 @@
+package dev.knotwork.worker;
+
+import dev.knotwork.worker.core.Callee;
+import dev.knotwork.worker.core.Frame;
+import dev.knotwork.worker.core.Quarantine;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+
+/**
+ * Sends a worker's suspects to their {@link Trials}. A run with a guilty call may have hundreds, each of which ends a
+ * child process, so such runs have a child apart from the others.
+ */
+final class Suspects implements Quarantine {
+    private final Distrust distrust;
+    private final BiConsumer<Frame, byte[]> finish;
+    private final Trials ordinary;
+    private final Trials offenders;
+    private final Map<Long, Long> offendingUntil = new ConcurrentHashMap<>();
+
+    /** Frames of distrusted functions. They count against their run's window, or the worker would take them all. */
+    private final Set<Frame> diverted = ConcurrentHashMap.newKeySet();
+
+    /** @param finish takes a frame and its outcome to the scheduler, from any thread */
+    Suspects(List<String> command, Distrust distrust, BiConsumer<Frame, byte[]> finish) {
+        this.distrust = distrust;
+        this.finish = finish;
+        offenders = new Trials(command, this::ended, this::convicted);
+        ordinary = new Trials(command, this::ended, this::convicted);
+    }
+
+    @Override
+    public boolean distrusts(Callee callee) {
+        return distrust.covers(callee);
+    }
+
+    @Override
+    public void run(Frame frame) {
+        if (distrust.covers(Distrust.markOf(frame)) && diverted.add(frame)) {
+            ((RunLane) frame.lane()).blocked.incrementAndGet();
+        }
+        (offendingUntil.containsKey(frame.runId()) ? offenders : ordinary).open(frame);
+    }
+
+    /** Call it now and then. */
+    void watch() {
+        long now = System.nanoTime();
+        distrust.expire(now);
+        offendingUntil.values().removeIf(time -> now - time > 0);
+        ordinary.watch();
+        offenders.watch();
+    }
+
+    private void convicted(Trials court, Notebook.Note note) {
+        long now = System.nanoTime();
+        distrust.add(note.mark(), now);
+        offendingUntil.put(note.run(), now + Distrust.NANOS);
+        if (court != offenders) {
+            court.handOver(note.run(), offenders);
+        }
+    }
+
+    private void ended(Frame frame, byte[] outcome) {
+        if (diverted.remove(frame)) {
+            ((RunLane) frame.lane()).blocked.decrementAndGet();
+        }
+        finish.accept(frame, outcome);
+    }
+}
