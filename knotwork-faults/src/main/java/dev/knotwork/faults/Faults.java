@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -56,8 +57,14 @@ public final class Faults implements Callable<Integer> {
             names = "--faults",
             paramLabel = "NAME",
             split = ",",
-            description = "Any of: ${COMPLETION-CANDIDATES}. Default: all.")
-    List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
+            description = "Any of: ${COMPLETION-CANDIDATES}. Default: all that fit --drives.")
+    List<Fault> faults = new ArrayList<>();
+
+    @Option(
+            names = "--drives",
+            description = "Gives each coordinator a loop-mounted disk, and injects the faults from power-two on."
+                    + " It needs root.")
+    boolean drives;
 
     @Option(
             names = "--dir",
@@ -90,11 +97,36 @@ public final class Faults implements Callable<Integer> {
         if (dir != null && Files.exists(dir)) {
             throw new KnotworkException(dir + " exists. Name a new folder, since the harness damages what is in it.");
         }
+        if (faults.isEmpty()) {
+            Stream.of(Fault.values()).filter(it -> it.needsDrives() == drives).forEach(faults::add);
+        }
+        for (Fault fault : faults) {
+            if (fault.needsDrives() != drives) {
+                throw new KnotworkException(fault + (drives ? " cannot go with --drives." : " needs --drives."));
+            }
+        }
         Path home = dir != null ? dir : Files.createTempDirectory("knotwork-faults-");
         Path record = home.resolve("record");
         System.out.println("Seed " + seed + ". The nodes' logs and the record are in " + home);
+        boolean complete;
         try (Nodes nodes = Nodes.start(home.resolve("cluster"), shape())) {
-            try (Load load = Load.start(nodes.target(), record, seed)) {
+            if (drives) {
+                nodes.moveToDrives(home.resolve("drives"));
+            }
+            complete = exercise(nodes, record);
+        }
+        int status = Math.max(CheckCommand.report(record), complete ? 0 : 1);
+        if (status == 0 && dir == null) {
+            Disks.delete(home);
+        }
+        return status;
+    }
+
+    /** Returns false if the cluster did not come back from a fault. The record then shows what was lost. */
+    private boolean exercise(Nodes nodes, Path record) throws IOException, InterruptedException {
+        Load load = Load.start(nodes.target(), record, seed);
+        try {
+            try (load) {
                 inject(nodes, load, new Recorder(record));
             }
             nodes.requireRunning();
@@ -103,12 +135,12 @@ public final class Faults implements Callable<Integer> {
             nodes.killAll();
             nodes.restart();
             Reread.all(nodes.target(), record);
+            return true;
+        } catch (KnotworkException e) {
+            System.out.println("The run cannot go on. " + e.getMessage());
+            Reread.all(nodes.target(), record);
+            return false;
         }
-        int status = CheckCommand.report(record);
-        if (status == 0 && dir == null) {
-            Disks.delete(home);
-        }
-        return status;
     }
 
     private ClusterShape shape() {

@@ -24,8 +24,9 @@ public final class Disks {
 
     private Disks() {}
 
-    static void wipe(LocalNode node) throws IOException {
-        delete(Path.of(node.dir()));
+    /** The folder itself stays, since it may be a mount point. */
+    static void wipe(LocalNode node) throws IOException, InterruptedException {
+        Nodes.run("find", node.dir(), "-mindepth", "1", "-delete");
     }
 
     static Path copy(LocalNode node) throws IOException, InterruptedException {
@@ -35,7 +36,7 @@ public final class Disks {
     }
 
     static void restore(LocalNode node, Path copy) throws IOException {
-        wipe(node);
+        delete(Path.of(node.dir()));
         Files.move(copy, Path.of(node.dir()));
     }
 

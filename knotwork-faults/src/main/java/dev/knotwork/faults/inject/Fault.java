@@ -1,5 +1,7 @@
 package dev.knotwork.faults.inject;
 
+import dev.knotwork.cli.LocalNode;
+import java.util.List;
 import java.util.Locale;
 
 /** Each is undone, and the cluster is whole again, before the next begins. */
@@ -32,7 +34,36 @@ public enum Fault {
     TEAR_FILES,
     KILL_ALL,
     /** Three coordinators are frozen or killed. */
-    NO_MAJORITY;
+    NO_MAJORITY,
+
+    // The rest need each coordinator on a drive of its own.
+    /** Two coordinators, one of them a leader, lose power and fall silent. */
+    POWER_TWO,
+    POWER_ALL,
+    /** All lose power just as one writes a checkpoint. */
+    POWER_IN_CHECKPOINT,
+    /** All lose power while one that has lost its disk copies a checkpoint. */
+    POWER_IN_CATCH_UP,
+    /** A leader's drive stalls in bursts. */
+    SLOW_LEADER,
+    /** The drives of two coordinators that do not lead control stall in bursts. */
+    SLOW_TWO,
+    /** All drives stall in bursts, and lose power during one. */
+    SLOW_THEN_POWER,
+    /** A leader's drive finishes no sync for a long time. */
+    HANG_DISK,
+    /** A leader's disk has less room than its reserve. */
+    LOW_DISK,
+    /** Two coordinators' disks have no room at all. */
+    FULL_DISKS;
+
+    public boolean needsDrives() {
+        return compareTo(POWER_TWO) >= 0;
+    }
+
+    String on(List<LocalNode> victims) {
+        return this + " " + String.join(" ", victims.stream().map(LocalNode::name).toList());
+    }
 
     @Override
     public String toString() {

@@ -22,11 +22,11 @@ import java.util.stream.Stream;
 /** Injects one fault at a time, and undoes it. */
 public final class Injector {
     /** Longer than P4 allows, so that neither a thaw nor a restart can stand in for reassignment. */
-    private static final Duration LOST = Duration.ofSeconds(11);
+    static final Duration LOST = Duration.ofSeconds(11);
 
-    private static final Duration LONG_OUTAGE = Duration.ofSeconds(16);
+    static final Duration LONG_OUTAGE = Duration.ofSeconds(16);
     private static final Duration BRIEF = Duration.ofSeconds(3);
-    private static final long BALLAST_STEP = 256 << 20;
+    static final long BALLAST_STEP = 256 << 20;
     private static final long MOST_BALLAST = 4L << 30;
 
     private final Nodes nodes;
@@ -79,6 +79,7 @@ public final class Injector {
                 note(HEALED, fault, List.of());
             }
             case NO_MAJORITY -> removeMajority(fault, coordinators.subList(0, 3));
+            default -> new DriveFaults(nodes, load, random, notes).inject(fault, coordinators, status);
         }
         nodes.restart();
     }
@@ -174,9 +175,6 @@ public final class Injector {
     }
 
     private void note(Event.Type type, Fault fault, List<LocalNode> victims) {
-        notes.accept(
-                type,
-                fault + " "
-                        + String.join(" ", victims.stream().map(LocalNode::name).toList()));
+        notes.accept(type, fault.on(victims));
     }
 }

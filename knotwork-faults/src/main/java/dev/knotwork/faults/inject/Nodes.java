@@ -1,18 +1,24 @@
 package dev.knotwork.faults.inject;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.ClusterShape;
 import dev.knotwork.cli.LocalCluster;
 import dev.knotwork.cli.LocalNode;
 import dev.knotwork.faults.load.Target;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The processes of a cluster that the harness has started. None outlives it. */
 public final class Nodes implements AutoCloseable {
     private final LocalCluster cluster;
+    private final Map<String, Drive> drives = new HashMap<>();
     private final Thread onExit = new Thread(this::killAll);
 
     private Nodes(LocalCluster cluster) {
@@ -26,6 +32,25 @@ public final class Nodes implements AutoCloseable {
         return nodes;
     }
 
+    /** Founds the cluster anew, with each coordinator on an empty drive whose images are under {@code home}. */
+    public void moveToDrives(Path home) throws IOException, InterruptedException {
+        long parent = ProcessHandle.current().parent().orElseThrow().pid();
+        if (Files.isSameFile(Path.of("/proc/self/ns/mnt"), Path.of("/proc/" + parent + "/ns/mnt"))) {
+            throw new KnotworkException("Drives need a mount namespace of their own. Run `bin/faults --drives`.");
+        }
+        killAll();
+        for (LocalNode node : all()) {
+            if (node.name().startsWith("coordinator")) {
+                drives.put(node.name(), new Drive(home.resolve(node.name()), Path.of(node.dir())));
+            }
+        }
+        restart();
+    }
+
+    Drive drive(LocalNode coordinator) {
+        return requireNonNull(drives.get(coordinator.name()));
+    }
+
     public Target target() {
         return new Target(cluster.address(), cluster.credentials());
     }
@@ -35,7 +60,7 @@ public final class Nodes implements AutoCloseable {
     }
 
     /** Starts those that are down, and returns when all have joined and caught up. */
-    public void restart() throws IOException {
+    public synchronized void restart() throws IOException {
         cluster.up(ClusterShape.of());
     }
 
@@ -71,12 +96,22 @@ public final class Nodes implements AutoCloseable {
     }
 
     @Override
-    public void close() {
-        killAll();
+    public void close() throws IOException {
+        try {
+            for (Drive drive : drives.values()) {
+                drive.resume();
+            }
+            killAll();
+            for (Drive drive : drives.values()) {
+                drive.unmount();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
         Runtime.getRuntime().removeShutdownHook(onExit);
     }
 
-    private static List<ProcessHandle> processes(List<LocalNode> nodes) {
+    static List<ProcessHandle> processes(List<LocalNode> nodes) {
         return nodes.stream().flatMap(node -> node.process().stream()).toList();
     }
 

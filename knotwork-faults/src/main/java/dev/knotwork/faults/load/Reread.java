@@ -14,6 +14,7 @@ import dev.knotwork.faults.workload.Call;
 import dev.knotwork.faults.workload.Functions;
 import dev.knotwork.faults.workload.World;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -45,11 +46,12 @@ public final class Reread {
                         calls,
                         call -> Functions.outcome(world, call),
                         (call, outcome) -> recorder.add(REREAD, since, "", call.name(), outcome));
-            } catch (KnotworkException e) {
-                recorder.note(FAILED, e.toString());
             } finally {
                 watchdog.interrupt();
             }
+        } catch (KnotworkException | UncheckedIOException e) {
+            System.out.println("The re-read failed: " + e);
+            recorder.note(FAILED, e.toString());
         }
     }
 

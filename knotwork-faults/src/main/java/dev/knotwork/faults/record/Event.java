@@ -36,6 +36,8 @@ public record Event(long at, Type type, long since, String request, String call,
         TOLD,
         /** Something was done to the cluster. Only people read these. */
         FAULT,
+        /** A coordinator's disk has less room than its reserve, and will for some seconds. */
+        LOW_DISK,
         /** From now on, a majority of coordinators with a worker may be lacking. */
         OUTAGE,
         /** The outage is over. */

@@ -1,0 +1,215 @@
+package dev.knotwork.faults.inject;
+
+import static dev.knotwork.faults.inject.Injector.BALLAST_STEP;
+import static dev.knotwork.faults.inject.Injector.LONG_OUTAGE;
+import static dev.knotwork.faults.inject.Injector.LOST;
+import static dev.knotwork.faults.record.Event.Type.FAULT;
+import static dev.knotwork.faults.record.Event.Type.HEALED;
+import static dev.knotwork.faults.record.Event.Type.LOW_DISK;
+import static dev.knotwork.faults.record.Event.Type.OUTAGE;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.cli.LocalNode;
+import dev.knotwork.faults.load.Load;
+import dev.knotwork.faults.record.Event;
+import dev.knotwork.protocol.Status;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+
+/** The faults that need each coordinator on a {@link Drive}. */
+final class DriveFaults {
+    private static final int SHORTEST_STALL_MILLIS = 100;
+    private static final int LONGEST_STALL_MILLIS = 1000;
+    private static final int BETWEEN_STALLS_MILLIS = 20;
+    private static final Duration TO_APPEAR = Duration.ofSeconds(90);
+
+    /** Half the reserve of a drive. */
+    private static final long LOW_BYTES = 200 << 20;
+
+    private final Nodes nodes;
+    private final Load load;
+    private final Random random;
+    private final BiConsumer<Event.Type, String> notes;
+
+    DriveFaults(Nodes nodes, Load load, Random random, BiConsumer<Event.Type, String> notes) {
+        this.nodes = nodes;
+        this.load = load;
+        this.random = random;
+        this.notes = notes;
+    }
+
+    /** @param all the coordinators, a leader first */
+    void inject(Fault fault, List<LocalNode> all, Status status) throws IOException, InterruptedException {
+        List<LocalNode> victims = switch (fault) {
+            case POWER_ALL, SLOW_THEN_POWER -> all;
+            case POWER_TWO, FULL_DISKS -> all.subList(0, 2);
+            case SLOW_TWO ->
+                all.reversed().stream()
+                        .filter(node -> !node.name().equals(status.controlLeader()))
+                        .limit(2)
+                        .toList();
+            default -> all.subList(0, 1);
+        };
+        notes.accept(FAULT, fault.on(victims));
+        switch (fault) {
+            case POWER_TWO -> {
+                // A machine without power closes no link.
+                nodes.signal("STOP", victims);
+                each(victims, Drive::cutPower);
+                Thread.sleep(LOST);
+                reboot(victims, Nodes.processes(victims));
+            }
+            case POWER_ALL -> blackOut(all, () -> {});
+            case POWER_IN_CHECKPOINT -> inCheckpoint(all);
+            case POWER_IN_CATCH_UP -> inCatchUp(all);
+            case SLOW_LEADER, SLOW_TWO -> stallInBursts(victims, LONG_OUTAGE);
+            case SLOW_THEN_POWER -> {
+                stallInBursts(victims, LOST.dividedBy(2));
+                each(victims, Drive::stall);
+                Thread.sleep(LONGEST_STALL_MILLIS);
+                blackOut(all, () -> {});
+            }
+            case HANG_DISK -> {
+                each(victims, Drive::stall);
+                Thread.sleep(LONG_OUTAGE);
+                each(victims, Drive::resume);
+            }
+            case LOW_DISK -> fill(victims, LOW_BYTES);
+            case FULL_DISKS -> fill(victims, 0);
+            default -> throw new IllegalArgumentException(fault.toString());
+        }
+    }
+
+    private void stallInBursts(List<LocalNode> victims, Duration time) throws IOException, InterruptedException {
+        Random lengths = new Random(random.nextLong());
+        for (Instant end = Instant.now().plus(time); Instant.now().isBefore(end); ) {
+            each(victims, Drive::stall);
+            Thread.sleep(lengths.nextInt(SHORTEST_STALL_MILLIS, LONGEST_STALL_MILLIS));
+            each(victims, Drive::resume);
+            Thread.sleep(BETWEEN_STALLS_MILLIS);
+        }
+    }
+
+    /** Ballast makes checkpoints frequent, and has the logs trimmed behind them. */
+    private void inCheckpoint(List<LocalNode> all) throws IOException, InterruptedException {
+        load.saveBallast(BALLAST_STEP);
+        beside(
+                () -> load.saveBallast(2 * BALLAST_STEP),
+                () -> blackOut(all, () -> await(all.getFirst(), "", "draft")));
+    }
+
+    private void inCatchUp(List<LocalNode> all) throws IOException, InterruptedException {
+        LocalNode victim = all.getFirst();
+        load.saveBallast(BALLAST_STEP);
+        nodes.end("KILL", List.of(victim));
+        Disks.wipe(victim);
+        long delayNanos = random.nextInt(200_000_000);
+        beside(
+                nodes::restart,
+                () -> blackOut(all, () -> {
+                    await(victim, ".incoming", "log-");
+                    LockSupport.parkNanos(delayNanos);
+                }));
+    }
+
+    /** Spins until the store of some shard has a file whose name starts so, since it may last only a millisecond. */
+    private static void await(LocalNode node, String folderSuffix, String prefix) {
+        List<File> stores = Stream.of(0, 1, 2, 3, 4)
+                .map(shard -> new File(node.dir(), "shard-" + shard + folderSuffix + "/state"))
+                .toList();
+        Instant end = Instant.now().plus(TO_APPEAR);
+        while (stores.stream()
+                .map(store -> store.list((_, name) -> name.startsWith(prefix)))
+                .allMatch(names -> names == null || names.length == 0)) {
+            if (Instant.now().isAfter(end)) {
+                throw new KnotworkException(node.name() + " has made no " + prefix + " file in " + stores);
+            }
+        }
+    }
+
+    /** Every node loses power once the cue has returned, so that no cache can answer for a disk. */
+    private void blackOut(List<LocalNode> coordinators, Step cue) throws IOException, InterruptedException {
+        List<ProcessHandle> early = Nodes.processes(coordinators);
+        cue.take();
+        early.forEach(ProcessHandle::destroyForcibly);
+        List<ProcessHandle> processes =
+                Stream.concat(early.stream(), Nodes.processes(nodes.all()).stream()).toList();
+        processes.forEach(ProcessHandle::destroyForcibly);
+        each(coordinators, Drive::cutPower);
+        notes.accept(OUTAGE, "power is lost");
+        try {
+            reboot(coordinators, processes);
+            nodes.restart();
+        } finally {
+            notes.accept(HEALED, "power is back");
+        }
+    }
+
+    /** A process that waits for a stalled drive cannot die until that resumes. */
+    private void reboot(List<LocalNode> victims, List<ProcessHandle> processes)
+            throws IOException, InterruptedException {
+        processes.forEach(ProcessHandle::destroyForcibly);
+        each(victims, Drive::resume);
+        processes.forEach(process -> process.onExit().join());
+        each(victims, Drive::restorePower);
+    }
+
+    private void fill(List<LocalNode> victims, long freeBytes) throws IOException, InterruptedException {
+        for (LocalNode victim : victims) {
+            long room = Files.getFileStore(Path.of(victim.dir())).getUsableSpace();
+            // It takes what it can, and fails if the coordinator has taken some meanwhile.
+            Nodes.run("sh", "-c", "fallocate -l $0 \"$1\" || test -s \"$1\"", "" + (room - freeBytes), filler(victim));
+        }
+        notes.accept(LOW_DISK, "");
+        Thread.sleep(LONG_OUTAGE);
+        for (LocalNode victim : victims) {
+            Nodes.run("rm", filler(victim));
+        }
+    }
+
+    private static String filler(LocalNode node) {
+        return node.dir() + "/filler";
+    }
+
+    private interface Step {
+        void take() throws IOException, InterruptedException;
+    }
+
+    /** The first step is cut short by the second, so how it ends says nothing. */
+    private static void beside(Step doomed, Step step) throws IOException, InterruptedException {
+        try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
+            Callable<Boolean> task = () -> {
+                doomed.take();
+                return true;
+            };
+            var _ = thread.submit(task);
+            try {
+                step.take();
+            } finally {
+                thread.shutdownNow();
+            }
+        }
+    }
+
+    private interface Action {
+        void on(Drive drive) throws IOException, InterruptedException;
+    }
+
+    private void each(List<LocalNode> victims, Action action) throws IOException, InterruptedException {
+        for (LocalNode victim : victims) {
+            action.on(nodes.drive(victim));
+        }
+    }
+}
