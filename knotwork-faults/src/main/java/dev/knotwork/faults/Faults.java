@@ -74,6 +74,9 @@ public final class Faults implements Callable<Integer> {
     @Nullable
     Path dir;
 
+    @Option(names = "--hubs", paramLabel = "N", description = "Separate hubs. Default: ${DEFAULT-VALUE}.")
+    int hubs = 2;
+
     @Option(names = "--base-port", paramLabel = "P", description = "The first of 14 ports. Default: free ones.")
     @Nullable
     Integer basePort;
@@ -124,6 +127,9 @@ public final class Faults implements Callable<Integer> {
 
     /** Returns false if the cluster did not come back from a fault. The record then shows what was lost. */
     private boolean exercise(Nodes nodes, Path record) throws IOException, InterruptedException {
+        if (faults.contains(Fault.FORGET)) {
+            Load.saveUnwanted(nodes.target());
+        }
         Load load = Load.start(nodes.target(), record, seed);
         try {
             try (load) {
@@ -144,8 +150,8 @@ public final class Faults implements Callable<Integer> {
     }
 
     private ClusterShape shape() {
-        List<String> options =
-                new ArrayList<>(List.of("--shards=5", "--hubs=2", "--workers=3", "--slots=4", "--worker-heap=1g"));
+        List<String> options = new ArrayList<>(
+                List.of("--shards=5", "--hubs=" + hubs, "--workers=3", "--slots=4", "--worker-heap=1g"));
         if (basePort != null) {
             options.add("--base-port=" + basePort);
         }

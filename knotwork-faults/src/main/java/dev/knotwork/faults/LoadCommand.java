@@ -25,11 +25,18 @@ final class LoadCommand implements Callable<Integer> {
     @Option(names = "--seconds", paramLabel = "N", description = "How long to go on. Default: ${DEFAULT-VALUE}.")
     int seconds = 120;
 
+    @Option(
+            names = "--scale",
+            description = "Adds trees twelve deep that fill every slot, 22,000 requests for one key, and then 60,000"
+                    + " for another. Kill the worker that it names. The load lasts at least until those have ended.")
+    boolean scale;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
-        try (var _ = Load.start(options.target(), options.dir, seed)) {
+        try (Load load = Load.start(options.target(), options.dir, seed)) {
             System.out.println("The load has begun, with seed " + seed + ".");
-            Thread.sleep(Duration.ofSeconds(seconds));
+            Duration needed = scale ? load.addScale() : Duration.ZERO;
+            Thread.sleep(Duration.ofSeconds(Math.max(seconds, needed.toSeconds())));
         }
         Reread.all(options.target(), options.dir);
         System.out.println("The load has ended.");

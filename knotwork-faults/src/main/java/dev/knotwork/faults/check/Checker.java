@@ -1,20 +1,23 @@
 package dev.knotwork.faults.check;
 
 import dev.knotwork.faults.record.History;
+import java.util.ArrayList;
 import java.util.List;
 
 public final class Checker {
     private Checker() {}
 
-    /** The verdicts on P1 to P5, in order. */
+    /** The verdicts on P1 to P5 in order, and on S1 to S3 if the load had them. */
     public static List<Verdict> check(History history) {
         Safety safety = new Safety(history);
         Liveness liveness = new Liveness(history);
-        return List.of(
+        List<Verdict> verdicts = new ArrayList<>(List.of(
                 safety.rightValues(),
                 safety.savedForGood(),
                 safety.oneResult(),
                 liveness.finish(),
-                liveness.overload());
+                liveness.overload()));
+        verdicts.addAll(new Scale(history).verdicts());
+        return verdicts;
     }
 }

@@ -3,7 +3,10 @@ package dev.knotwork.faults.check;
 import static dev.knotwork.faults.check.Timeline.seconds;
 import static dev.knotwork.faults.record.Event.Type.ABANDONED;
 import static dev.knotwork.faults.record.Event.Type.ACCEPTED;
+import static dev.knotwork.faults.record.Event.Type.CANCELLED;
+import static dev.knotwork.faults.record.Event.Type.ERRED;
 import static dev.knotwork.faults.record.Event.Type.FAILED;
+import static dev.knotwork.faults.record.Event.Type.LOW_DISK;
 import static dev.knotwork.faults.record.Event.Type.MADE;
 import static dev.knotwork.faults.record.Event.Type.RECEIVED;
 import static dev.knotwork.faults.record.Event.Type.REFUSED;
@@ -26,10 +29,13 @@ import java.util.stream.Stream;
 
 /** P4 and P5. */
 final class Liveness {
-    private static final long REASSIGN_MILLIS = 10_000;
+    static final long REASSIGN_MILLIS = 10_000;
 
     /** In an outage of this length, callers must have been told. */
     private static final long TELL_MILLIS = 15_000;
+
+    /** How long a disk stays low. */
+    private static final long LOW_DISK_MILLIS = 16_000;
 
     private final History history;
     private final Timeline timeline;
@@ -68,12 +74,14 @@ final class Liveness {
                 .max(Comparator.comparingLong(Wait::millis))
                 .map(wait -> seconds(wait.millis()) + ", ending " + timeline.when(wait.until()))
                 .orElse("unknown");
-        String evidence = "%,d calls accepted, %,d of them left by their client; %d outages; longest reassignment %s"
-                .formatted(
-                        history.of(ACCEPTED).size(),
-                        history.of(ABANDONED).size(),
-                        timeline.outages().size(),
-                        longest);
+        String evidence =
+                "%,d calls accepted, %,d of them left by their client and %,d cancelled; %d outages; longest reassignment %s"
+                        .formatted(
+                                history.of(ACCEPTED).size(),
+                                history.of(ABANDONED).size(),
+                                history.of(CANCELLED).size(),
+                                timeline.outages().size(),
+                                longest);
         return new Verdict("P4", !waits.isEmpty(), evidence, violations);
     }
 
@@ -93,6 +101,13 @@ final class Liveness {
                 violations.add(call + " was refused, but ran");
             } else if (flood && isUnfinished(request)) {
                 violations.add(ending(request));
+            }
+        }
+        for (Event low : history.of(LOW_DISK)) {
+            if (history.of(REFUSED).stream()
+                    .filter(it -> it.at() >= low.at() && it.at() <= low.at() + LOW_DISK_MILLIS)
+                    .noneMatch(it -> it.text().contains("disk"))) {
+                violations.add("no call was refused for the low disk " + timeline.when(low.at()));
             }
         }
         long[] delays = history.of(REFUSED).stream()
@@ -115,7 +130,13 @@ final class Liveness {
         if (has(request, ABANDONED)) {
             return !made.contains(request.getFirst().call());
         }
-        return !has(request, RECEIVED) && (has(request, ACCEPTED) || !(has(request, REFUSED) || has(request, FAILED)));
+        return !has(request, CANCELLED) && isUnanswered(request);
+    }
+
+    static boolean isUnanswered(List<Event> request) {
+        return !has(request, RECEIVED)
+                && !has(request, ERRED)
+                && (has(request, ACCEPTED) || !(has(request, REFUSED) || has(request, FAILED)));
     }
 
     private String ending(List<Event> request) {

@@ -1,6 +1,8 @@
 package dev.knotwork.faults.check;
 
+import static dev.knotwork.faults.record.Event.Type.ERRED;
 import static dev.knotwork.faults.record.Event.Type.FAILED;
+import static dev.knotwork.faults.record.Event.Type.FORGOT;
 import static dev.knotwork.faults.record.Event.Type.MADE;
 import static dev.knotwork.faults.record.Event.Type.RECEIVED;
 import static dev.knotwork.faults.record.Event.Type.REREAD;
@@ -12,6 +14,7 @@ import dev.knotwork.faults.record.History;
 import dev.knotwork.faults.workload.Call;
 import dev.knotwork.faults.workload.Functions;
 import dev.knotwork.faults.workload.World;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -21,9 +24,16 @@ final class Safety {
     private final History history;
     private final Timeline timeline;
 
+    /** The latest time before which results were forgotten. */
+    private final long cut;
+
     Safety(History history) {
         this.history = history;
         this.timeline = new Timeline(history);
+        this.cut = history.of(FORGOT).stream()
+                .mapToLong(event -> Instant.parse(event.text()).toEpochMilli())
+                .max()
+                .orElse(Long.MIN_VALUE);
     }
 
     /** P1: a pure call gives what plain Java gives, and any other gives all of what one execution of it made. */
@@ -38,6 +48,11 @@ final class Safety {
                             world, Call.parse(call.getFirst().call()))
                     .map(Set::of)
                     .orElseGet(() -> made(call));
+            if (Call.parse(call.getFirst().call()).kind() != Call.Kind.CYCLE
+                    && call.stream().anyMatch(event -> event.type() == ERRED)
+                    && call.stream().noneMatch(event -> event.type() == REREAD)) {
+                violations.add(call.getFirst().call() + " failed of circumstance, and gave no value when read again");
+            }
             for (Event receipt : receipts) {
                 values++;
                 byParents += receipt.type() == RECEIVED && receipt.request().isEmpty() ? 1 : 0;
@@ -46,8 +61,12 @@ final class Safety {
                 }
             }
         }
-        String evidence = "%,d values received, %,d of them by parents; %,d explicit errors"
-                .formatted(values, byParents, history.of(FAILED).size());
+        String evidence = "%,d values received, %,d of them by parents; %,d explicit errors, and %,d planned"
+                .formatted(
+                        values,
+                        byParents,
+                        history.of(FAILED).size(),
+                        history.of(ERRED).size());
         return new Verdict("P1", values > 0, evidence, violations);
     }
 
@@ -58,7 +77,7 @@ final class Safety {
         long later = 0;
         for (List<Event> call : history.calls()) {
             List<Event> receipts = receipts(call);
-            if (receipts.isEmpty()) {
+            if (receipts.isEmpty() || mayBeForgotten(call)) {
                 continue;
             }
             results++;
@@ -84,7 +103,7 @@ final class Safety {
         for (List<Event> call : history.calls()) {
             rerun += call.stream().filter(event -> event.type() == STARTED).count() > 1 ? 1 : 0;
             List<Event> receipts = receipts(call);
-            if (!receipts.isEmpty()) {
+            if (!receipts.isEmpty() && !mayBeForgotten(call)) {
                 Event first = receipts.getFirst();
                 List<Event> together =
                         receipts.stream().filter(it -> it.since() <= first.at()).toList();
@@ -94,6 +113,11 @@ final class Safety {
         }
         String evidence = "%,d calls had concurrent callers; %,d calls ran more than once".formatted(shared, rerun);
         return new Verdict("P3", shared > 0, evidence, violations);
+    }
+
+    /** A result is saved after it is made, so one made since the cut must stay. */
+    private boolean mayBeForgotten(List<Event> call) {
+        return call.stream().anyMatch(event -> event.type() == MADE && event.at() <= cut);
     }
 
     private void addFirstChange(Event first, List<Event> others, List<String> violations) {

@@ -39,7 +39,8 @@ final class Drive {
             freezer = null;
             process.getOutputStream().close();
             if (process.waitFor() != 0) {
-                throw new IOException("Cannot thaw " + home + ": " + process.inputReader().readLine());
+                throw new IOException(
+                        "Cannot thaw " + home + ": " + process.inputReader().readLine());
             }
         }
     }

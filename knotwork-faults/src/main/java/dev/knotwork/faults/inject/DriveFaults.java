@@ -69,7 +69,7 @@ final class DriveFaults {
                 nodes.signal("STOP", victims);
                 each(victims, Drive::cutPower);
                 Thread.sleep(LOST);
-                reboot(victims, Nodes.processes(victims));
+                reboot(victims, nodes.kill(victims));
             }
             case POWER_ALL -> blackOut(all, () -> {});
             case POWER_IN_CHECKPOINT -> inCheckpoint(all);
@@ -105,9 +105,7 @@ final class DriveFaults {
     /** Ballast makes checkpoints frequent, and has the logs trimmed behind them. */
     private void inCheckpoint(List<LocalNode> all) throws IOException, InterruptedException {
         load.saveBallast(BALLAST_STEP);
-        beside(
-                () -> load.saveBallast(2 * BALLAST_STEP),
-                () -> blackOut(all, () -> await(all.getFirst(), "", "draft")));
+        beside(() -> load.saveBallast(2 * BALLAST_STEP), () -> blackOut(all, () -> await(all.getFirst(), "", "draft")));
     }
 
     private void inCatchUp(List<LocalNode> all) throws IOException, InterruptedException {
@@ -141,12 +139,12 @@ final class DriveFaults {
 
     /** Every node loses power once the cue has returned, so that no cache can answer for a disk. */
     private void blackOut(List<LocalNode> coordinators, Step cue) throws IOException, InterruptedException {
+        // Found beforehand, because the moment that the cue marks is brief.
         List<ProcessHandle> early = Nodes.processes(coordinators);
         cue.take();
         early.forEach(ProcessHandle::destroyForcibly);
         List<ProcessHandle> processes =
-                Stream.concat(early.stream(), Nodes.processes(nodes.all()).stream()).toList();
-        processes.forEach(ProcessHandle::destroyForcibly);
+                Stream.concat(early.stream(), nodes.kill(nodes.all()).stream()).toList();
         each(coordinators, Drive::cutPower);
         notes.accept(OUTAGE, "power is lost");
         try {
@@ -160,7 +158,6 @@ final class DriveFaults {
     /** A process that waits for a stalled drive cannot die until that resumes. */
     private void reboot(List<LocalNode> victims, List<ProcessHandle> processes)
             throws IOException, InterruptedException {
-        processes.forEach(ProcessHandle::destroyForcibly);
         each(victims, Drive::resume);
         processes.forEach(process -> process.onExit().join());
         each(victims, Drive::restorePower);

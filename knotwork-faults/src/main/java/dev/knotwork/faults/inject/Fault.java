@@ -35,6 +35,8 @@ public enum Fault {
     KILL_ALL,
     /** Three coordinators are frozen or killed. */
     NO_MAJORITY,
+    /** Results from before the load, and from its first seconds, are forgotten, and a leader is killed meanwhile. */
+    FORGET,
 
     // The rest need each coordinator on a drive of its own.
     /** Two coordinators, one of them a leader, lose power and fall silent. */
@@ -62,7 +64,8 @@ public enum Fault {
     }
 
     String on(List<LocalNode> victims) {
-        return this + " " + String.join(" ", victims.stream().map(LocalNode::name).toList());
+        return this + " "
+                + String.join(" ", victims.stream().map(LocalNode::name).toList());
     }
 
     @Override

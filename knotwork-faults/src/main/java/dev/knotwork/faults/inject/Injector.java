@@ -1,6 +1,7 @@
 package dev.knotwork.faults.inject;
 
 import static dev.knotwork.faults.record.Event.Type.FAULT;
+import static dev.knotwork.faults.record.Event.Type.FORGOT;
 import static dev.knotwork.faults.record.Event.Type.HEALED;
 import static dev.knotwork.faults.record.Event.Type.OUTAGE;
 
@@ -12,11 +13,14 @@ import dev.knotwork.protocol.Status;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BiConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Injects one fault at a time, and undoes it. */
@@ -27,8 +31,10 @@ public final class Injector {
     static final Duration LONG_OUTAGE = Duration.ofSeconds(16);
     private static final Duration BRIEF = Duration.ofSeconds(3);
     static final long BALLAST_STEP = 256 << 20;
+    private static final Pattern CUT = Pattern.compile("saved before (\\S+Z)");
     private static final long MOST_BALLAST = 4L << 30;
 
+    private final Instant created = Instant.now();
     private final Nodes nodes;
     private final Load load;
     private final Random random;
@@ -50,6 +56,7 @@ public final class Injector {
         LocalNode leader = coordinators.getFirst();
         LocalNode worker = workers.getFirst();
         LocalNode hub = hubOf(worker, status);
+        List<LocalNode> chain = Stream.of(worker, hub, leader).distinct().toList();
         switch (fault) {
             case KILL_WORKER -> kill(fault, List.of(worker), LOST);
             case FREEZE_WORKER -> freeze(fault, List.of(worker), LOST);
@@ -57,11 +64,11 @@ public final class Injector {
             case FREEZE_HUB -> freeze(fault, List.of(hub), LOST);
             case KILL_LEADER -> kill(fault, List.of(leader), LOST);
             case FREEZE_LEADER -> freeze(fault, List.of(leader), LOST);
-            case KILL_CHAIN -> kill(fault, List.of(worker, hub, leader), LOST);
-            case FREEZE_CHAIN -> freeze(fault, List.of(worker, hub, leader), LOST);
+            case KILL_CHAIN -> kill(fault, chain, LOST);
+            case FREEZE_CHAIN -> freeze(fault, chain, LOST);
             case STOP_GENTLY -> {
-                note(FAULT, fault, List.of(hub, leader));
-                nodes.end("TERM", List.of(hub, leader));
+                note(FAULT, fault, chain.subList(1, chain.size()));
+                nodes.end("TERM", chain.subList(1, chain.size()));
             }
             case LEAVE_MINIMUM ->
                 kill(
@@ -79,6 +86,7 @@ public final class Injector {
                 note(HEALED, fault, List.of());
             }
             case NO_MAJORITY -> removeMajority(fault, coordinators.subList(0, 3));
+            case FORGET -> forget(fault, leader);
             default -> new DriveFaults(nodes, load, random, notes).inject(fault, coordinators, status);
         }
         nodes.restart();
@@ -147,6 +155,28 @@ public final class Injector {
         note(HEALED, fault, List.of());
     }
 
+    /** The kill comes after its first step. The cut is later than asked by the time that it takes to start. */
+    private void forget(Fault fault, LocalNode leader) throws IOException, InterruptedException {
+        long age = Duration.between(created, Instant.now()).toSeconds();
+        Process forget = nodes.command("forget", "--older-than=" + age + "s");
+        List<String> output =
+                new ArrayList<>(forget.inputReader().lines().limit(1).toList());
+        kill(fault, List.of(leader), BRIEF);
+        forget.inputReader().lines().forEach(output::add);
+        Matcher cut = CUT.matcher(output.toString());
+        if (forget.waitFor() != 0 || !cut.find()) {
+            throw new KnotworkException("forget failed: " + output);
+        }
+        notes.accept(FORGOT, cut.group(1));
+        notes.accept(
+                FAULT,
+                String.join(
+                        " ",
+                        output.stream()
+                                .filter(line -> !line.startsWith("Shard"))
+                                .toList()));
+    }
+
     /** The coordinators in a random order, but for the first, which leads control or a shard. */
     private List<LocalNode> leaderFirst(Status status) {
         Status.Shard shard = status.shards().get(random.nextInt(status.shards().size()));
@@ -158,7 +188,8 @@ public final class Injector {
     }
 
     private LocalNode hubOf(LocalNode worker, Status status) {
-        List<LocalNode> hubs = shuffled("hub");
+        List<LocalNode> separate = shuffled("hub");
+        List<LocalNode> hubs = separate.isEmpty() ? shuffled("coordinator") : separate;
         return hubs.stream()
                 .filter(hub -> status.workers().stream()
                         .anyMatch(it ->

@@ -30,7 +30,7 @@ final class Mount {
     private static final MethodHandle IOCTL = libc("ioctl", JAVA_INT, JAVA_LONG, ADDRESS);
 
     private final Path dir;
-    
+
     /** Negative once it is closed, since its number may then come to mean any file. */
     private int descriptor;
 

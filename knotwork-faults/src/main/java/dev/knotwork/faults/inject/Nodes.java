@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.ClusterShape;
+import dev.knotwork.cli.Jvm;
 import dev.knotwork.cli.LocalCluster;
 import dev.knotwork.cli.LocalNode;
 import dev.knotwork.faults.load.Target;
+import dev.knotwork.net.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,11 +16,18 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** The processes of a cluster that the harness has started. None outlives it. */
 public final class Nodes implements AutoCloseable {
     private final LocalCluster cluster;
     private final Map<String, Drive> drives = new HashMap<>();
+
+    /** The names of those that the harness has ended since it last started them. */
+    private final Set<String> ended = ConcurrentHashMap.newKeySet();
+
     private final Thread onExit = new Thread(this::killAll);
 
     private Nodes(LocalCluster cluster) {
@@ -55,12 +64,25 @@ public final class Nodes implements AutoCloseable {
         return new Target(cluster.address(), cluster.credentials());
     }
 
+    /** Starts a {@code knotwork} command as an operator would, with its errors among its output. */
+    Process command(String... arguments) throws IOException {
+        List<String> command = new ArrayList<>(Jvm.command());
+        command.addAll(List.of(arguments));
+        command.add("--cluster=" + cluster.address());
+        ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+        builder.environment()
+                .put(Credentials.VARIABLE, cluster.credentials().path().toString());
+        return builder.start();
+    }
+
     List<LocalNode> all() {
         return cluster.nodes();
     }
 
     /** Starts those that are down, and returns when all have joined and caught up. */
     public synchronized void restart() throws IOException {
+        requireRunning();
+        ended.clear();
         cluster.up(ClusterShape.of());
     }
 
@@ -75,21 +97,29 @@ public final class Nodes implements AutoCloseable {
     /** Returns when they have gone. */
     void end(String signal, List<LocalNode> nodes) throws IOException, InterruptedException {
         List<ProcessHandle> processes = processes(nodes);
+        nodes.forEach(node -> ended.add(node.name()));
         signal(signal, nodes);
         processes.forEach(process -> process.onExit().join());
     }
 
     public void killAll() {
-        List<ProcessHandle> processes = processes(all());
-        processes.forEach(process -> process.descendants().forEach(ProcessHandle::destroyForcibly));
+        kill(all()).forEach(process -> process.onExit().join());
+    }
+
+    /** Does not wait for the processes, which it returns. */
+    List<ProcessHandle> kill(List<LocalNode> nodes) {
+        nodes.forEach(node -> ended.add(node.name()));
+        List<ProcessHandle> processes = processes(nodes).stream()
+                .flatMap(process -> Stream.concat(Stream.of(process), process.descendants()))
+                .toList();
         processes.forEach(ProcessHandle::destroyForcibly);
-        processes.forEach(process -> process.onExit().join());
+        return processes;
     }
 
     /** A node that ends when nothing was done to it is a finding, which a restart would hide. */
     public void requireRunning() {
         for (LocalNode node : all()) {
-            if (node.process().isEmpty()) {
+            if (node.process().isEmpty() && !ended.contains(node.name())) {
                 throw new KnotworkException(node.name() + " has stopped by itself. See " + node.log());
             }
         }

@@ -2,6 +2,8 @@ package dev.knotwork.faults.load;
 
 import static dev.knotwork.faults.record.Event.Type.ABANDONED;
 import static dev.knotwork.faults.record.Event.Type.ACCEPTED;
+import static dev.knotwork.faults.record.Event.Type.CANCELLED;
+import static dev.knotwork.faults.record.Event.Type.ERRED;
 import static dev.knotwork.faults.record.Event.Type.FAILED;
 import static dev.knotwork.faults.record.Event.Type.RECEIVED;
 import static dev.knotwork.faults.record.Event.Type.REFUSED;
@@ -17,7 +19,9 @@ import dev.knotwork.faults.record.Event;
 import dev.knotwork.faults.record.Recorder;
 import dev.knotwork.faults.workload.Call;
 import dev.knotwork.faults.workload.Functions;
+import dev.knotwork.faults.workload.Multitudes;
 import dev.knotwork.faults.workload.World;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -60,7 +64,14 @@ final class Client implements AutoCloseable {
             Ref<long[]> input = Functions.input(in, call);
             return cluster.submit(() -> Functions.checksum(input));
         }
+        if (call.callers() > 0) {
+            return cluster.submit(() -> Multitudes.crowd(in, call));
+        }
         return cluster.submit(() -> Functions.call(in, call));
+    }
+
+    String runId() {
+        return cluster.runId();
     }
 
     @Override
@@ -86,8 +97,13 @@ final class Client implements AutoCloseable {
             } catch (ExecutionException e) {
                 outcome = requireNonNullElse(e.getCause(), e);
             }
-            if (outcome instanceof KnotworkException error) {
+            if (outcome instanceof Throwable error && call.isMeantToEndIn(error)) {
+                record(ERRED, error.toString());
+            } else if (outcome instanceof KnotworkException error) {
                 recordError(error);
+            } else if (outcome instanceof Multitudes.Answers(List<Multitudes.Seen> seen)) {
+                seen.forEach(it -> recorder.add(RECEIVED, it.since(), "", call.name(), it.value()));
+                record(RECEIVED, seen.getFirst().value());
             } else {
                 record(RECEIVED, describe(outcome));
             }
@@ -95,6 +111,12 @@ final class Client implements AutoCloseable {
 
         void abandon() {
             record(ABANDONED, "");
+        }
+
+        /** Cancels the whole run. */
+        void cancel() {
+            record(CANCELLED, "");
+            cluster.cancel();
         }
 
         /** Reading a {@code Ref} is a request of its own, which an outage may turn down. */

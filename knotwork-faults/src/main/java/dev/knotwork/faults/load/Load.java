@@ -11,6 +11,7 @@ import dev.knotwork.faults.workload.Call;
 import dev.knotwork.faults.workload.Call.Kind;
 import dev.knotwork.faults.workload.Functions;
 import dev.knotwork.faults.workload.World;
+import dev.knotwork.protocol.Status;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,10 +19,12 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -34,6 +37,8 @@ public final class Load implements AutoCloseable {
     private static final int CLIENTS = 3;
     private static final int CALLERS_PER_CLIENT = 6;
     private static final int PROBES = 4;
+    private static final int SLOTS_PER_PROBE = 8;
+    private static final int SLOTS_PER_DEEP_TREE = 100;
     private static final int FLOODERS = 1024;
 
     /** The overload goes on until this many calls have been refused, or for this long. */
@@ -41,6 +46,11 @@ public final class Load implements AutoCloseable {
 
     private static final Duration FLOOD = Duration.ofSeconds(20);
     private static final Duration BETWEEN_FLOODS = Duration.ofSeconds(30);
+
+    /** A larger fleet accepts more of each flood, so floods are rarer there, or the record would grow too fast. */
+    private static final Duration BETWEEN_FLOODS_PER_SLOT = Duration.ofMillis(150);
+
+    private static final Duration BAD_MOMENT = Duration.ofSeconds(1);
 
     /** How long accepted calls may take after the load ends, before they count as never finished. */
     private static final Duration DRAIN = Duration.ofSeconds(90);
@@ -52,18 +62,18 @@ public final class Load implements AutoCloseable {
     private final Target target;
     private final Recorder recorder;
     private final World world;
-    private final List<Client> clients = new ArrayList<>();
+    private final List<Client> clients = new CopyOnWriteArrayList<>();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final CountDownLatch stopped = new CountDownLatch(1);
     private final AtomicLong steps = new AtomicLong();
     private final AtomicLong holds = new AtomicLong();
     private final AtomicLong singles = new AtomicLong();
 
-    private Load(Target target, Path dir) {
+    private Load(Target target, Path dir, int slots) {
         this.target = target;
         this.recorder = new Recorder(dir);
-        this.world =
-                new World(new SecureRandom().nextLong(), dir.toAbsolutePath().toString());
+        this.world = new World(
+                new SecureRandom().nextLong(), slots, dir.toAbsolutePath().toString());
     }
 
     /** @param seed decides which calls each caller makes */
@@ -71,7 +81,10 @@ public final class Load implements AutoCloseable {
         if (Files.isDirectory(dir) && !History.read(dir).of(BEGAN).isEmpty()) {
             throw new KnotworkException(dir + " already holds a record. Name a new folder.");
         }
-        Load load = new Load(target, dir);
+        int slots = target.status().workers().stream()
+                .mapToInt(Status.Worker::slots)
+                .sum();
+        Load load = new Load(target, dir, slots);
         load.begin(new SplittableRandom(seed));
         return load;
     }
@@ -91,12 +104,34 @@ public final class Load implements AutoCloseable {
             SplittableRandom random = seeds.split();
             repeat(Duration.ofMillis(10), () -> call(client, next(random)));
         }
-        for (int i = 0; i < PROBES; i++) {
+        for (int i = 0; i < Math.max(PROBES, world.slots() / SLOTS_PER_PROBE); i++) {
             Kind kind = i % 2 == 0 ? Kind.HOLD : Kind.RELAY;
             repeat(Duration.ofMillis(10), () -> call(clients.get(CLIENTS), new Call(kind, holds.incrementAndGet())));
         }
         repeat(Duration.ofSeconds(3), this::submitAndLeave);
-        repeat(BETWEEN_FLOODS, () -> flood(clients.getLast()));
+        SplittableRandom random = seeds.split();
+        repeat(Duration.ofSeconds(1), () -> cancelBesideAnother(random));
+        repeat(Duration.ofSeconds(1), this::failForAMoment);
+        repeat(Duration.ofSeconds(1), this::enterCycle);
+        Duration perSlot = BETWEEN_FLOODS_PER_SLOT.multipliedBy(world.slots());
+        Client flooder = clients.getLast();
+        repeat(Collections.max(List.of(BETWEEN_FLOODS, perSlot)), () -> flood(flooder));
+    }
+
+    /**
+     * Adds what fails only at scale: deep trees that fill every slot from now on, and two crowds of callers.
+     *
+     * @return how long the crowds take
+     */
+    public Duration addScale() {
+        Client trees = new Client(target, world, recorder);
+        Client crowds = new Client(target, world, recorder);
+        clients.addAll(List.of(trees, crowds));
+        for (int i = 0; i <= world.slots() / SLOTS_PER_DEEP_TREE; i++) {
+            repeat(Duration.ofMillis(200), () -> call(trees, new Call(Kind.DEEP, 2 * singles.incrementAndGet())));
+        }
+        repeat(Duration.ofDays(1), new Crowds(target, crowds)::gather);
+        return Crowds.TIME;
     }
 
     private static void warmUp(Cluster cluster, World world, int workers) {
@@ -133,6 +168,47 @@ public final class Load implements AutoCloseable {
         }
     }
 
+    /** The cancelled run is the first to ask, so the other has joined a call that runs for it. */
+    private void cancelBesideAnother(SplittableRandom random) throws InterruptedException {
+        long id = holds.incrementAndGet();
+        Optional<Client.Request> other = Optional.empty();
+        try (Client client = new Client(target, world, recorder)) {
+            Optional<Client.Request> doomed = client.send(new Call(Kind.RELAY, id));
+            Thread.sleep(random.nextInt(100));
+            other = clients.get(CLIENTS).send(new Call(random.nextBoolean() ? Kind.RELAY : Kind.HOLD, id));
+            Thread.sleep(random.nextInt(200));
+            doomed.ifPresent(Client.Request::cancel);
+        } catch (KnotworkException e) {
+            recorder.note(TOLD, e.toString());
+        }
+        if (other.isPresent()) {
+            other.get().await();
+        }
+    }
+
+    /** The re-read asks again once the moment has passed, and must get values. */
+    private void failForAMoment() throws InterruptedException {
+        long until = System.currentTimeMillis() + BAD_MOMENT.toMillis();
+        callTogether(List.of(new Call(Kind.GUARD, until), new Call(Kind.FLAKY, until)));
+        Thread.sleep(Math.max(0, until - System.currentTimeMillis()));
+    }
+
+    private void enterCycle() throws InterruptedException {
+        long ring = Call.RING * singles.incrementAndGet();
+        callTogether(List.of(new Call(Kind.CYCLE, ring), new Call(Kind.CYCLE, ring + 1)));
+    }
+
+    /** Each goes through a client of its own. */
+    private void callTogether(List<Call> calls) throws InterruptedException {
+        List<Client.Request> accepted = new ArrayList<>();
+        for (int i = 0; i < calls.size(); i++) {
+            clients.get(i).send(calls.get(i)).ifPresent(accepted::add);
+        }
+        for (Client.Request request : accepted) {
+            request.await();
+        }
+    }
+
     /** Submits as fast as calls are accepted or refused, without waiting for their answers. */
     private void flood(Client client) throws InterruptedException {
         Instant end = Instant.now().plus(FLOOD);
@@ -165,6 +241,14 @@ public final class Load implements AutoCloseable {
             for (int from = 0; from < seeds.size(); from += 4) {
                 cluster.map(seeds.subList(from, Math.min(from + 4, seeds.size())), it -> Functions.ballast(it).length);
             }
+        }
+    }
+
+    /** Saves results that no load asks for, small and large, for {@code forget} to free. */
+    public static void saveUnwanted(Target target) {
+        try (Cluster cluster = target.connect(_ -> {})) {
+            warmUp(cluster, new World(new SecureRandom().nextLong(), 0, ""), 50);
+            cluster.map(new SecureRandom().longs(8).boxed().toList(), it -> Functions.ballast(it).length);
         }
     }
 

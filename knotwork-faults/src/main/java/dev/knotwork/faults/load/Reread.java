@@ -33,8 +33,9 @@ public final class Reread {
         World world = World.parse(history.beginning().text());
         Set<Call> calls = new LinkedHashSet<>();
         for (List<Event> request : history.requests()) {
-            if (request.stream().noneMatch(event -> event.type() == REFUSED)) {
-                addWithChildren(Call.parse(request.getFirst().call()), calls);
+            Call call = Call.parse(request.getFirst().call());
+            if (call.kind() != Call.Kind.CYCLE && request.stream().noneMatch(event -> event.type() == REFUSED)) {
+                addWithChildren(call, calls);
             }
         }
         Recorder recorder = new Recorder(dir);

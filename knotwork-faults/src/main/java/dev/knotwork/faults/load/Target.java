@@ -23,8 +23,12 @@ public record Target(String addresses, Credentials credentials) {
     }
 
     public Status status() throws IOException {
+        return ask(Status.class, "status");
+    }
+
+    <T> T ask(Class<T> type, String verb, String... arguments) throws IOException {
         try (Session session = Session.connect(Address.parseAll(addresses), credentials)) {
-            return new ObjectMapper().readValue(session.query("status"), Status.class);
+            return new ObjectMapper().readValue(session.query(verb, arguments), type);
         }
     }
 }

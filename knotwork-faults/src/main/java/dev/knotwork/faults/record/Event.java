@@ -22,6 +22,10 @@ public record Event(long at, Type type, long since, String request, String call,
         REFUSED,
         /** A request ended in another error of the system's own. */
         FAILED,
+        /** A request ended in the error that its function is meant to end in, and that must not be saved. */
+        ERRED,
+        /** A client was about to cancel the run that an accepted call belongs to. */
+        CANCELLED,
         /** A client closed its connection on purpose, without waiting for an accepted call. */
         ABANDONED,
         /** A client, or with no request a parent, was given a value. */
@@ -32,12 +36,18 @@ public record Event(long at, Type type, long since, String request, String call,
         STARTED,
         /** A function's body was about to return a value. */
         MADE,
+        /** A long body was still running. */
+        ALIVE,
+        /** More parents waited in one worker than ever before. The text is their number, and its name. */
+        PARKED,
         /** A client was told why it waits. */
         TOLD,
-        /** Something was done to the cluster. Only people read these. */
+        /** Something was done to the cluster. */
         FAULT,
         /** A coordinator's disk has less room than its reserve, and will for some seconds. */
         LOW_DISK,
+        /** Results saved before the time in the text were forgotten. */
+        FORGOT,
         /** From now on, a majority of coordinators with a worker may be lacking. */
         OUTAGE,
         /** The outage is over. */

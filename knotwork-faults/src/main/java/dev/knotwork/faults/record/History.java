@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.knotwork.KnotworkException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 
 /** A whole record: the events of every process, in order of time. */
 public final class History {
@@ -28,23 +30,28 @@ public final class History {
         this.requests = groupBy(Event::request);
     }
 
-    /** Reads every file of events under a folder, at any depth, so those of other machines can be copied in. */
+    /** Reads every file of events under a folder, gzipped or not and at any depth, so those of other machines can be copied in. */
     public static History read(Path dir) throws IOException {
         if (!Files.isDirectory(dir)) {
             throw new KnotworkException(dir + " is not a folder. Name the one that was given to --record.");
         }
         List<Event> events = new ArrayList<>();
         try (Stream<Path> files = Files.walk(dir)) {
-            for (Path file :
-                    files.filter(it -> it.toString().endsWith(Recorder.SUFFIX)).toList()) {
-                readFile(file, events);
+            for (Path file : files.toList()) {
+                if (file.toString().endsWith(Recorder.SUFFIX)) {
+                    parse(file, Files.readAllBytes(file), events);
+                } else if (file.toString().endsWith(Recorder.SUFFIX + ".gz")) {
+                    try (InputStream in = new GZIPInputStream(Files.newInputStream(file))) {
+                        parse(file, in.readAllBytes(), events);
+                    }
+                }
             }
         }
         return new History(events);
     }
 
-    private static void readFile(Path file, List<Event> events) throws IOException {
-        String[] lines = new String(Files.readAllBytes(file), UTF_8).split("\n", -1);
+    private static void parse(Path file, byte[] bytes, List<Event> events) {
+        String[] lines = new String(bytes, UTF_8).split("\n", -1);
         // What follows the last line break is nothing, or a line that a kill cut short.
         for (int i = 0; i < lines.length - 1; i++) {
             try {

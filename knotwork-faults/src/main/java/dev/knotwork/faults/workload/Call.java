@@ -25,8 +25,22 @@ public record Call(Kind kind, long id) {
         /** A parent that waits for a {@link #HOLD}. */
         RELAY,
         /** Holds its slot briefly, and makes a nested call. Each is asked for once. */
-        FLOOD
+        FLOOD,
+        /** Fails of circumstance until the time that is its id. */
+        FLAKY,
+        /** Catches whatever a {@link #FLAKY} throws, and returns a fallback. */
+        GUARD,
+        /** One of a ring of calls that each need the next. */
+        CYCLE,
+        /** A pure function twelve deep, with enough work beneath it for many slots. */
+        DEEP,
+        /** Runs until the time that is its id, while a crowd of callers asks for it. */
+        HOT,
+        /** The same with a larger crowd, for its worker to be killed. */
+        CROWD
     }
+
+    public static final int RING = 3;
 
     /** Large values are rare, to keep the disks small. */
     public static final int IDS_PER_LARGE_VALUE = 256;
@@ -59,7 +73,23 @@ public record Call(Kind kind, long id) {
             }
             case RELAY -> List.of(new Call(Kind.HOLD, id));
             case FLOOD -> List.of(new Call(Kind.DRAW, -1 - id));
+            case GUARD -> List.of(new Call(Kind.FLAKY, id));
+            case CYCLE -> List.of(new Call(Kind.CYCLE, id - id % RING + (id + 1) % RING));
             default -> List.of();
+        };
+    }
+
+    /** How many parents ask for it at once. It is more than the check needs, since some are lost with their workers. */
+    public int callers() {
+        return kind == Kind.HOT ? 22_000 : kind == Kind.CROWD ? 60_000 : 0;
+    }
+
+    /** Whether this is the error that it is meant to end in. */
+    public boolean isMeantToEndIn(Throwable error) {
+        return switch (kind) {
+            case FLAKY, GUARD -> error.toString().contains(Functions.BAD_MOMENT);
+            case CYCLE -> error.toString().contains("through this cycle");
+            default -> false;
         };
     }
 }

@@ -8,6 +8,8 @@ import dev.knotwork.Knot;
 import dev.knotwork.Knotwork;
 import dev.knotwork.Ref;
 import dev.knotwork.faults.workload.Call.Kind;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +22,8 @@ import java.util.concurrent.ThreadLocalRandom;
  * rerun that becomes visible shows as a second value, and a damaged or misdelivered value as one that nobody made.
  */
 public final class Functions {
+    static final String BAD_MOMENT = "a bad moment";
+
     private static final int HOLD_MILLIS = 300;
     private static final int FLOOD_MILLIS = 40;
     private static final int LARGE_LONGS = 80_000;
@@ -44,6 +48,7 @@ public final class Functions {
         return switch (call.kind()) {
             case TREE -> tree(world.salt(), TREE_DEPTH, call.id());
             case INPUT -> checksum(input(world, call));
+            case DEEP -> Multitudes.deep(world, true, call.id());
             default -> impure(world, call);
         };
     }
@@ -59,9 +64,11 @@ public final class Functions {
 
     /** The right answer to a pure call. Outside a cluster, this is plain Java on one machine. */
     public static Optional<String> expected(World world, Call call) {
-        return call.kind() == Kind.TREE || call.kind() == Kind.INPUT
-                ? Optional.of(outcome(world, call))
-                : Optional.empty();
+        return switch (call.kind()) {
+            case TREE, INPUT -> Optional.of(outcome(world, call));
+            case DEEP -> Optional.of(describe(Multitudes.deep(world, false, call.id())));
+            default -> Optional.empty();
+        };
     }
 
     /** Short text that depends on all of a value. */
@@ -103,14 +110,30 @@ public final class Functions {
     static Object impure(World world, Call call) {
         world.recorder().add(STARTED, 0, "", call.name(), "");
         long random = ThreadLocalRandom.current().nextLong();
-        if (call.kind() == Kind.HOLD || call.kind() == Kind.FLOOD) {
-            sleep(call.kind() == Kind.HOLD ? HOLD_MILLIS : FLOOD_MILLIS);
+        switch (call.kind()) {
+            case HOLD -> sleep(HOLD_MILLIS);
+            // One client must be able to overload a fleet of any size.
+            case FLOOD -> sleep(Math.max(FLOOD_MILLIS, world.slots() * 2 / 3));
+            case HOT, CROWD -> Multitudes.hold(world, call);
+            case FLAKY -> {
+                if (System.currentTimeMillis() < call.id()) {
+                    throw new UncheckedIOException(new IOException(BAD_MOMENT));
+                }
+            }
+            case GUARD -> {
+                try {
+                    impure(world, call.children().getFirst());
+                } catch (RuntimeException e) {
+                    return "a fallback, which is not recorded as made, since nobody may receive it";
+                }
+            }
+            default -> {}
         }
         Object value = switch (call.kind()) {
             case THROW -> new Planned(Long.toString(random));
             case BLOB -> longs(random, LARGE_LONGS);
             case REF -> Ref.of(longs(random, LARGE_LONGS));
-            case PARENT, RELAY, FLOOD -> gather(world, call, random);
+            case PARENT, RELAY, FLOOD, GUARD, CYCLE -> gather(world, call, random);
             default -> random;
         };
         world.recorder().add(MADE, 0, "", call.name(), describe(value));
@@ -145,7 +168,7 @@ public final class Functions {
         return new SplittableRandom(seed).longs(count).toArray();
     }
 
-    private static void sleep(int millis) {
+    static void sleep(int millis) {
         try {
             Thread.sleep(millis);
         } catch (InterruptedException e) {

@@ -7,16 +7,17 @@ import java.nio.file.Path;
  * An argument of every function.
  *
  * @param salt keeps this load's calls apart from any that the cluster has saved before
+ * @param slots how many the cluster had when the load began
  * @param dir where functions record what they see, on whichever machine they run
  */
-public record World(long salt, String dir) {
+public record World(long salt, int slots, String dir) {
     public static World parse(String text) {
-        String[] parts = text.split(" ", 2);
-        return new World(Long.parseLong(parts[0]), parts[1]);
+        String[] parts = text.split(" ", 3);
+        return new World(Long.parseLong(parts[0]), Integer.parseInt(parts[1]), parts[2]);
     }
 
     public String text() {
-        return salt + " " + dir;
+        return salt + " " + slots + " " + dir;
     }
 
     Recorder recorder() {

@@ -2,11 +2,18 @@ package dev.knotwork.faults.check;
 
 import static dev.knotwork.faults.record.Event.Type.ABANDONED;
 import static dev.knotwork.faults.record.Event.Type.ACCEPTED;
+import static dev.knotwork.faults.record.Event.Type.ALIVE;
 import static dev.knotwork.faults.record.Event.Type.BEGAN;
+import static dev.knotwork.faults.record.Event.Type.CANCELLED;
+import static dev.knotwork.faults.record.Event.Type.ERRED;
 import static dev.knotwork.faults.record.Event.Type.FAILED;
+import static dev.knotwork.faults.record.Event.Type.FAULT;
+import static dev.knotwork.faults.record.Event.Type.FORGOT;
 import static dev.knotwork.faults.record.Event.Type.HEALED;
+import static dev.knotwork.faults.record.Event.Type.LOW_DISK;
 import static dev.knotwork.faults.record.Event.Type.MADE;
 import static dev.knotwork.faults.record.Event.Type.OUTAGE;
+import static dev.knotwork.faults.record.Event.Type.PARKED;
 import static dev.knotwork.faults.record.Event.Type.RECEIVED;
 import static dev.knotwork.faults.record.Event.Type.REFUSED;
 import static dev.knotwork.faults.record.Event.Type.REREAD;
@@ -28,7 +35,7 @@ import org.junit.jupiter.api.Test;
 
 /** Each test adds to a small record in which every promise holds. */
 class CheckerTest {
-    private static final World WORLD = new World(7, "unused");
+    private static final World WORLD = new World(7, 12, "unused");
     private static final long END = 100_000;
 
     private final List<Event> events = new ArrayList<>();
@@ -203,6 +210,95 @@ class CheckerTest {
         request(10, "FLOOD:2", SENT, ACCEPTED);
 
         assertThat(broken()).containsExactly("P4", "P5");
+    }
+
+    @Test
+    void letsForgetTakeOnlyWhatWasMadeBeforeItsCut() {
+        run(15, "DRAW:1", "a");
+        parentGets(10, "DRAW:1", 30, "a");
+        run(END, "DRAW:1", "b");
+        reread("DRAW:1", "b");
+        add(5000, FORGOT, "", "1970-01-01T00:00:00.014Z");
+        assertThat(broken()).containsExactly("P2");
+
+        add(6000, FORGOT, "", "1970-01-01T00:00:00.015Z");
+        assertThat(broken()).isEmpty();
+    }
+
+    @Test
+    void asksNothingOfACancelledCall() {
+        request(10, "RELAY:9", SENT, ACCEPTED, CANCELLED);
+
+        assertThat(broken()).isEmpty();
+    }
+
+    @Test
+    void rejectsAFailureOfCircumstanceThatStays() {
+        request(10, "CYCLE:3", SENT, ACCEPTED, ERRED);
+        request(10, "FLAKY:50", SENT, ACCEPTED, ERRED);
+        assertThat(broken()).containsExactly("P1");
+
+        run(END, "FLAKY:50", "a");
+        reread("FLAKY:50", "a");
+        assertThat(broken()).isEmpty();
+    }
+
+    @Test
+    void rejectsALowDiskThatRefusesNothing() {
+        add(1000, LOW_DISK, "", "");
+        assertThat(broken()).containsExactly("P5");
+
+        add(3000, REFUSED, "", "little disk left");
+        assertThat(broken()).isEmpty();
+    }
+
+    @Test
+    void rejectsASecondExecutionOfAHotKeyUnlessAFaultExcusesIt() {
+        crowd("HOT:5000", 20_000);
+        assertThat(verdicts().get(5).result()).isEqualTo(Verdict.Result.HELD);
+
+        add(3000, STARTED, "HOT:5000", "");
+        assertThat(broken()).containsExactly("S1");
+
+        add(2500, FAULT, "", "");
+        assertThat(verdicts().get(5).result()).isEqualTo(Verdict.Result.UNTESTED);
+    }
+
+    @Test
+    void needsMoreWaitingParentsThanSlotsAndEveryTreeFinished() {
+        String right = Functions.expected(WORLD, Call.parse("DEEP:2")).orElseThrow();
+        ask(10, "DEEP:2", 30, right);
+        reread("DEEP:2", right);
+        add(20, PARKED, "", "8 worker-1");
+        assertThat(verdicts().get(6).result()).isEqualTo(Verdict.Result.UNTESTED);
+
+        add(20, PARKED, "", "8 worker-2");
+        assertThat(verdicts().get(6).result()).isEqualTo(Verdict.Result.HELD);
+
+        request(40, "DEEP:4", SENT, ACCEPTED);
+        assertThat(broken()).containsExactly("P4", "S2");
+    }
+
+    @Test
+    void timesTheRerunOfACrowdsCallFromItsLastSignOfLife() {
+        crowd("HOT:5000", 1);
+        crowd("CROWD:5000", 50_000);
+        add(13_000, STARTED, "CROWD:5000", "");
+        add(2000, ALIVE, "CROWD:5000", "");
+        assertThat(broken()).containsExactly("S3");
+
+        add(3000, ALIVE, "CROWD:5000", "");
+        assertThat(verdicts().get(7).result()).isEqualTo(Verdict.Result.HELD);
+    }
+
+    private void crowd(String call, int callers) {
+        add(1000, STARTED, call, "");
+        add(20_000, MADE, call, "a");
+        for (int i = 0; i < callers; i++) {
+            parentGets(1500, call, 21_000, "a");
+        }
+        ask(900, call, 21_000, "a");
+        reread(call, "a");
     }
 
     private void reassignAfter(long millis) {
