@@ -18,6 +18,8 @@ final class Machine {
     /** How many times longer than usual its calls take. */
     int slowness = 1;
 
+    Costs costs = Costs.SLIGHT;
+
     /** Each bit is a partition, and machines that differ in any cannot reach each other. */
     long sides;
 

@@ -7,6 +7,7 @@ import dev.knotwork.sim.Script.Call;
 import dev.knotwork.sim.Script.Each;
 import dev.knotwork.sim.Script.Work;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.SplittableRandom;
@@ -14,8 +15,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * A stretch of the nightly run: a graph with the stress model's statistics at COST 1000, on one-slot workers. Messages
- * take time but no CPU, so this shows what the scheduling loses, and not what the network costs.
+ * A stretch of the nightly run: a graph with the stress model's statistics at COST 1000, on one-slot workers. Frames
+ * and wake-ups cost what they have been measured to on virtual machines, and a worker pays for them with its one core.
  */
 final class Night implements Program {
     private static final int PORTFOLIOS = 40_000;
@@ -70,6 +71,8 @@ final class Night implements Program {
         Night night = new Night();
         World world = trial.start(Shape.of(workers), night);
         List<Machine> machines = world.workerMachines;
+        machines.forEach(machine -> machine.costs = Costs.WORKER_VM);
+        world.servers().forEach(machine -> machine.costs = Costs.SERVER_VM);
         int slow = rough ? workers / 100 : 0;
         machines.subList(0, slow).forEach(machine -> machine.slowness = 10);
         int lost = rough ? workers / 20 : 0;
@@ -96,18 +99,39 @@ final class Night implements Program {
         trial.note(
                 "half seconds with under 90% of the workers busy",
                 percentBusy.stream().filter(percent -> percent < 90).count());
+        trial.log("Percent of the workers busy, each half second: " + percentBusy);
         long work = world.oracle.executed().map(night::workOf).sum();
         double capacity = (workers - lost - 0.9 * slow) * (double) took + (double) lost * lostAt;
         trial.noteSeconds("seconds", took);
         trial.noteSeconds("seconds beyond perfect", (long) (took * (1 - work / capacity)));
-        trial.note("percent of the capacity used", Math.round(1000 * work / capacity) / 10.0);
-        LongSummaryStatistics executions = world.liveWorkers().stream()
-                .filter(worker -> worker.node.machine.slowness == 1 && !worker.isChild)
-                .mapToLong(worker -> worker.executions)
+        trial.note("percent of the capacity used", percent(work / capacity));
+        LongSummaryStatistics busy = world.liveWorkers().stream()
+                .filter(worker -> !worker.isChild)
+                .mapToLong(worker -> worker.slots.busyNanos)
                 .summaryStatistics();
-        trial.note(
-                "least executions, in percent of the mean",
-                Math.round(100 * executions.getMin() / executions.getAverage()));
+        trial.note("percent of the time that slots were busy", percent(busy.getAverage() / took));
+        trial.note("least busy worker, in percent of the mean", percent(busy.getMin() / busy.getAverage()));
+        noteLoops(trial, "worker", machines, took);
+        noteLoops(trial, "hub", world.hubs, took);
+        noteLoops(trial, "coordinator", world.coordinators, took);
+    }
+
+    /** Notes the load on the busiest loop of these machines. */
+    private static void noteLoops(Trial trial, String role, List<Machine> machines, long took) {
+        machines.stream()
+                .flatMap(machine -> machine.nodes.stream())
+                .flatMap(node -> node.loops.values().stream())
+                .max(Comparator.comparingLong(loop -> loop.spentNanos))
+                .ifPresent(loop -> {
+                    trial.note(
+                            "busiest " + role + "'s loop: percent of a core", percent((double) loop.spentNanos / took));
+                    trial.note("busiest " + role + "'s loop: frames a second", loop.frames * SECONDS / took);
+                    trial.note("busiest " + role + "'s loop: turns a second", loop.turns * SECONDS / took);
+                });
+    }
+
+    private static double percent(double share) {
+        return Math.round(1000 * share) / 10.0;
     }
 
     private long workOf(long id) {

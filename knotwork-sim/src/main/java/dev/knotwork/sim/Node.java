@@ -16,6 +16,9 @@ final class Node {
     /** Its loops, by the service that each gives. */
     final Map<Integer, SimLoop> loops = new LinkedHashMap<>();
 
+    /** What its loop and its reserves have taken of its only core, and its slot has yet to make up. */
+    long owedNanos;
+
     private final Clock clock;
     private final List<Runnable> held = new ArrayList<>();
     private boolean alive = true;

@@ -1,6 +1,5 @@
 package dev.knotwork.sim;
 
-import static dev.knotwork.sim.Clock.MICROS;
 import static dev.knotwork.sim.Clock.MILLIS;
 import static dev.knotwork.sim.Clock.SECONDS;
 
@@ -21,8 +20,6 @@ final class SimLink implements Link {
     private static final long HEARTBEAT_NANOS = 450 * MILLIS;
     private static final long SILENCE_NANOS = 4 * SECONDS;
     private static final long CONNECT_NANOS = 2 * SECONDS;
-    private static final long FRAME_COST_NANOS = 5 * MICROS;
-    private static final long MESSAGE_COST_NANOS = 200;
     private static final long NEVER = Long.MAX_VALUE;
 
     final Node node;
@@ -114,7 +111,7 @@ final class SimLink implements Link {
             loop.unflushed.add(this);
         }
         Wire.write(message, frame);
-        loop.spend(MESSAGE_COST_NANOS);
+        loop.spend(node.machine.costs.message());
         framePatience = Math.min(framePatience, patienceNanos);
         hurry(patienceNanos);
         if (frame.size() >= FULL_FRAME) {
@@ -142,7 +139,7 @@ final class SimLink implements Link {
             long patience = framePatience;
             discardFrame();
             lastFrame = loop.now();
-            loop.spend(FRAME_COST_NANOS);
+            loop.spendOnFrame();
             node.network.record(bytes);
             transmit(other -> other.receive(bytes, patience));
         }
@@ -177,10 +174,10 @@ final class SimLink implements Link {
             hurry(patience);
         }
         peerPatience = patience;
-        loop.spend(FRAME_COST_NANOS);
+        loop.spendOnFrame();
         for (WireReader in = new WireReader(bytes, 0, bytes.length); open && in.hasMore(); ) {
             Message message = Wire.read(in);
-            loop.spend(MESSAGE_COST_NANOS);
+            loop.spend(node.machine.costs.message());
             for (Network.Tap tap : node.network.taps) {
                 tap.received(this, message);
             }
@@ -192,7 +189,8 @@ final class SimLink implements Link {
         if (node.attentive() - lastHeard >= (open ? SILENCE_NANOS : CONNECT_NANOS)) {
             abort("silence");
         } else if (open && loop.now() - lastWrite >= HEARTBEAT_NANOS) {
-            transmit(_ -> {});
+            loop.spendOnFrame();
+            transmit(other -> other.loop.spendOnFrame());
         }
     }
 

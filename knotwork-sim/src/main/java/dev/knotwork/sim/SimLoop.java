@@ -1,6 +1,5 @@
 package dev.knotwork.sim;
 
-import static dev.knotwork.sim.Clock.MICROS;
 import static dev.knotwork.sim.Clock.MILLIS;
 
 import dev.knotwork.protocol.Address;
@@ -19,13 +18,18 @@ import org.jspecify.annotations.Nullable;
 /** A loop that takes turns as the socket loop does. A turn costs time, so a busy loop takes events in batches. */
 final class SimLoop implements Loop {
     private static final long SWEEP_NANOS = 100 * MILLIS;
-    private static final long TURN_NANOS = 5 * MICROS;
 
     final Node node;
     final Set<SimLink> links = new LinkedHashSet<>();
 
     /** Those with a frame to send. */
     final Set<SimLink> unflushed = new LinkedHashSet<>();
+
+    /** Totals since it started. Frames are counted both ways. */
+    long spentNanos;
+
+    long frames;
+    long turns;
 
     private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
     private @Nullable Endpoint endpoint;
@@ -67,6 +71,15 @@ final class SimLoop implements Loop {
     /** Puts off the next turn, for the time that some work takes. */
     void spend(long nanos) {
         busyUntil = Math.max(busyUntil, now()) + nanos;
+        spentNanos += nanos;
+        if (node.machine.costs.oneCore()) {
+            node.owedNanos += nanos;
+        }
+    }
+
+    void spendOnFrame() {
+        frames++;
+        spend(node.machine.costs.frame());
     }
 
     private void wakeBy(long time) {
@@ -84,7 +97,8 @@ final class SimLoop implements Loop {
     private void turn() {
         long now = now();
         turnAt = -1;
-        spend(TURN_NANOS);
+        turns++;
+        spend(node.machine.costs.turn());
         for (int events = inbox.size(); events > 0 && node.isAlive(); events--) {
             inbox.remove().run();
         }

@@ -1,6 +1,5 @@
 package dev.knotwork.sim;
 
-import static dev.knotwork.sim.Clock.MICROS;
 import static dev.knotwork.sim.Clock.MILLIS;
 
 import java.util.Arrays;
@@ -10,9 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A worker's slots, and the reserves that keep started work moving while all of those are stuck. */
 final class Slots {
-    /** What it costs to give a thread a slot. */
-    private static final long STEP_NANOS = 3 * MICROS;
-
     private static final long STUCK_NANOS = 30 * MILLIS;
     private static final int RESERVES = 2;
 
@@ -26,7 +22,11 @@ final class Slots {
     /** When each slot's present step began, or -1 while it is idle. */
     private final long[] since;
 
+    /** How long the regular slots have carried steps that have ended. */
+    long busyNanos;
+
     private long floor;
+    private long lastEnded;
 
     /** How much longer the running step keeps its slot, and what it does then. */
     private long stay;
@@ -88,8 +88,16 @@ final class Slots {
         if (chosen != null) {
             floor = Math.max(floor, chosen.share);
             since[slot] = now();
-            carry(slot, chosen, STEP_NANOS, chosen.beginStep());
+            long owed = slot < regular ? takeOwed() : 0;
+            carry(slot, chosen, node.machine.costs.step() + owed, chosen.beginStep());
         }
+    }
+
+    /** What others took of the core while the slot was idle has cost nothing. */
+    private long takeOwed() {
+        long owed = Math.max(0, node.owedNanos - (now() - lastEnded));
+        node.owedNanos = 0;
+        return owed;
     }
 
     private void carry(int slot, ScriptedLane lane, long nanos, Runnable step) {
@@ -102,6 +110,12 @@ final class Slots {
                 return;
             }
             lane.endStep(now() - since[slot]);
+            if (slot < regular) {
+                busyNanos += now() - since[slot];
+                lastEnded = now();
+            } else if (node.machine.costs.oneCore()) {
+                node.owedNanos += now() - since[slot];
+            }
             since[slot] = -1;
             dispatch();
             if (since[slot] < 0) {

@@ -16,6 +16,9 @@ final class Window {
     /** Until calls end, short steps may be only their beginnings. So the window starts here, and grows as they end. */
     private static final int FIRST_STEPS = 32;
 
+    /** Tasks differ so much in size that, with only the mean number in hand, a row of small ones leaves a slot idle. */
+    private static final int LEAST_TASKS = 8;
+
     /** A shorter wait costs more in timers than it saves. */
     private static final long LEAST_PATIENCE_NANOS = 200_000;
 
@@ -74,7 +77,7 @@ final class Window {
 
     /** How many tasks it takes to fill the window. */
     int sizeInTasks() {
-        return (int) Math.max(Math.min(size, 2 * slots), size * Math.min(1, tasks / steps));
+        return (int) Math.max(Math.min(size, LEAST_TASKS * slots), size * Math.min(1, tasks / steps));
     }
 
     /**
