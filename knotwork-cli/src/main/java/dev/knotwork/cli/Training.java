@@ -1,5 +1,6 @@
 package dev.knotwork.cli;
 
+import dev.knotwork.cli.local.Ports;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.worker.Restart;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package dev.knotwork.faults;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.knotwork.KnotworkException;
-import dev.knotwork.cli.ClusterShape;
+import dev.knotwork.cli.local.ClusterShape;
 import dev.knotwork.faults.inject.Disks;
 import dev.knotwork.faults.inject.Fault;
 import dev.knotwork.faults.inject.Injector;

@@ -71,5 +71,6 @@ class ArchitectureTest {
     @Test
     void dependenciesRunOneWay() {
         slices().matching("dev.knotwork.(*)..").should().beFreeOfCycles().check(PRODUCT);
+        slices().matching("dev.knotwork.cli.(*)..").should().beFreeOfCycles().check(PRODUCT);
     }
 }

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.knotwork.cli.LocalCluster;
-import dev.knotwork.cli.LocalNode;
+import dev.knotwork.cli.local.LocalCluster;
+import dev.knotwork.cli.local.LocalNode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

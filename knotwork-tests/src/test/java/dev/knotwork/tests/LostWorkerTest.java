@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.knotwork.cli.LocalNode;
+import dev.knotwork.cli.local.LocalNode;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.values.Key;
 import java.io.File;

@@ -2,9 +2,9 @@ package dev.knotwork.tests;
 
 import static org.awaitility.Awaitility.await;
 
-import dev.knotwork.cli.ClusterShape;
-import dev.knotwork.cli.LocalCluster;
-import dev.knotwork.cli.LocalNode;
+import dev.knotwork.cli.local.ClusterShape;
+import dev.knotwork.cli.local.LocalCluster;
+import dev.knotwork.cli.local.LocalNode;
 import dev.knotwork.client.Session;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Status;

@@ -2,7 +2,7 @@ package dev.knotwork.faults.inject;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.knotwork.cli.LocalNode;
+import dev.knotwork.cli.local.LocalNode;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;

@@ -9,7 +9,7 @@ import static dev.knotwork.faults.record.Event.Type.LOW_DISK;
 import static dev.knotwork.faults.record.Event.Type.OUTAGE;
 
 import dev.knotwork.KnotworkException;
-import dev.knotwork.cli.LocalNode;
+import dev.knotwork.cli.local.LocalNode;
 import dev.knotwork.faults.load.Load;
 import dev.knotwork.faults.record.Event;
 import dev.knotwork.protocol.Status;

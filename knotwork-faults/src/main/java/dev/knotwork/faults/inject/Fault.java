@@ -1,6 +1,6 @@
 package dev.knotwork.faults.inject;
 
-import dev.knotwork.cli.LocalNode;
+import dev.knotwork.cli.local.LocalNode;
 import java.util.List;
 import java.util.Locale;
 

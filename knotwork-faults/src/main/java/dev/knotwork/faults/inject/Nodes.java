@@ -3,10 +3,10 @@ package dev.knotwork.faults.inject;
 import static java.util.Objects.requireNonNull;
 
 import dev.knotwork.KnotworkException;
-import dev.knotwork.cli.ClusterShape;
-import dev.knotwork.cli.Jvm;
-import dev.knotwork.cli.LocalCluster;
-import dev.knotwork.cli.LocalNode;
+import dev.knotwork.cli.local.ClusterShape;
+import dev.knotwork.cli.local.Jvm;
+import dev.knotwork.cli.local.LocalCluster;
+import dev.knotwork.cli.local.LocalNode;
 import dev.knotwork.faults.load.Target;
 import dev.knotwork.net.Credentials;
 import java.io.IOException;

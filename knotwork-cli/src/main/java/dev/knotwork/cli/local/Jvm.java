@@ -1,0 +1,68 @@
+package dev.knotwork.cli.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Commands that start another JVM on this one's classes, with the flags that {@code bin/knotwork} would give it. */
+public final class Jvm {
+    private Jvm() {}
+
+    /** What {@code bin/knotwork} runs for a command other than a node, up to the arguments. */
+    public static List<String> command() {
+        return command(flagsIn("common"));
+    }
+
+    /** What {@code bin/knotwork} runs for a node, up to the arguments. */
+    public static List<String> command(Role role, List<String> moreFlags) {
+        List<String> flags = new ArrayList<>(flagsIn("common"));
+        flags.addAll(flagsIn("node"));
+        flags.addAll(flagsIn(role.toString()));
+        flags.addAll(moreFlags);
+        return command(flags);
+    }
+
+    private static List<String> command(List<String> flags) {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(flags);
+        for (String own : ManagementFactory.getRuntimeMXBean().getInputArguments()) {
+            if (own.startsWith("-XX:AOTCache=")) {
+                command.addAll(flagsIn("cached"));
+                command.add(own);
+            }
+        }
+        Stream.of(System.getenv().getOrDefault("KNOTWORK_JAVA_OPTS", "").split("\\s+"))
+                .filter(flag -> !flag.isEmpty())
+                .forEach(command::add);
+        command.addAll(List.of("-cp", classPath(), "dev.knotwork.cli.Main"));
+        return command;
+    }
+
+    private static String classPath() {
+        return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+                .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                .collect(joining(File.pathSeparator));
+    }
+
+    public static List<String> flagsIn(String file) {
+        try (InputStream in = requireNonNull(Jvm.class.getResourceAsStream("/jvm/" + file + ".args"))) {
+            return new String(in.readAllBytes(), UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith("-"))
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

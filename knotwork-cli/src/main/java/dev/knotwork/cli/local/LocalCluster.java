@@ -1,0 +1,191 @@
+package dev.knotwork.cli.local;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.net.Credentials;
+import dev.knotwork.protocol.Address;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster on this machine, one process a node, with all its files in one folder. */
+public final class LocalCluster implements AutoCloseable {
+    /** Runs when its input ends, which is when its parent closes it or dies. The nodes go at the same moment. */
+    private static final String JANITOR = "cat >/dev/null; rm -rf \"$0\"; sleep 3; rm -rf \"$0\"";
+
+    private final Path dir;
+    private final NodeLauncher launcher;
+    private final @Nullable Process janitor;
+
+    private LocalCluster(Path dir, @Nullable Process janitor) {
+        this.dir = dir;
+        this.janitor = janitor;
+        this.launcher = new NodeLauncher(Machine.here(), janitor != null);
+    }
+
+    /** The cluster in this folder, which {@link #up} makes if there is none. Its nodes outlive this process. */
+    public static LocalCluster in(Path dir) throws IOException {
+        if (Files.exists(dir) && !Files.isDirectory(dir)) {
+            throw new KnotworkException(dir + " is not a folder.");
+        }
+        return new LocalCluster(Files.createDirectories(dir).toRealPath(), null);
+    }
+
+    /** Starts a cluster whose nodes and files go when it is closed, or when this process ends in any way. */
+    public static LocalCluster temporary(ClusterShape shape) throws IOException {
+        Path dir = Files.createTempDirectory("knotwork-").toRealPath();
+        Process janitor = new ProcessBuilder("setsid", "sh", "-c", JANITOR, dir.toString())
+                .redirectOutput(Redirect.DISCARD)
+                .redirectError(Redirect.DISCARD)
+                .start();
+        LocalCluster cluster = new LocalCluster(dir, janitor);
+        try {
+            cluster.up(shape);
+            return cluster;
+        } catch (IOException | RuntimeException e) {
+            janitor.getOutputStream().close();
+            throw e;
+        }
+    }
+
+    /** Starts the nodes that are down, and returns when the cluster takes calls and every node has joined. */
+    public void up(ClusterShape shape) throws IOException {
+        shape.check();
+        if (isEmpty(dir)) {
+            makePrivate(dir);
+        }
+        try (var _ = lock()) {
+            ClusterFile old = ClusterFile.read(dir);
+            if (old == null && Files.exists(dir.resolve("coordinator-1"))) {
+                throw new KnotworkException(dir + " holds a cluster's data but not its cluster.json."
+                        + " Restore that file, or use another --dir.");
+            }
+            ClusterFile file = ClusterFile.plan(dir, shape, old, Machine.here());
+            List<LocalNode> down = file.nodes().stream()
+                    .filter(node -> node.process().isEmpty())
+                    .toList();
+            Ports.requireFree(down);
+            if (!Files.exists(Path.of(file.credentials()))) {
+                requireAllDown(file, down);
+                Credentials.create(Path.of(file.credentials()));
+            }
+            if (old != null) {
+                launcher.stop(old.nodes().stream().filter(file::lacks).toList());
+            }
+            try {
+                start(file, down);
+            } catch (IOException | RuntimeException e) {
+                // Half of a new cluster is of no use, whereas an old one may be serving without the node that failed.
+                if (old == null) {
+                    close();
+                }
+                throw e;
+            }
+        }
+    }
+
+    /** Stops every node. The data stays. */
+    public void down() throws IOException {
+        try (var _ = lock()) {
+            launcher.stop(nodes());
+        }
+    }
+
+    /** Stops every node, and removes a temporary cluster's files. */
+    @Override
+    public void close() throws IOException {
+        try {
+            ClusterFile file = ClusterFile.read(dir);
+            if (file != null) {
+                launcher.stop(file.nodes());
+            }
+        } finally {
+            if (janitor != null) {
+                janitor.getOutputStream().close();
+            }
+        }
+    }
+
+    public Path dir() {
+        return dir;
+    }
+
+    /** The coordinators, in the form that {@code --cluster} takes. */
+    public String address() {
+        return file().address();
+    }
+
+    public List<Address> addresses() {
+        return Address.parseAll(address());
+    }
+
+    public Credentials credentials() {
+        return Credentials.load(Path.of(file().credentials()));
+    }
+
+    public List<LocalNode> nodes() {
+        return file().nodes();
+    }
+
+    /** The calls that each worker runs at once. */
+    public int slots() {
+        return file().slots();
+    }
+
+    /** Each node is written down as it starts, so that {@code down} finds it even if this process is killed. */
+    private void start(ClusterFile planned, List<LocalNode> down) throws IOException {
+        ClusterFile file = planned;
+        file.write(dir);
+        makePrivate(Files.createDirectories(dir.resolve("logs")));
+        for (LocalNode node : down) {
+            makePrivate(Files.createDirectories(Path.of(node.dir())));
+            file = file.with(launcher.start(node, file));
+            file.write(dir);
+        }
+        try (Readiness readiness = new Readiness(file, launcher)) {
+            readiness.await();
+        }
+    }
+
+    private ClusterFile file() {
+        try {
+            return ClusterFile.require(dir);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Two commands on one folder take turns, or each would start the same nodes. */
+    private FileChannel lock() throws IOException {
+        FileChannel channel = FileChannel.open(dir.resolve(".lock"), CREATE, WRITE);
+        channel.lock();
+        return channel;
+    }
+
+    private void requireAllDown(ClusterFile file, List<LocalNode> down) {
+        if (down.size() < file.nodes().size()) {
+            throw new KnotworkException(file.credentials() + " is missing, and running nodes still use it."
+                    + " Run `knotwork down --dir " + dir + "` first, and new credentials will be made.");
+        }
+    }
+
+    /** A folder that already holds other files, such as a home folder, keeps its permissions. */
+    private static boolean isEmpty(Path dir) throws IOException {
+        try (Stream<Path> files = Files.list(dir)) {
+            return files.findAny().isEmpty();
+        }
+    }
+
+    private static void makePrivate(Path dir) throws IOException {
+        Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwx------"));
+    }
+}

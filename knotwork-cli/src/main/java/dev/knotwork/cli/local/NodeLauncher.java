@@ -1,0 +1,108 @@
+package dev.knotwork.cli.local;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.net.Credentials;
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Starts and stops the processes of a local cluster. */
+final class NodeLauncher {
+    private static final Duration TO_DRAIN = Duration.ofSeconds(10);
+    private static final Duration TO_STOP = TO_DRAIN.plusSeconds(5);
+
+    private final Machine machine;
+    private final boolean temporary;
+    private final Map<String, Process> children = new HashMap<>();
+
+    /** @param temporary the nodes end with this process, and their data is of no further use */
+    NodeLauncher(Machine machine, boolean temporary) {
+        this.machine = machine;
+        this.temporary = temporary;
+    }
+
+    /** Returns the node with its new process id. */
+    LocalNode start(LocalNode node, ClusterFile cluster) throws IOException {
+        // In a session of its own, a node is spared the signals meant for the terminal or script that started it.
+        List<String> command = new ArrayList<>(List.of("setsid"));
+        command.addAll(Jvm.command(node.role(), flags(node, cluster)));
+        command.addAll(arguments(node, cluster));
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .directory(new File(node.dir()).getParentFile())
+                .redirectInput(temporary ? Redirect.PIPE : Redirect.from(new File("/dev/null")))
+                .redirectOutput(Redirect.appendTo(new File(node.log())))
+                .redirectErrorStream(true);
+        builder.environment().put(Credentials.VARIABLE, cluster.credentials());
+        Process process = builder.start();
+        children.put(node.name(), process);
+        return node.withPid(process.pid());
+    }
+
+    /** A child counts from its first moment, when its command line may not yet show what it is. */
+    boolean isRunning(LocalNode node) {
+        Process child = children.get(node.name());
+        return (child != null && child.isAlive()) || node.process().isPresent();
+    }
+
+    /** Returns when the nodes have gone. One that does not stop when asked is killed. */
+    void stop(List<LocalNode> nodes) {
+        if (temporary || !signal(nodes, false)) {
+            if (!signal(nodes, true)) {
+                throw new KnotworkException("These nodes did not stop: "
+                        + nodes.stream()
+                                .filter(this::isRunning)
+                                .map(LocalNode::name)
+                                .toList());
+            }
+        }
+    }
+
+    private boolean signal(List<LocalNode> nodes, boolean kill) {
+        for (LocalNode node : nodes) {
+            Process child = children.get(node.name());
+            node.process()
+                    .or(() -> Optional.ofNullable(child).map(Process::toHandle))
+                    .ifPresent(kill || node.isPaused() ? ProcessHandle::destroyForcibly : ProcessHandle::destroy);
+        }
+        return Polling.until(TO_STOP, () -> nodes.stream().noneMatch(this::isRunning));
+    }
+
+    private List<String> flags(LocalNode node, ClusterFile cluster) {
+        Role role = node.role();
+        int share = machine.heap(role, cluster.count(role), cluster.slots());
+        int heap = role == Role.WORKER ? requireNonNullElse(cluster.workerHeap(), share) : share;
+        List<String> flags = new ArrayList<>(machine.flags(role));
+        flags.add(node.mark());
+        flags.add("-Xmx" + heap + "m");
+        flags.add("-XX:ActiveProcessorCount=" + machine.cores(role, cluster.slots()));
+        return flags;
+    }
+
+    private List<String> arguments(LocalNode node, ClusterFile cluster) {
+        List<String> arguments = new ArrayList<>(
+                List.of(node.role().toString(), "--name=" + node.name(), "--cluster=" + cluster.address()));
+        arguments.addAll(
+                switch (node.role()) {
+                    case COORDINATOR ->
+                        List.of("--listen=" + node.address(), "--dir=" + node.dir(), "--shards=" + cluster.shards());
+                    case HUB -> List.of("--listen=" + node.address());
+                    case WORKER ->
+                        List.of(
+                                "--slots=" + cluster.slots(),
+                                "--batching=" + machine.batching(cluster.count(Role.WORKER) * cluster.slots()),
+                                "--drain=" + TO_DRAIN.toSeconds() + "s");
+                });
+        if (temporary) {
+            arguments.add("--exit-with-parent");
+        }
+        return arguments;
+    }
+}

@@ -1,0 +1,61 @@
+package dev.knotwork.cli.node;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.cli.local.ClusterShape;
+import dev.knotwork.coordinator.Coordinator;
+import dev.knotwork.coordinator.CoordinatorConfig;
+import dev.knotwork.hub.HubConfig;
+import dev.knotwork.net.Credentials;
+import dev.knotwork.net.SocketLoop;
+import dev.knotwork.protocol.Address;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "coordinator",
+        header = "Runs one coordinator in the foreground.",
+        description = "A coordinator keeps saved results and accepted calls on disk, and is also a hub. Give every"
+                + " coordinator the same --cluster, listing them all in one order; without it, this one is a cluster by itself."
+                + " It also listens on the port after its own. Its name is coordinator-N, for its place in that list,"
+                + " unless given.")
+public final class CoordinatorCommand extends NodeCommand {
+    @Option(names = "--dir", paramLabel = "D", required = true, description = "The folder for its data.")
+    Path dir = Path.of("");
+
+    @Option(
+            names = "--shards",
+            paramLabel = "N",
+            description = "How many shards the cluster has, for good. Give every coordinator the same."
+                    + " Default: one for each coordinator.")
+    @Nullable
+    Integer shards;
+
+    @Mixin
+    ListenOptions place = new ListenOptions(7400);
+
+    @Override
+    void start(Credentials credentials) throws IOException {
+        Address address = place.advertised();
+        List<Address> all = cluster.addresses().orElse(List.of(address));
+        if (!all.contains(address) || Set.copyOf(all).size() < all.size()) {
+            throw new KnotworkException("--cluster must list each coordinator once, and this one as " + address
+                    + ", but is " + all + ". Correct it, or --listen, or --advertise.");
+        }
+        ClusterShape.requireRange("--shards", shards, 1, ClusterShape.MAX_SHARDS);
+        int count = requireNonNullElse(shards, all.size());
+        String name = nameOr("coordinator-" + (all.indexOf(address) + 1));
+        HubConfig hub = new HubConfig(name, address, all, false);
+        SocketLoop hubLoop = startHub(hub, credentials);
+        keep(Coordinator.start(
+                new CoordinatorConfig(name, place.listen(), address, all, count, dir, credentials), hubLoop));
+        LOG.info("{} listens on {}, with its data in {}", name, place.listen(), dir);
+    }
+}

@@ -1,0 +1,76 @@
+package dev.knotwork.cli.node;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.spi.Configurator;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.spi.IThrowableProxy;
+import ch.qos.logback.classic.spi.ThrowableProxyUtil;
+import ch.qos.logback.core.AppenderBase;
+import ch.qos.logback.core.spi.ContextAwareBase;
+import java.io.PrintStream;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import org.slf4j.LoggerFactory;
+
+/** Sends the log to standard error. Logback finds this class as a service. */
+public final class Logging extends ContextAwareBase implements Configurator {
+    private static final String OURS = "dev.knotwork";
+
+    /** It warns of ordinary events, such as an election. The replication module reports those that matter. */
+    private static final String RATIS = "org.apache.ratis";
+
+    @Override
+    public ExecutionStatus configure(LoggerContext loggers) {
+        QuietAppender appender = new QuietAppender(System.err);
+        appender.setContext(loggers);
+        appender.start();
+        Logger root = loggers.getLogger(Logger.ROOT_LOGGER_NAME);
+        root.setLevel(Level.WARN);
+        root.addAppender(appender);
+        loggers.getLogger(RATIS).setLevel(Level.ERROR);
+        return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
+    }
+
+    /** Commands log only warnings, but a node also says what happens to it. */
+    static void forNode(boolean verbose) {
+        ((Logger) LoggerFactory.getLogger(OURS)).setLevel(verbose ? Level.DEBUG : Level.INFO);
+        ((Logger) LoggerFactory.getLogger(RATIS)).setLevel(verbose ? Level.INFO : Level.ERROR);
+    }
+
+    /** Libraries warn at every retry while a peer is down, so each of their loggers gets one short warning a minute. */
+    static final class QuietAppender extends AppenderBase<ILoggingEvent> {
+        private static final long QUIET_MILLIS = 60_000;
+
+        private final Map<String, Long> quietUntil = new HashMap<>();
+        private final PrintStream out;
+
+        QuietAppender(PrintStream out) {
+            this.out = out;
+        }
+
+        @Override
+        protected void append(ILoggingEvent event) {
+            String logger = event.getLoggerName();
+            boolean routine = event.getLevel() == Level.WARN && !logger.startsWith(OURS);
+            if (routine) {
+                if (event.getTimeStamp() < quietUntil.getOrDefault(logger, 0L)) {
+                    return;
+                }
+                quietUntil.put(logger, event.getTimeStamp() + QUIET_MILLIS);
+            }
+            String line = Instant.ofEpochMilli(event.getTimeStamp()) + " " + event.getLevel() + " "
+                    + logger.substring(logger.lastIndexOf('.') + 1) + ": " + event.getFormattedMessage();
+            IThrowableProxy thrown = event.getThrowableProxy();
+            if (thrown == null) {
+                out.println(line);
+            } else if (routine) {
+                out.println(line + " (" + thrown.getClassName() + ": " + thrown.getMessage() + ")");
+            } else {
+                out.print(line + "\n" + ThrowableProxyUtil.asString(thrown));
+            }
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package dev.knotwork.cli.node;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.cli.common.ClusterOptions;
+import dev.knotwork.hub.Hub;
+import dev.knotwork.hub.HubConfig;
+import dev.knotwork.net.Credentials;
+import dev.knotwork.net.SocketLoop;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** What the commands that run one node in the foreground have in common. */
+public abstract class NodeCommand implements Callable<Integer> {
+    static final Logger LOG = LoggerFactory.getLogger("dev.knotwork.Node");
+
+    @Mixin
+    ClusterOptions cluster = new ClusterOptions();
+
+    @Option(names = "--name", paramLabel = "NAME", description = "The node's name, unique in its cluster.")
+    private @Nullable String name;
+
+    @Option(names = "--verbose", description = "Logs in detail.")
+    private boolean verbose;
+
+    /** A temporary cluster's parent holds the other end of standard input, which the kernel closes however it ends. */
+    @Option(names = "--exit-with-parent", hidden = true)
+    private boolean exitWithParent;
+
+    private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+
+    /** Starts the node, passing each part to {@link #keep}. */
+    abstract void start(Credentials credentials) throws IOException;
+
+    @Override
+    public final Integer call() throws IOException, InterruptedException {
+        Logging.forNode(verbose);
+        if (exitWithParent) {
+            InputStream parent = System.in;
+            System.setIn(InputStream.nullInputStream());
+            Thread.ofPlatform().name("parent").daemon().start(() -> haltAtEndOf(parent));
+        }
+        Credentials credentials = nodeCredentials();
+        Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "stop"));
+        start(credentials);
+        new CountDownLatch(1).await();
+        return 0;
+    }
+
+    public static Credentials nodeCredentials() {
+        Credentials credentials = Credentials.find();
+        if (!credentials.isNode()) {
+            throw new KnotworkException(credentials.path() + " holds a client's credentials. Set "
+                    + Credentials.VARIABLE + " to the node folder that `knotwork credentials` made.");
+        }
+        return credentials;
+    }
+
+    final String nameOr(String usual) {
+        if (name != null && !name.matches("[\\w.:@-]{1,100}")) {
+            throw new KnotworkException("--name takes up to 100 letters, digits and any of . : @ _ -");
+        }
+        return name == null ? usual : name;
+    }
+
+    /** Closes the part when the process is asked to stop, before any that was kept earlier. */
+    final synchronized <T extends AutoCloseable> T keep(T part) {
+        parts.push(part);
+        return part;
+    }
+
+    /** Starts a hub, which sends its workers on when the process is asked to stop. */
+    final SocketLoop startHub(HubConfig config, Credentials credentials) {
+        CompletableFuture<Hub> hub = new CompletableFuture<>();
+        SocketLoop loop = keep(SocketLoop.start("hub", credentials, own -> {
+            hub.complete(new Hub(own, config));
+            return hub.join();
+        }));
+        keep(() -> loop.execute(hub.join()::leave));
+        return loop;
+    }
+
+    private synchronized void stop() {
+        for (AutoCloseable part : parts) {
+            try {
+                part.close();
+            } catch (Exception e) {
+                LOG.warn("Could not stop cleanly", e);
+            }
+        }
+    }
+
+    /** Ends the process at once. */
+    void halt() {
+        Runtime.getRuntime().halt(0);
+    }
+
+    private void haltAtEndOf(InputStream parent) {
+        try {
+            parent.transferTo(OutputStream.nullOutputStream());
+        } catch (IOException e) {
+            LOG.warn("Lost touch with the parent process", e);
+        }
+        halt();
+    }
+}

@@ -1,0 +1,118 @@
+package dev.knotwork.cli.operate;
+
+import dev.knotwork.cli.common.ClusterOptions;
+import dev.knotwork.cli.common.Replies;
+import dev.knotwork.cli.runs.RunsCommand;
+import dev.knotwork.cli.text.Table;
+import dev.knotwork.cli.text.Units;
+import dev.knotwork.client.Session;
+import dev.knotwork.protocol.Status;
+import java.io.PrintWriter;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "status", header = "Shows a cluster's nodes, shards, runs and load.")
+public final class StatusCommand implements Runnable {
+    @Mixin
+    ClusterOptions cluster = new ClusterOptions();
+
+    @Option(names = "--json", description = "Prints one line of JSON, which also has the hottest keys.")
+    boolean json;
+
+    @Override
+    public void run() {
+        try (Session session = Replies.connect(cluster)) {
+            if (json) {
+                System.out.println(session.query("status"));
+            } else {
+                print(
+                        Replies.ask(session, Status.class, "status"),
+                        new PrintWriter(System.out, true, System.out.charset()));
+            }
+        }
+    }
+
+    private static void print(Status status, PrintWriter out) {
+        for (Table table : List.of(
+                coordinators(status), shards(status.shards()), hubs(status.hubs()), workers(status.workers()))) {
+            table.print(out);
+            out.println();
+        }
+        if (status.runs().isEmpty()) {
+            out.println("No runs are open.");
+        } else {
+            RunsCommand.print(status.runs(), out);
+        }
+        if (!status.stalled().isEmpty()) {
+            out.println();
+            stalls(status.stalled()).print(out);
+        }
+    }
+
+    private static Table coordinators(Status status) {
+        Table table = new Table("COORDINATOR", "ADDRESS", "STATE", ">FREE DISK");
+        for (Status.Coordinator node : status.coordinators()) {
+            String state = node.name().equals(status.controlLeader())
+                    ? "up, leads control"
+                    : node.catchingUp() ? "up, catching up" : "up";
+            table.add(
+                    node.name(),
+                    node.address(),
+                    node.up() ? state : "DOWN",
+                    node.up() ? Units.bytes(node.freeDiskBytes()) : "");
+        }
+        return table;
+    }
+
+    private static Table shards(List<Status.Shard> shards) {
+        Table table = new Table("SHARD", "LEADER", ">RESULTS", ">CLAIMS", ">REQUESTS");
+        for (Status.Shard shard : shards) {
+            table.add(
+                    shard.number(),
+                    shard.leader().isEmpty() ? "NONE" : shard.leader(),
+                    Units.count(shard.results()),
+                    Units.count(shard.claims()),
+                    Units.count(shard.requests()));
+        }
+        return table;
+    }
+
+    private static Table hubs(List<Status.Hub> hubs) {
+        Table table = new Table("HUB", "ADDRESS", ">WORKERS", ">CLIENTS", ">REQUESTS", ">FORWARDED");
+        for (Status.Hub hub : hubs) {
+            table.add(
+                    hub.name(),
+                    hub.address(),
+                    hub.workers(),
+                    hub.clients(),
+                    Units.count(hub.requests()),
+                    Units.count(hub.forwarded()));
+        }
+        return table;
+    }
+
+    private static Table workers(List<Status.Worker> workers) {
+        Table table = new Table("WORKER", "HUB", ">SLOTS", ">LOAD", ">EXECUTIONS", ">LIVE CALLS", ">HEAP");
+        for (Status.Worker worker : workers) {
+            table.add(
+                    worker.name(),
+                    worker.hub(),
+                    worker.slots(),
+                    Units.percent(worker.load()),
+                    Units.count(worker.executions()),
+                    Units.count(worker.liveCalls()),
+                    Units.bytes(worker.heapBytes()));
+        }
+        return table;
+    }
+
+    private static Table stalls(List<Status.Stall> stalls) {
+        Table table = new Table("STALLED CALL", "WAITS FOR", ">SINCE", "RUN");
+        for (Status.Stall stall : stalls) {
+            table.add(stall.parent(), stall.child(), Units.time(stall.seconds()), stall.run());
+        }
+        return table;
+    }
+}

@@ -1,0 +1,80 @@
+package dev.knotwork.cli.program;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.cli.common.ClusterOptions;
+import dev.knotwork.cli.common.OnInterrupt;
+import dev.knotwork.cli.local.ClusterShape;
+import dev.knotwork.cli.local.Target;
+import dev.knotwork.client.Session;
+import dev.knotwork.code.Bundle;
+import dev.knotwork.code.Routine;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "call",
+        header = "Calls one @Knot function with JSON arguments, and prints its result as JSON.",
+        description = "Without a cluster it starts one on this machine, and removes it afterwards.",
+        modelTransformer = RunCommand.OptionsFirst.class)
+@SuppressWarnings("NullAway.Init")
+public final class CallCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Option(names = "--no-wait", description = "Fails if the cluster is busy, instead of waiting.")
+    private boolean noWait;
+
+    @Parameters(index = "0", paramLabel = "JAR", description = "The program.")
+    private Path jar;
+
+    @Parameters(
+            index = "1",
+            paramLabel = "FUNCTION",
+            description = "Such as com.acme.Model.value, or com.acme.Model.value(int,String) for one overload.")
+    private String function;
+
+    @Parameters(index = "2..*", paramLabel = "JSON", description = "One for each parameter.")
+    private List<String> json = new ArrayList<>();
+
+    @Override
+    public Integer call() throws IOException {
+        Bundle bundle = Bundle.ofJar(jar);
+        try (Target target = Target.open(cluster, ClusterShape.of());
+                Session session = target.session(JarRun.nameOf(jar) + " " + function);
+                var _ = OnInterrupt.cancelling(session.id(), session::cancel)) {
+            JarRun run = new JarRun(bundle, session, !noWait, null, (status, _) -> {
+                throw new KnotworkException("The program tried to exit with status " + status + ".");
+            });
+            Invocation invocation = Invocation.parse(run.program().loader(), function, json);
+            Routine routine = run.program().routine(Routine.nameOf(invocation.function()));
+            Object result;
+            try {
+                result = run.dispatcher().call(routine, invocation.arguments());
+            } catch (KnotworkException e) {
+                throw e;
+            } catch (Throwable thrown) {
+                thrown.setStackTrace(MainThread.withoutLauncher(thrown.getStackTrace()));
+                thrown.printStackTrace(spec.commandLine().getErr());
+                return 1;
+            }
+            // JSON is UTF-8, whatever the locale.
+            new PrintWriter(System.out, true, StandardCharsets.UTF_8)
+                    .println(ValueJson.write(result, invocation.function().getGenericReturnType()));
+            return 0;
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package dev.knotwork.cli.program;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.cli.text.Table;
+import dev.knotwork.code.Bundle;
+import dev.knotwork.code.Explanation;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "explain",
+        header = "Shows which edits make each function of a jar run again, and why.",
+        description = "It needs no cluster, and exits with 1 if a function would be refused.")
+@SuppressWarnings("NullAway.Init")
+public final class ExplainCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Parameters(paramLabel = "JAR", description = "The program.")
+    private Path jar;
+
+    @Override
+    public Integer call() {
+        List<Explanation> all = Explanation.of(Bundle.ofJar(jar));
+        if (all.isEmpty()) {
+            throw new KnotworkException(jar + " has no @Knot function.");
+        }
+        PrintWriter out = spec.commandLine().getOut();
+        for (Explanation each : all) {
+            out.println(
+                    Table.printable(each.function()) + "  " + Objects.requireNonNullElse(each.identity(), "refused"));
+            out.println("    " + Table.printable(each.text()));
+        }
+        return all.stream().anyMatch(each -> each.identity() == null) ? 1 : 0;
+    }
+}

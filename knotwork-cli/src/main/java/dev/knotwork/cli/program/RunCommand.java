@@ -1,0 +1,164 @@
+package dev.knotwork.cli.program;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.cli.common.ClusterOptions;
+import dev.knotwork.cli.common.OnInterrupt;
+import dev.knotwork.cli.common.Replies;
+import dev.knotwork.cli.local.ClusterShape;
+import dev.knotwork.cli.local.Target;
+import dev.knotwork.cli.text.FunctionTable;
+import dev.knotwork.client.Session;
+import dev.knotwork.code.Bundle;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IModelTransformer;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Runs a program's {@code main} in this process, and its {@code @Knot} calls on a cluster. */
+@Command(
+        name = "run",
+        header = "Runs a jar's Main-Class here, and its @Knot calls on the cluster.",
+        description = "Without a cluster it starts one on this machine, and removes it afterwards."
+                + " The program's input, output and exit status are its own. Ctrl-C cancels the run.",
+        modelTransformer = RunCommand.OptionsFirst.class)
+@SuppressWarnings("NullAway.Init")
+public final class RunCommand implements Callable<Integer> {
+    private static final int IMPURE = 3;
+
+    /** Whatever follows the jar is the program's, even if it looks like an option. */
+    static final class OptionsFirst implements IModelTransformer {
+        @Override
+        public CommandSpec transform(CommandSpec command) {
+            command.parser().stopAtPositional(true);
+            return command;
+        }
+    }
+
+    private record Exit(int status, boolean halt) {}
+
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Option(names = "--no-wait", description = "Throws BusyException if the cluster is busy, instead of waiting.")
+    private boolean noWait;
+
+    @Option(names = "--verify", description = "Recomputes a sample of calls here, and exits with 3 if any differs.")
+    private boolean verify;
+
+    @Option(names = "--detach", description = "Leaves accepted calls running after Ctrl-C or the program's end.")
+    private boolean detach;
+
+    @Option(names = "--quiet", description = "Omits the run's id and the table of functions.")
+    private boolean quiet;
+
+    @Mixin
+    private ClusterShape shape;
+
+    @Parameters(index = "0", paramLabel = "JAR", description = "The program.")
+    private Path jar;
+
+    @Parameters(index = "1..*", paramLabel = "ARGS", description = "The program's arguments.")
+    private List<String> arguments = new ArrayList<>();
+
+    private final CompletableFuture<Exit> exit = new CompletableFuture<>();
+
+    @Override
+    public Integer call() throws IOException {
+        if (detach && cluster.addresses().isEmpty()) {
+            throw new KnotworkException("--detach needs --cluster, because a temporary cluster ends with the command.");
+        }
+        Bundle bundle = Bundle.ofJar(jar);
+        if (bundle.mainClass().isEmpty()) {
+            throw new KnotworkException(jar + " names no Main-Class. Build it with `jar --main-class NAME`.");
+        }
+        PrintWriter err = spec.commandLine().getErr();
+        if (!verify && !quiet && arguments.contains("--verify")) {
+            err.println(
+                    "knotwork: --verify follows the jar, so it goes to the program. To verify, put it before the jar.");
+        }
+        Verifier verifier = verify ? new Verifier() : null;
+        Exit end;
+        try (Target target = Target.open(cluster, shape);
+                Session session = target.session(JarRun.nameOf(jar))) {
+            end = execute(new JarRun(bundle, session, !noWait, verifier, this::exit), session, err);
+        }
+        boolean pure = verifier == null || verifier.report(err);
+        err.flush();
+        int status = end.status == 0 && !pure ? IMPURE : end.status;
+        if (end.halt) {
+            Runtime.getRuntime().halt(status);
+        }
+        return status;
+    }
+
+    private Exit execute(JarRun run, Session session, PrintWriter err) {
+        if (!quiet) {
+            err.println("knotwork: Run " + session.id());
+            err.flush();
+        }
+        MainThread main = new MainThread(run, arguments, status -> exit.complete(new Exit(status, false)));
+        System.setProperty(
+                "sun.java.command",
+                String.join(" ", jar.toString(), String.join(" ", arguments)).strip());
+        try (var _ = new OnInterrupt(() -> interrupted(main, session, err))) {
+            main.start();
+            Exit end = exit.join();
+            if (main.silence()) {
+                if (!quiet && session.answered() > 0) {
+                    summarize(run, session, err);
+                }
+                if (session.hasUnanswered()) {
+                    abandon(session, err);
+                }
+            }
+            return end;
+        }
+    }
+
+    private void interrupted(MainThread main, Session session, PrintWriter err) {
+        main.silence();
+        abandon(session, err);
+        session.close();
+    }
+
+    private void abandon(Session session, PrintWriter err) {
+        if (detach) {
+            err.println("knotwork: Accepted calls go on. Follow them with `knotwork attach " + session.id()
+                    + "`, and run the program again for their results.");
+            err.flush();
+        } else {
+            OnInterrupt.cancel(session.id(), session::cancel);
+        }
+    }
+
+    private static void summarize(JarRun run, Session session, PrintWriter err) {
+        try {
+            FunctionTable.print(run.dispatcher().withRepeats(Replies.summary(session, session.id())), err);
+        } catch (KnotworkException e) {
+            err.println("knotwork: There is no table of functions. " + e.getMessage());
+        }
+    }
+
+    /** Stands for {@code System.exit}, which never returns. */
+    private void exit(int status, boolean halt) {
+        exit.complete(new Exit(status, halt));
+        while (true) {
+            LockSupport.park();
+            Thread.interrupted();
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package dev.knotwork.cli.runs;
+
+import dev.knotwork.cli.common.ClusterOptions;
+import dev.knotwork.cli.common.Replies;
+import dev.knotwork.cli.text.Table;
+import dev.knotwork.cli.text.Units;
+import dev.knotwork.client.Session;
+import dev.knotwork.protocol.Status;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Locale;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "runs", header = "Lists the open runs, and the latest that have ended.")
+@SuppressWarnings("NullAway.Init")
+public final class RunsCommand implements Runnable {
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Option(names = "--json", description = "Prints them as JSON.")
+    private boolean json;
+
+    @Override
+    public void run() {
+        PrintWriter out = spec.commandLine().getOut();
+        try (Session session = Replies.connect(cluster)) {
+            if (json) {
+                out.println(session.query("runs"));
+            } else {
+                print(List.of(Replies.ask(session, Status.Run[].class, "runs")), out);
+            }
+        }
+        out.flush();
+    }
+
+    public static void print(List<Status.Run> runs, PrintWriter out) {
+        Table table = new Table("RUN", "STATE", "USER", ">FINISHED", ">OF", ">TIME", "NAME");
+        for (Status.Run run : runs) {
+            table.add(
+                    run.id(),
+                    stateOf(run),
+                    run.user(),
+                    Units.count(run.finished()),
+                    Units.count(sizeOf(run)),
+                    Units.time(run.seconds()),
+                    run.name());
+        }
+        table.print(out);
+    }
+
+    static String stateOf(Status.Run run) {
+        return run.state().name().toLowerCase(Locale.ROOT);
+    }
+
+    /** A run whose client has gone will make no more calls. */
+    static long sizeOf(Status.Run run) {
+        return run.state() == Status.State.RUNNING ? Math.max(run.accepted(), run.expected()) : run.accepted();
+    }
+}

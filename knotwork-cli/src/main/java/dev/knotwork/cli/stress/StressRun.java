@@ -1,0 +1,95 @@
+package dev.knotwork.cli.stress;
+
+import dev.knotwork.Cluster;
+import dev.knotwork.cli.text.ProgressBar;
+import dev.knotwork.stress.Evaluation;
+import dev.knotwork.stress.Model;
+import dev.knotwork.stress.Request;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.time.Duration;
+import java.util.AbstractCollection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The timed part of {@code knotwork stress}: from the first submission to the last answer. */
+final class StressRun {
+    private final List<Request> requests;
+    private final int scenarios;
+    private final @Nullable Writer csv;
+    private volatile long startedAt = System.nanoTime();
+    private long endedAt;
+    private long digest;
+    private Duration longestStall = Duration.ZERO;
+
+    StressRun(Model model, int scenarios, @Nullable Writer csv) {
+        this.requests = Request.all(model, scenarios);
+        this.scenarios = scenarios;
+        this.csv = csv;
+    }
+
+    void execute(Cluster cluster) {
+        write("scenario,portfolio,value\n");
+        try (ProgressBar bar = new ProgressBar();
+                var timer = Executors.newSingleThreadScheduledExecutor()) {
+            Runnable draw = () -> bar.show(
+                    cluster.answered(), requests.size(), cluster.answered() * 1e9 / (System.nanoTime() - startedAt));
+            var _ = timer.scheduleWithFixedDelay(draw, 0, 200, TimeUnit.MILLISECONDS);
+            cluster.map(new Clocked(), Request::value, this::record);
+            endedAt = System.nanoTime();
+            draw.run();
+        }
+        longestStall = cluster.longestStall();
+    }
+
+    private void record(Request request, double value) {
+        digest += Evaluation.digestOf(request.portfolio(), request.scenario(), value);
+        if (csv != null) {
+            write(request.scenario() + "," + request.portfolio() + "," + value + "\n");
+        }
+    }
+
+    private void write(String row) {
+        try {
+            if (csv != null) {
+                csv.write(row);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    int scenarios() {
+        return scenarios;
+    }
+
+    long digest() {
+        return digest;
+    }
+
+    double seconds() {
+        return (endedAt - startedAt) / 1e9;
+    }
+
+    Duration longestStall() {
+        return longestStall;
+    }
+
+    /** Starts the clock when the client, having uploaded the code, asks for the first request. */
+    private final class Clocked extends AbstractCollection<Request> {
+        @Override
+        public Iterator<Request> iterator() {
+            startedAt = System.nanoTime();
+            return requests.iterator();
+        }
+
+        @Override
+        public int size() {
+            return requests.size();
+        }
+    }
+}
