@@ -126,7 +126,7 @@ public class Customs {
         first.numbers()[0] += n;
         first.names().add("mine" + n);
         Box second = box();
-        return first.names() + " " + second.numbers()[0] + " " + second.names() + " " + spoil(first.numbers());
+        return first.names() + " " + second.numbers()[0] + " " + second.names() + " " + (same(first).numbers() == first.numbers());
     }
 
     record Box(int[] numbers, List<String> names) {}
@@ -137,8 +137,8 @@ public class Customs {
     }
 
     @Knot
-    static int spoil(int[] numbers) {
-        return numbers[0]++;
+    static Box same(Box box) {
+        return box;
     }
 
     static class Table {

@@ -95,7 +95,7 @@ class IdentityTest {
     @Test
     void theFormatAndItsKeysStayAsTheyAre() {
         byte[] bytes = trip.encode(new ArrayList<>(List.of(1, "a", LocalDate.EPOCH, Map.of())));
-        assertThat(HexFormat.of().formatHex(bytes)).isEqualTo("106100080c021402612100800000");
+        assertThat(HexFormat.of().formatHex(bytes)).isEqualTo("206100080d021502612200800000");
         // printf '\0%.0s' {1..16} | sha256sum
         assertThat(Key.ofContent(new byte[0])).hasToString("374708fff7719dd5979ec875d56cd228");
     }

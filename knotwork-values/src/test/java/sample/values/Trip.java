@@ -11,8 +11,8 @@ import java.util.Arrays;
 /** Two machines that share a store, and a function of one value to send between them. */
 final class Trip {
     final MemoryStore store = new MemoryStore();
-    final Values sender = new Values(Trip.class.getClassLoader(), store);
-    final Values receiver = new Values(Trip.class.getClassLoader(), store);
+    final Values sender = new Values(Trip.class.getClassLoader(), store, true);
+    final Values receiver = new Values(Trip.class.getClassLoader(), store, true);
     final Signature here = signature(sender, Trip.class, "identity");
     final Signature there = signature(receiver, Trip.class, "identity");
 

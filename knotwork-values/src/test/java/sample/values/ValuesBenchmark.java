@@ -43,6 +43,11 @@ public final class ValuesBenchmark {
         time("encode and decode a double", 100_000, i -> position.decodeOutcome(position.encodeResult((double) i)));
         time("encode 2,000 doubles", 2000, _ -> trip.here.encodeResult(vector));
         time("decode 2,000 doubles", 2000, _ -> trip.here.decodeOutcome(encodedVector));
+        time("decode them as an argument", 2000, _ -> trip.here.receive(encodedVector));
+        time("and check that they are unchanged", 2000, _ -> {
+            trip.here.receive(encodedVector).checkUnchanged();
+            return vector;
+        });
         time("Ref.get", 100_000, _ -> ref.get());
         time("pass an exception up one level", 200, i -> {
             thrown[0] = trip.here.encodeThrown(trip.thrownBy(thrown[0]), "f(" + i + ")");
@@ -57,7 +62,7 @@ public final class ValuesBenchmark {
             Thread.startVirtualThread(() -> nanos[at] = round(steps, step)).join();
         }
         Arrays.sort(nanos);
-        System.out.printf("%-32s %,9.0f ns%n", name, (double) nanos[nanos.length / 2] / steps);
+        System.out.printf("%-36s %,9.0f ns%n", name, (double) nanos[nanos.length / 2] / steps);
     }
 
     private static long round(int steps, Step step) {

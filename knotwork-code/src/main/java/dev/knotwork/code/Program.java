@@ -26,7 +26,7 @@ public final class Program {
         this.classes = new Classes(bundle);
         this.identities = new Identities(bundle, classes);
         this.loader = new ProgramLoader(bundle, classes, dispatcher, this::routine);
-        this.values = new Values(loader, chunks);
+        this.values = new Values(loader, chunks, true);
     }
 
     /** Fetches a published bundle. This blocks until all of it is here, so that loading a class never has to. */

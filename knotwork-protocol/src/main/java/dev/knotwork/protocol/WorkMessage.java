@@ -46,8 +46,5 @@ public sealed interface WorkMessage extends Message {
     record Edge(long run, Key parent, String parentLabel, Key child, String childLabel) {}
 
     /** Down, to the workers of the hub that reported the edge: it closes a cycle, so fail it with this message. */
-    record Break(Key parent, Key child, String message) implements WorkMessage {
-        /** Begins the message. */
-        public static final String CYCLE = "A call needs its own result";
-    }
+    record Break(Key parent, Key child, String message) implements WorkMessage {}
 }

@@ -3,6 +3,7 @@ package dev.knotwork.client;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
+import dev.knotwork.values.Arguments;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.Outcomes;
 import dev.knotwork.values.Signature;
@@ -19,6 +20,9 @@ public final class Call {
     private final CompletableFuture<@Nullable Void> accepted = new CompletableFuture<>();
     private final CompletableFuture<byte[]> outcome = new CompletableFuture<>();
 
+    /** The caller's objects, for as long as the result may turn out to hold some. */
+    private volatile @Nullable Arguments passed;
+
     /** Null for a call on its own. */
     @Nullable
     CallStream stream;
@@ -31,7 +35,9 @@ public final class Call {
         this.bundle = bundle;
         this.routine = routine;
         this.signature = signature;
-        this.arguments = signature.encodeArguments(arguments);
+        Arguments encoded = signature.pass(arguments);
+        this.arguments = encoded.bytes();
+        this.passed = encoded.mayBeNeeded() ? encoded : null;
     }
 
     public byte[] arguments() {
@@ -42,9 +48,9 @@ public final class Call {
         return outcome.isDone();
     }
 
-    /** Whether it has an answer that the same call will always get. */
+    /** Whether it has an answer that the same call will always get, whichever objects it is made with. */
     public boolean isSaved() {
-        return outcome.state() == Future.State.SUCCESS && !Outcomes.isFailure(outcome.resultNow());
+        return outcome.state() == Future.State.SUCCESS && !Outcomes.isFailure(outcome.resultNow()) && passed == null;
     }
 
     public void awaitAcceptance() {
@@ -55,7 +61,7 @@ public final class Call {
     public @Nullable Object result() {
         byte[] bytes = Blocking.get(outcome);
         try {
-            return signature.decodeOutcome(bytes);
+            return signature.decodeOutcome(bytes, passed);
         } catch (Throwable thrown) {
             throw Blocking.rethrow(thrown);
         }
@@ -105,6 +111,9 @@ public final class Call {
     }
 
     void answer(byte[] bytes) {
+        if (passed != null && !outcome.isDone() && !Outcomes.needsArguments(bytes)) {
+            passed = null;
+        }
         if (outcome.complete(bytes) && stream != null) {
             stream.window.leave(this);
         }

@@ -12,7 +12,9 @@ import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.values.Arguments;
 import dev.knotwork.values.Outcomes;
+import dev.knotwork.values.Received;
 import dev.knotwork.values.Signature;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -140,13 +142,13 @@ final class Client implements Network.Tap {
     /** Leaves outcomes as bytes. */
     private static final class Untyped implements Signature {
         @Override
-        public byte[] encodeArguments(@Nullable Object[] arguments) {
-            return Program.arguments((Long) Objects.requireNonNull(arguments[0]));
+        public Arguments pass(@Nullable Object[] arguments) {
+            return new Arguments(Program.arguments((Long) Objects.requireNonNull(arguments[0])));
         }
 
         @Override
-        public @Nullable Object[] decodeArguments(byte[] arguments) {
-            return new Object[] {Program.idOf(arguments)};
+        public Received receive(byte[] arguments) {
+            throw new UnsupportedOperationException("A client runs no bodies");
         }
 
         @Override
@@ -165,7 +167,7 @@ final class Client implements Network.Tap {
         }
 
         @Override
-        public Object decodeOutcome(byte[] outcome) {
+        public Object decodeOutcome(byte[] outcome, @Nullable Arguments passed) {
             return outcome;
         }
 

@@ -11,9 +11,9 @@ final class Sum {
     static final byte[] FLAKE = Outcomes.failure("A flaky call failed.");
 
     /** The first bytes of an encoded value and of an encoded exception. */
-    private static final byte VALUE = 0x10;
+    private static final byte VALUE = 0x20;
 
-    private static final byte THROWN = 0x11;
+    private static final byte THROWN = 0x21;
 
     private final long id;
     private final Script script;

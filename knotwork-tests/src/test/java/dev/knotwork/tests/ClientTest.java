@@ -173,11 +173,9 @@ class ClientTest {
     }
 
     @Test
-    void verifyNamesAFunctionThatChangesItsArgument() throws Exception {
-        assertThat(cluster.knotwork("run", "--verify", habits.jar(), "sorts")
-                        .await()
-                        .err())
-                .contains("Habits.least(int[]) is impure: for [2, 1] it changed an argument");
+    void aFunctionThatChangesItsArgumentFails() throws Exception {
+        assertThat(cluster.knotwork("run", habits.jar(), "sorts").await().err())
+                .contains("Habits.least changed its parameter 1 (int[])");
     }
 
     @Test

@@ -24,7 +24,7 @@ class ByteSink {
 
     private final @Nullable ChunkStore store;
     private final long limit;
-    private final int kind;
+    private int kind;
     private byte[] buffer = new byte[48];
     private int used;
     private long flushed;
@@ -37,6 +37,14 @@ class ByteSink {
         this.limit = limit;
         this.kind = kind;
         buffer[used++] = Envelope.header(kind);
+    }
+
+    /** Gives the finished encoding another kind. */
+    final void relabel(int other) {
+        kind = other;
+        if (flushed == 0) {
+            buffer[0] = Envelope.header(other);
+        }
     }
 
     final long position() {

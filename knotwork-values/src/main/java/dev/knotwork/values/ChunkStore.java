@@ -24,4 +24,12 @@ public interface ChunkStore {
      * fallback value must not be saved.
      */
     default void fetchFailed(Throwable failure) {}
+
+    /**
+     * Told, on the thread that called it, that {@code Ref.get()} hands out mutable content. Returns whether the seal
+     * will be checked when the body that asked has ended.
+     */
+    default boolean watch(Seal seal) {
+        return false;
+    }
 }

@@ -2,15 +2,19 @@ package dev.knotwork.values;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The mirror of {@link Encoder}. */
 final class Decoder extends ByteSource {
+    private static final Object[] NO_ARGUMENTS = {};
+
     final Values values;
     private int depth;
     private int mutablesRead;
     private @Nullable List<@Nullable Object> remembered;
     private @Nullable List<Form> classes;
+    private Object[] arguments = NO_ARGUMENTS;
 
     Decoder(Values values, byte[] encoded) {
         super(encoded, values.store);
@@ -20,6 +24,19 @@ final class Decoder extends ByteSource {
     /** A count that stands still for as long as all that is read is deeply immutable. */
     int mutablesRead() {
         return mutablesRead;
+    }
+
+    /** The objects that have been given numbers, in order, or null if all so far is deeply immutable. */
+    @Nullable
+    List<@Nullable Object> numbered() {
+        return mutablesRead == 0 ? null : remembered;
+    }
+
+    /** Gives it the caller's objects that a result may refer to. */
+    void referTo(Map<Object, Integer> numbered) {
+        Object[] inOrder = new Object[numbered.size()];
+        numbered.forEach((object, number) -> inOrder[number] = object);
+        arguments = inOrder;
     }
 
     @Nullable
@@ -35,6 +52,10 @@ final class Decoder extends ByteSource {
         if (tag == Form.AGAIN) {
             mutablesRead++;
             return remembered().get(readInt());
+        }
+        if (tag == Form.ARGUMENT) {
+            mutablesRead++;
+            return arguments[readInt()];
         }
         Form form = switch (tag) {
             case Form.DECLARED -> slot.bind(slot.type, values.forms).form();

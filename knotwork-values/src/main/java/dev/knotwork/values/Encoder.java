@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One walk over a value, which writes all that a function could observe in it. */
@@ -16,6 +17,8 @@ final class Encoder extends ByteSink {
     private @Nullable IdentityHashMap<Object, Integer> remembered;
     private @Nullable List<Class<?>> classes;
     private @Nullable IdentityHashMap<Object, Object[]> sorted;
+    private @Nullable List<@Nullable Object> arguments;
+    private @Nullable IdentityHashMap<Object, Integer> argumentNumbers;
 
     Encoder(Values values, int kind) {
         this(values, values.store, kind, Values.MAX_VALUE_BYTES, 0);
@@ -31,6 +34,17 @@ final class Encoder extends ByteSink {
         return depth;
     }
 
+    /** The numbers that {@link Decoder#numbered} will give the copies, or null if there are none. */
+    @Nullable
+    Map<Object, Integer> numbered() {
+        return remembered;
+    }
+
+    /** Has any of these mutable objects written as its number among the call's arguments. */
+    void referTo(@Nullable List<@Nullable Object> numbered) {
+        arguments = numbered;
+    }
+
     void write(@Nullable Object value, Slot slot) {
         if (slot.primitive != null) {
             slot.primitive.write(this, value);
@@ -41,11 +55,30 @@ final class Encoder extends ByteSink {
             return;
         }
         Forms.Binding binding = slot.bind(value.getClass(), values.forms);
-        if (binding.form().isRemembered(value, position())) {
-            writeOnce(value, binding, slot);
-        } else {
+        if (!binding.form().isRemembered(value, position())) {
             writeWhole(value, binding, slot);
+        } else if (binding.form().nature != Form.Nature.MUTABLE || !writeAsArgument(value)) {
+            writeOnce(value, binding, slot);
         }
+    }
+
+    private boolean writeAsArgument(Object value) {
+        if (arguments == null) {
+            return false;
+        }
+        if (argumentNumbers == null) {
+            argumentNumbers = new IdentityHashMap<>(arguments.size());
+            for (int number = 0; number < arguments.size(); number++) {
+                argumentNumbers.put(arguments.get(number), number);
+            }
+        }
+        Integer number = argumentNumbers.get(value);
+        if (number != null) {
+            relabel(Envelope.ALIASING);
+            writeByte(Form.ARGUMENT);
+            writeNumber(number);
+        }
+        return number != null;
     }
 
     /**

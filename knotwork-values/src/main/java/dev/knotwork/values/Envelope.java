@@ -8,19 +8,26 @@ import java.util.List;
 /**
  * What surrounds every encoding, and is readable without the user's classes: {@code header body [keys count]}.
  *
- * <p>The header byte has the version in its high half, two flags and the kind. The keys are those of the content that
- * the body names. An encoding that is too long is stored as content, and its envelope names only that.
+ * <p>The header byte has three bits of version, two flags and the kind. The keys are those of the content that the body
+ * names. An encoding that is too long is stored as content, and its envelope names only that.
  */
 final class Envelope {
     static final int VALUE = 0;
     static final int THROWN = 1;
-    static final int FAILED = 2;
+
+    /** A result that holds objects of its call's arguments. */
+    static final int ALIASING = 2;
+
+    /** The first of the failures of circumstance, which have a kind for each {@link Outcomes.Failure}. */
+    static final int FAILED = 4;
+
     static final int MAX_NAMES = 64;
 
-    private static final int VERSION = 0x10;
-    private static final int KIND = 0x03;
-    private static final int NAMES = 0x04;
-    private static final int SPILLED = 0x08;
+    private static final int VERSION_BITS = 0xe0;
+    private static final int VERSION = 0x20;
+    private static final int KIND = 0x07;
+    private static final int NAMES = 0x08;
+    private static final int SPILLED = 0x10;
 
     private Envelope() {}
 
@@ -29,14 +36,14 @@ final class Envelope {
     }
 
     static int kind(byte[] encoded) {
-        if (encoded.length == 0 || (encoded[0] & 0xf0) != VERSION) {
+        if (encoded.length == 0 || (encoded[0] & VERSION_BITS) != VERSION) {
             throw new KnotworkException("A value is in a format that this version of Knotwork cannot read");
         }
         return encoded[0] & KIND;
     }
 
     static boolean isFailed(byte[] encoded) {
-        return encoded.length > 0 && (encoded[0] & KIND) == FAILED;
+        return encoded.length > 0 && (encoded[0] & KIND) >= FAILED;
     }
 
     static boolean isSpilled(byte[] encoded) {
@@ -56,7 +63,7 @@ final class Envelope {
     }
 
     static List<Key> names(byte[] encoded) {
-        if (encoded.length == 0 || (encoded[0] & (0xf0 | NAMES)) != (VERSION | NAMES)) {
+        if (encoded.length == 0 || (encoded[0] & (VERSION_BITS | NAMES)) != (VERSION | NAMES)) {
             return List.of();
         }
         int count = encoded[encoded.length - 1];

@@ -22,7 +22,10 @@ abstract class Form {
     /** The same object as an earlier one. */
     static final int AGAIN = 3;
 
-    static final int FIRST_BUILT_IN = 4;
+    /** In a result, the same object as one in the call's arguments. */
+    static final int ARGUMENT = 4;
+
+    static final int FIRST_BUILT_IN = 5;
 
     private static final long REMEMBER_ALL_AFTER = ChunkStore.MAX_BYTES;
     private static final int LONG_STRING = 256;

@@ -4,6 +4,7 @@ import dev.knotwork.KnotworkException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Parameter;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Signature} of one method. */
@@ -27,31 +28,34 @@ final class MethodSignature implements Signature {
     }
 
     @Override
-    public byte[] encodeArguments(@Nullable Object[] arguments) {
+    public Arguments pass(@Nullable Object[] arguments) {
+        if (arguments.length == 1 && arguments[0] instanceof Arguments encoded) {
+            return encoded;
+        }
         if (arguments.length != parameters.length) {
             throw new KnotworkException(name() + " takes " + parameters.length + " arguments, not " + arguments.length);
         }
         try {
-            return Depth.walk(() -> writeArguments(arguments));
+            return Depth.walk(() -> writeArguments(arguments, values.store));
         } catch (RuntimeException e) {
             throw Refusal.explain("Cannot pass the arguments of " + name(), e);
         }
     }
 
-    private byte[] writeArguments(@Nullable Object[] arguments) {
-        Encoder out = new Encoder(values, Envelope.VALUE);
-        for (int i = 0; i < parameters.length; i++) {
+    private Arguments writeArguments(@Nullable Object[] arguments, @Nullable ChunkStore store) {
+        Encoder out = new Encoder(values, store, Envelope.VALUE, Values.MAX_VALUE_BYTES, 0);
+        for (int i = 0; i < arguments.length; i++) {
             try {
                 out.write(arguments[i], parameters[i]);
             } catch (RuntimeException e) {
                 throw Refusal.explain("Cannot pass " + parameter(i) + " of " + name(), e);
             }
         }
-        return out.finish();
+        return new Arguments(out.finish(), out.numbered());
     }
 
     @Override
-    public @Nullable Object[] decodeArguments(byte[] arguments) {
+    public Received receive(byte[] arguments) {
         try {
             if (Envelope.kind(arguments) != Envelope.VALUE) {
                 throw new Refusal("they are an outcome");
@@ -62,13 +66,37 @@ final class MethodSignature implements Signature {
         }
     }
 
-    private @Nullable Object[] readArguments(byte[] encoded) {
+    private Received readArguments(byte[] encoded) {
         Decoder in = new Decoder(values, encoded);
         @Nullable Object[] arguments = new Object[parameters.length];
         for (int i = 0; i < arguments.length; i++) {
             arguments[i] = in.read(parameters[i]);
         }
-        return arguments;
+        return new Received(this, encoded, arguments, in.numbered());
+    }
+
+    void checkUnchanged(@Nullable Object[] arguments, byte[] encoded) {
+        if (Arrays.equals(encoded, digest(arguments))) {
+            return;
+        }
+        // A copy need not encode quite as its original did, so only a difference from another copy counts.
+        @Nullable Object[] before = decodeArguments(encoded);
+        for (int count = 1; count <= parameters.length; count++) {
+            if (!Arrays.equals(digest(Arrays.copyOf(before, count)), digest(Arrays.copyOf(arguments, count)))) {
+                throw new KnotworkException(name() + " changed its " + parameter(count - 1) + ". On a cluster it has"
+                        + " a copy, so its caller would not see the change. Work on a copy of your own, and return"
+                        + " what the caller needs.");
+            }
+        }
+    }
+
+    /** The encoding of the first few arguments, with nothing stored. It is empty if they can no longer be encoded. */
+    private byte[] digest(@Nullable Object[] arguments) {
+        try {
+            return Depth.walk(() -> writeArguments(arguments, null)).bytes();
+        } catch (RuntimeException _) {
+            return new byte[0];
+        }
     }
 
     @Override
@@ -82,9 +110,14 @@ final class MethodSignature implements Signature {
 
     @Override
     public byte[] encodeResult(@Nullable Object returned) {
+        return encodeResult(returned, null);
+    }
+
+    byte[] encodeResult(@Nullable Object returned, @Nullable List<@Nullable Object> arguments) {
         try {
             return Depth.walk(() -> {
                 Encoder out = new Encoder(values, Envelope.VALUE);
+                out.referTo(arguments);
                 out.write(returned, result);
                 return out.finish();
             });
@@ -99,11 +132,17 @@ final class MethodSignature implements Signature {
     }
 
     @Override
-    public @Nullable Object decodeOutcome(byte[] outcome) throws Throwable {
+    public @Nullable Object decodeOutcome(byte[] outcome, @Nullable Arguments passed) throws Throwable {
         Throwable thrown;
         try {
-            if (Envelope.kind(outcome) == Envelope.VALUE) {
-                return Depth.<@Nullable Object>walk(() -> new Decoder(values, outcome).read(result));
+            if (!Outcomes.isThrown(outcome)) {
+                return Depth.<@Nullable Object>walk(() -> {
+                    Decoder in = new Decoder(values, outcome);
+                    if (passed != null && passed.numbered != null && Outcomes.needsArguments(outcome)) {
+                        in.referTo(passed.numbered);
+                    }
+                    return in.read(result);
+                });
             }
             thrown = Throwables.decode(values, outcome);
         } catch (RuntimeException e) {

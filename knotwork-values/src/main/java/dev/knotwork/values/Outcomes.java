@@ -1,5 +1,7 @@
 package dev.knotwork.values;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.KnotworkException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,6 +10,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -18,6 +21,53 @@ import java.util.concurrent.CancellationException;
 public final class Outcomes {
     private static final int MAX_MESSAGE_CHARS = 30_000;
 
+    /** Exceptions keep their kind of failure beside them, where no message or subclass of a user's can fake it. */
+    private static final Cache<Throwable, Failure> KINDS =
+            Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
+
+    /** The kinds of failure of circumstance that a scheduler tells apart. Their order is part of the format. */
+    public enum Failure {
+        OTHER,
+        CYCLE,
+        TOO_DEEP,
+
+        /** The call was found to kill its JVM. */
+        GUILTY;
+
+        /** A new exception that makes this kind of outcome, also as the cause of another. */
+        public KnotworkException exception(String message) {
+            return mark(new KnotworkException(message));
+        }
+
+        /** An outcome that decodes, under any signature, to a {@code KnotworkException}. */
+        public byte[] outcome(String message) {
+            return Thrown.writeAll(
+                    new ByteSink(null, kind(), ChunkStore.MAX_BYTES),
+                    List.of(Thrown.failure(Preview.clip(message, MAX_MESSAGE_CHARS))));
+        }
+
+        public boolean is(byte[] outcome) {
+            return Envelope.isFailed(outcome) && Envelope.kind(outcome) == kind();
+        }
+
+        int kind() {
+            return Envelope.FAILED + ordinal();
+        }
+
+        <T extends Throwable> T mark(T thrown) {
+            KINDS.put(thrown, this);
+            return thrown;
+        }
+
+        static Failure among(List<Throwable> all) {
+            return all.stream()
+                    .map(KINDS::getIfPresent)
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .orElse(OTHER);
+        }
+    }
+
     private Outcomes() {}
 
     /** Whether this is a failure of circumstance, which must never be saved. */
@@ -27,7 +77,12 @@ public final class Outcomes {
 
     /** Whether the call threw, be it a saved exception or a failure of circumstance. */
     public static boolean isThrown(byte[] outcome) {
-        return Envelope.kind(outcome) != Envelope.VALUE;
+        return Envelope.kind(outcome) == Envelope.THROWN || isFailure(outcome);
+    }
+
+    /** Whether the result holds objects of the call's arguments, so that decoding it takes the caller's own. */
+    public static boolean needsArguments(byte[] outcome) {
+        return Envelope.kind(outcome) == Envelope.ALIASING;
     }
 
     /** Whether the bytes only name stored content, so that decoding them blocks while it is fetched. */
@@ -37,9 +92,7 @@ public final class Outcomes {
 
     /** A failure of circumstance that decodes, under any signature, to a {@code KnotworkException}. */
     public static byte[] failure(String message) {
-        return Thrown.writeAll(
-                new ByteSink(null, Envelope.FAILED, ChunkStore.MAX_BYTES),
-                List.of(Thrown.failure(Preview.clip(message, MAX_MESSAGE_CHARS))));
+        return Failure.OTHER.outcome(message);
     }
 
     /**

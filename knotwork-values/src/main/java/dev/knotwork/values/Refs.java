@@ -18,8 +18,27 @@ final class Refs {
     /** Stands for a value that was stored ahead, and decodes to that value. */
     record StandIn(Key content) {}
 
-    /** Held by a {@code Ref} once someone has begun to store it. The key is null if they gave up. */
-    private record Receipt(ChunkStore store, @Nullable Thread writer, CompletableFuture<@Nullable Key> key) {}
+    /**
+     * Held by a {@code Ref} once someone has begun to store it.
+     *
+     * @param key null if they gave up
+     * @param seal gives the seal to check when the {@code Ref} is passed, if there is one
+     */
+    private record Receipt(
+            ChunkStore store,
+            @Nullable Thread writer,
+            CompletableFuture<@Nullable Key> key,
+            Supplier<@Nullable Seal> seal) {
+        void check() {
+            Seal known = seal.get();
+            if (known != null) {
+                known.checkInPassing();
+            }
+        }
+    }
+
+    /** One copy of stored content. It has no seal if it is deeply immutable. */
+    record Copy(@Nullable Object content, @Nullable Seal seal) {}
 
     private static final VarHandle RECEIPT =
             RawObjects.reflect(() -> MethodHandles.privateLookupIn(Ref.class, MethodHandles.lookup())
@@ -47,18 +66,41 @@ final class Refs {
     }
 
     Ref<?> read(Decoder in) {
-        return decoded.get(in.readName(), key -> {
-            Ref<?> ref = RawObjects.reflect(() -> (Ref<?>) NEW_REF.newInstance(new Fetched(key)));
-            RECEIPT.setVolatile(ref, new Receipt(values.store, null, CompletableFuture.completedFuture(key)));
+        Ref<?> known = decoded.get(in.readName(), key -> {
+            Fetched fetched = new Fetched(key);
+            Ref<?> ref = RawObjects.reflect(() -> (Ref<?>) NEW_REF.newInstance(fetched));
+            RECEIPT.setVolatile(
+                    ref, new Receipt(values.store, null, CompletableFuture.completedFuture(key), fetched::unwatched));
             return ref;
         });
+        if (RECEIPT.getVolatile(known) instanceof Receipt receipt) {
+            receipt.check();
+        }
+        return known;
     }
 
     /** Makes a value durable. No declared type is used, so that its digest is the same wherever it is passed. */
     Key store(@Nullable Object content, int depth) {
-        Encoder out = new Encoder(values, values.store, Envelope.VALUE, Values.MAX_CONTENT_BYTES, depth);
+        return encode(content, values.store, depth).finishAsContent();
+    }
+
+    /** The key that {@link #store} would return. */
+    Key digest(@Nullable Object content) {
+        return Depth.walk(() -> encode(content, null, 0).finishAsContent());
+    }
+
+    Copy fetch(Key key) {
+        return Depth.walk(() -> {
+            Decoder in = new Decoder(values, Envelope.spilled(Envelope.VALUE, key));
+            Object content = in.read(Slot.ANY);
+            return new Copy(content, in.mutablesRead() == 0 ? null : new Seal(this, key, content, in.position()));
+        });
+    }
+
+    private Encoder encode(@Nullable Object content, @Nullable ChunkStore store, int depth) {
+        Encoder out = new Encoder(values, store, Envelope.VALUE, Values.MAX_CONTENT_BYTES, depth);
         out.write(content, Slot.ANY);
-        return out.finishAsContent();
+        return out;
     }
 
     private @Nullable Key tryToStore(Ref<?> ref, int depth) {
@@ -67,29 +109,37 @@ final class Refs {
             if (seen.writer == Thread.currentThread()) {
                 throw new Refusal("a Ref in it contains itself. Break the cycle");
             }
+            seen.check();
             return seen.key.join();
         }
-        Receipt mine = new Receipt(values.store, Thread.currentThread(), new CompletableFuture<>());
+        Receipt mine = new Receipt(values.store, Thread.currentThread(), new CompletableFuture<>(), () -> null);
         if (!RECEIPT.compareAndSet(ref, seen, mine)) {
             return null;
         }
         Key key = null;
+        Receipt done = null;
         try {
-            key = store(ref.get(), depth);
+            Object content = ref.get();
+            Encoder out = encode(content, values.store, depth);
+            key = out.finishAsContent();
+            // Even what looks immutable may be a view, which its maker can change from behind.
+            Seal seal = new Seal(this, key, content, out.position());
+            done = new Receipt(values.store, null, mine.key, () -> seal);
             return key;
         } finally {
-            RECEIPT.setVolatile(ref, key == null ? null : new Receipt(values.store, null, mine.key));
+            RECEIPT.setVolatile(ref, done);
             mine.key.complete(key);
         }
     }
 
     /** Holds content softly, so that a cached result which names a gigabyte does not pin it. */
     private final class Fetched implements Supplier<@Nullable Object> {
-        private static final Object NULL = new Object();
-
         private final Key key;
         private final ReentrantLock fetching = new ReentrantLock();
-        private volatile SoftReference<Object> held = new SoftReference<>(null);
+        private volatile SoftReference<Copy> held = new SoftReference<>(null);
+
+        /** Code that is no function's body has had the content, such as {@code main}. */
+        private volatile boolean unwatched;
 
         Fetched(Key key) {
             this.key = key;
@@ -97,24 +147,37 @@ final class Refs {
 
         @Override
         public @Nullable Object get() {
-            Object content = held.get();
-            if (content == null) {
-                content = fetch();
+            Copy copy = held.get();
+            if (copy == null || isSpoilt(copy)) {
+                copy = fetch();
             }
-            return content == NULL ? null : content;
+            if (copy.seal != null && !values.store.watch(copy.seal) && !unwatched) {
+                unwatched = true;
+            }
+            return copy.content;
         }
 
-        private Object fetch() {
+        @Nullable
+        Seal unwatched() {
+            Copy copy = unwatched ? held.get() : null;
+            return copy == null ? null : copy.seal;
+        }
+
+        /** The calls that had a changed copy have failed, and later ones get a new one. */
+        private boolean isSpoilt(Copy copy) {
+            return copy.seal != null && copy.seal.isBroken();
+        }
+
+        private Copy fetch() {
             fetching.lock();
             try {
-                Object content = held.get();
-                if (content == null) {
-                    byte[] encoded = Envelope.spilled(Envelope.VALUE, key);
-                    Object read = Depth.<@Nullable Object>walk(() -> new Decoder(values, encoded).read(Slot.ANY));
-                    content = read == null ? NULL : read;
-                    held = new SoftReference<>(content);
+                Copy copy = held.get();
+                if (copy == null || isSpoilt(copy)) {
+                    copy = Refs.this.fetch(key);
+                    held = new SoftReference<>(copy);
+                    unwatched = false;
                 }
-                return content;
+                return copy;
             } catch (RuntimeException e) {
                 KnotworkException failure = Refusal.explain("Cannot read the content of a Ref", e);
                 values.store.fetchFailed(failure);

@@ -10,10 +10,19 @@ import org.jspecify.annotations.Nullable;
  * gets a {@code KnotworkException} that names the function, the parameter and the type.
  */
 public interface Signature {
-    byte[] encodeArguments(@Nullable Object[] arguments);
+    /** Encodes a caller's arguments. An array that holds only an {@link Arguments} stands for that. */
+    Arguments pass(@Nullable Object[] arguments);
 
-    @Nullable
-    Object[] decodeArguments(byte[] arguments);
+    /** Decodes them for a body. */
+    Received receive(byte[] arguments);
+
+    default byte[] encodeArguments(@Nullable Object[] arguments) {
+        return pass(arguments).bytes();
+    }
+
+    default @Nullable Object[] decodeArguments(byte[] arguments) {
+        return receive(arguments).values();
+    }
 
     /** The arguments as short text for people. It never throws. */
     String describeArguments(byte[] arguments);
@@ -28,9 +37,17 @@ public interface Signature {
      */
     byte[] encodeThrown(Throwable thrown, String call);
 
-    /** Returns a fresh copy of the result, or throws a fresh copy of the exception. */
+    /**
+     * Returns a fresh copy of the result, or throws a fresh copy of the exception.
+     *
+     * @param passed the caller's arguments, which may be left out unless the outcome {@link Outcomes#needsArguments}
+     */
     @Nullable
-    Object decodeOutcome(byte[] outcome) throws Throwable;
+    Object decodeOutcome(byte[] outcome, @Nullable Arguments passed) throws Throwable;
+
+    default @Nullable Object decodeOutcome(byte[] outcome) throws Throwable {
+        return decodeOutcome(outcome, null);
+    }
 
     /** Whether a result of {@link #decodeOutcome} is deeply immutable, so that callers may share it. */
     boolean isShareable(@Nullable Object result);

@@ -1,5 +1,6 @@
 package dev.knotwork.values;
 
+import dev.knotwork.KnotworkException;
 import dev.knotwork.values.ScalarForms.ClassName;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -73,10 +74,32 @@ final class Throwables {
     static Throwable decode(Values values, byte[] outcome) {
         List<Thrown> all = Thrown.readAll(new ByteSource(outcome, values.store));
         try {
-            return rebuild(values, all, Traces.here()).getFirst();
+            Throwable thrown = rebuild(values, all, Traces.here()).getFirst();
+            for (Outcomes.Failure failure : Outcomes.Failure.values()) {
+                if (failure != Outcomes.Failure.OTHER && failure.is(outcome)) {
+                    return failure.mark(thrown);
+                }
+            }
+            return values.woven ? thrown : unlessIncomplete(thrown, all);
         } catch (Refusal refusal) {
             throw new Refusal("it threw " + all.getFirst() + ", but " + refusal.getMessage());
         }
+    }
+
+    /** Nothing stops unwoven code from reading a lost field as null, so it gets the exception only as a cause. */
+    private static Throwable unlessIncomplete(Throwable thrown, List<Thrown> all) {
+        for (Thrown each : all) {
+            for (Map.Entry<String, byte[]> field : each.fields().entrySet()) {
+                if (field.getValue().length == 0) {
+                    return new KnotworkException(
+                            "A call threw " + all.getFirst() + ", but the field " + field.getKey() + " could not come"
+                                    + " with it, because its value is of an unsupported type. Use a supported type,"
+                                    + " or register a codec.",
+                            thrown);
+                }
+            }
+        }
+        return thrown;
     }
 
     private byte[] takeApart(Throwable thrown, String call) {
@@ -89,7 +112,9 @@ final class Throwables {
                 throw new Refusal("its message, '" + all.getFirst().message() + "', needs the field " + field);
             }
         }
-        int kind = found.stream().anyMatch(Outcomes::isCircumstanceItself) ? Envelope.FAILED : Envelope.THROWN;
+        int kind = found.stream().anyMatch(Outcomes::isCircumstanceItself)
+                ? Outcomes.Failure.among(found).kind()
+                : Envelope.THROWN;
         return Thrown.writeAll(new Encoder(values, kind), all);
     }
 

@@ -15,7 +15,16 @@ public final class Values {
     final Forms forms;
     final Refs refs;
 
+    /** Whether the program's code asks {@link LostFields} before it reads a field of an exception. */
+    final boolean woven;
+
+    /** For classes as they were compiled. */
     public Values(ClassLoader loader, ChunkStore store) {
+        this(loader, store, false);
+    }
+
+    public Values(ClassLoader loader, ChunkStore store, boolean woven) {
+        this.woven = woven;
         this.store = store;
         this.forms = new Forms(loader);
         this.refs = new Refs(this);

@@ -2,6 +2,8 @@ package dev.knotwork.worker;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.values.Outcomes;
+import dev.knotwork.values.Received;
+import dev.knotwork.values.Seal;
 import dev.knotwork.values.Signature;
 import dev.knotwork.worker.core.Frame;
 import dev.knotwork.worker.core.Outcome;
@@ -67,8 +69,9 @@ final class Body extends Strand {
                 KnotworkException before = function.dispatcher.lastStray;
                 Object result = null;
                 Throwable thrown = null;
+                Received received = signature.receive(arguments);
                 try {
-                    result = function.routine.runBody(signature.decodeArguments(arguments));
+                    result = function.routine.runBody(received.values());
                 } catch (Throwable own) {
                     thrown = own;
                 }
@@ -78,6 +81,12 @@ final class Body extends Strand {
                 }
                 if (thrown instanceof KnotworkException || thrown instanceof Error) {
                     throw thrown;
+                }
+                if (strand.taint == null) {
+                    received.checkUnchanged();
+                }
+                for (Seal seal : strand.frame.seals()) {
+                    seal.checkAfter(function.label());
                 }
                 KnotworkException stray = function.dispatcher.lastStray;
                 if (stray != before && stray != null && strand.taint == null) {
@@ -89,7 +98,7 @@ final class Body extends Strand {
                 if (thrown != null || strand.taint != null) {
                     throw thrown != null ? thrown : strand.taint;
                 }
-                return signature.encodeResult(result);
+                return received.encodeResult(result);
             }
         } catch (Throwable thrown) {
             if (thrown instanceof OutOfMemoryError && strand.taint == null) {

@@ -2,6 +2,7 @@ package dev.knotwork.worker;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.TailCall;
+import dev.knotwork.values.Arguments;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.Outcomes;
 import dev.knotwork.worker.core.Group;
@@ -252,12 +253,12 @@ final class Branches extends Group {
         private void defer(int index, TailCall call) {
             try {
                 Function function = Function.of(call.function());
-                byte[] arguments = CallDispatcher.request(strand, function, call.arguments());
-                Key key = function.keyOf(arguments);
+                Arguments arguments = CallDispatcher.request(strand, function, call.arguments());
+                Key key = function.keyOf(arguments.bytes());
                 callees[index] = function;
                 Outcome known = function.recall(key);
                 if (known != null) {
-                    end(index, known);
+                    end(index, known.answering(arguments));
                 } else {
                     made.add(new Deferred(function, key, arguments, index));
                 }
@@ -294,9 +295,11 @@ final class Branches extends Group {
     /** The call that an item ends with. */
     private final class Deferred extends Request {
         private final int index;
+        private final @Nullable Arguments passed;
 
-        Deferred(Function function, Key key, byte[] arguments, int index) {
-            super(Branches.this.frame, function, key, arguments);
+        Deferred(Function function, Key key, Arguments arguments, int index) {
+            super(Branches.this.frame, function, key, arguments.bytes());
+            this.passed = arguments.mayBeNeeded() ? arguments : null;
             this.index = index;
         }
 
@@ -317,7 +320,7 @@ final class Branches extends Group {
 
         @Override
         protected void answer(Outcome outcome) {
-            end(index, outcome);
+            end(index, outcome.answering(passed));
         }
     }
 }

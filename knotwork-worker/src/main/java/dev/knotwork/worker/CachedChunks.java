@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.values.ChunkStore;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.Seal;
 import java.util.concurrent.CompletableFuture;
 
 /** The cluster's content, with the chunks that this worker has read or written of late kept in memory. */
@@ -47,6 +48,15 @@ final class CachedChunks implements ChunkStore {
             return CompletableFuture.completedFuture(chunk);
         }
         return cluster.write(key, chunk).thenRun(() -> durable.put(key, chunk));
+    }
+
+    @Override
+    public boolean watch(Seal seal) {
+        Strand strand = Strand.current();
+        if (strand != null) {
+            strand.frame.watch(seal);
+        }
+        return strand != null;
     }
 
     @Override

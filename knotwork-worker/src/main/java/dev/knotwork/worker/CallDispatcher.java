@@ -4,8 +4,10 @@ import dev.knotwork.Fork;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.Dispatcher;
 import dev.knotwork.code.Routine;
+import dev.knotwork.values.Arguments;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
+import dev.knotwork.values.Outcomes;
 import dev.knotwork.worker.core.Outcome;
 import java.util.Collection;
 import java.util.List;
@@ -41,12 +43,13 @@ final class CallDispatcher implements Dispatcher {
         Function function = Function.of(routine);
         Outcome outcome;
         try {
-            byte[] encoded = request(strand, function, arguments);
-            Key key = function.keyOf(encoded);
+            Arguments passed = request(strand, function, arguments);
+            Key key = function.keyOf(passed.bytes());
             outcome = function.recall(key);
             if (outcome == null) {
-                outcome = Wait.forCall(strand, function, key, encoded);
+                outcome = Wait.forCall(strand, function, key, passed.bytes());
             }
+            outcome = outcome.answering(passed);
         } catch (RuntimeException | Error failure) {
             throw strand.tainted(failure);
         }
@@ -54,17 +57,17 @@ final class CallDispatcher implements Dispatcher {
     }
 
     /** Checks and counts a strand's request, and returns its arguments encoded. */
-    static byte[] request(Strand strand, Function function, @Nullable Object[] arguments) {
+    static Arguments request(Strand strand, Function function, @Nullable Object[] arguments) {
         if (strand.initializers > 0) {
             throw new KnotworkException(function.label() + " was called from a class initializer. In place of the"
                     + " static field, call the function where its value is needed: it runs only once.");
         }
         if (strand.frame.depth() >= Heap.MAX_DEPTH) {
-            throw new KnotworkException(Outcome.TOO_DEEP + " at " + function.label() + ": the depth limit is "
-                    + Heap.MAX_DEPTH + ". Does the recursion ever end?");
+            throw Outcomes.Failure.TOO_DEEP.exception("Calls are nested too deep at " + function.label()
+                    + ": the depth limit is " + Heap.MAX_DEPTH + ". Does the recursion ever end?");
         }
         function.tally(strand.lane.record).add(strand.slotIndex, Tally.Figure.REQUESTS, 1);
-        return function.routine.signature().encodeArguments(arguments);
+        return function.routine.signature().pass(arguments);
     }
 
     private KnotworkException stray(String message) {

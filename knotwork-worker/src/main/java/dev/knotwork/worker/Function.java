@@ -136,7 +136,7 @@ final class Function implements Callee {
                 return result;
             }
         }
-        Object result = routine.signature().decodeOutcome(outcome.bytes);
+        Object result = routine.signature().decodeOutcome(outcome.bytes, outcome.passed);
         if (worthCaching && result != null && routine.signature().isShareable(result)) {
             outcome.decoded =
                     new Shared(this, Outcomes.isSpilled(outcome.bytes) ? new SoftReference<>(result) : result);

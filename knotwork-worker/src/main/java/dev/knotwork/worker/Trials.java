@@ -174,7 +174,8 @@ final class Trials {
                 ? "ran out of memory"
                 : "halted or crashed its JVM, with exit status " + status;
         LOG.warn("{} {}", note.label(), harm);
-        byte[] verdict = Outcomes.failure("A call of " + note.label() + " " + harm + Outcome.GUILTY);
+        byte[] verdict = Outcomes.Failure.GUILTY.outcome(
+                "A call of " + note.label() + " " + harm + ", even when it was run alone in a process of its own.");
         verdicts.put(note.key(), new Verdict(note.mark(), verdict));
         endAll(
                 (number, frame) -> note.key().equals(Dock.keyOf(number))

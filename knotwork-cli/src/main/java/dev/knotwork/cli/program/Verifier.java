@@ -1,6 +1,5 @@
 package dev.knotwork.cli.program;
 
-import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.text.Table;
 import dev.knotwork.client.Call;
 import dev.knotwork.code.Routine;
@@ -63,7 +62,6 @@ public final class Verifier {
                 return;
             }
             @Nullable Object[] arguments = signature.decodeArguments(call.arguments());
-            byte[] before = signature.encodeArguments(arguments);
             Outcome here = outcomeOf(signature, () -> function.runBody(arguments));
             if (here != null) {
                 checked.incrementAndGet();
@@ -74,11 +72,6 @@ public final class Verifier {
                             function.label(),
                             "for " + signature.describeArguments(call.arguments()) + " it " + shortened(there.text)
                                     + " on the cluster, and " + shortened(here.text) + " here");
-                } else if (!encodeTo(before, signature, arguments)) {
-                    impure.putIfAbsent(
-                            function.label(),
-                            "for " + signature.describeArguments(call.arguments())
-                                    + " it changed an argument, which its caller sees only in plain Java");
                 }
             }
         }
@@ -94,14 +87,6 @@ public final class Verifier {
     Sample sample(Routine function, Call call) {
         long number = seen.computeIfAbsent(function, _ -> new AtomicLong()).incrementAndGet();
         return ThreadLocalRandom.current().nextLong(number) < FIRST ? new Sample(function, call) : null;
-    }
-
-    private static boolean encodeTo(byte[] expected, Signature signature, @Nullable Object[] arguments) {
-        try {
-            return Arrays.equals(expected, signature.encodeArguments(arguments));
-        } catch (KnotworkException _) {
-            return false; // The body put something unsupported into one.
-        }
     }
 
     /** Null after a failure of circumstance, which says nothing about the function. */

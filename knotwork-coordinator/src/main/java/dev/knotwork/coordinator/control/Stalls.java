@@ -180,7 +180,7 @@ final class Stalls {
             names.add("(" + (cycle.size() - NAMED) + " more)");
         }
         names.add(closing.childLabel());
-        return Break.CYCLE + ", through this cycle: " + String.join(" -> ", names)
+        return "A call needs its own result, through this cycle: " + String.join(" -> ", names)
                 + ". Change the functions so that no call leads back to itself with the same arguments.";
     }
 }

@@ -3,9 +3,12 @@ package dev.knotwork.worker.core;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.Seal;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt at a granted call's body, or at a task from the hub. The engine ends it with {@link Scheduler#finish}. */
@@ -38,6 +41,8 @@ public final class Frame {
 
     private volatile boolean outOfMemory;
 
+    private volatile @Nullable Set<Seal> seals;
+
     /** It takes the place of one that ran out of memory. */
     private boolean retry;
 
@@ -46,6 +51,23 @@ public final class Frame {
         this.depth = depth;
         this.call = call;
         this.task = task;
+    }
+
+    /** Its body, or a branch of it, has read this content of a {@code Ref}. Any thread may call it. */
+    public void watch(Seal seal) {
+        Set<Seal> known = seals;
+        if (known == null) {
+            synchronized (this) {
+                seals = known = Objects.requireNonNullElseGet(seals, ConcurrentHashMap::newKeySet);
+            }
+        }
+        if (!known.contains(seal)) {
+            known.add(seal);
+        }
+    }
+
+    public Set<Seal> seals() {
+        return Objects.requireNonNullElse(seals, Collections.emptySet());
     }
 
     public Lane lane() {

@@ -1,6 +1,6 @@
 package dev.knotwork.worker.core;
 
-import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.values.Arguments;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.Keyed;
 import dev.knotwork.values.Outcomes;
@@ -11,33 +11,36 @@ public final class Outcome extends Keyed {
     /** Unwinds a thread whose result nobody wants any more. It never leaves the worker. */
     public static final Outcome ABANDONED = new Outcome(new Key(0, 0), Outcomes.failure("The call was abandoned."));
 
-    /** Begins the message of a call that is refused for its depth. */
-    public static final String TOO_DEEP = "Calls are nested too deep";
-
-    /** Ends the message of a call that is found to kill its JVM. */
-    public static final String GUILTY = ", even when it was run alone in a process of its own.";
-
     public final byte[] bytes;
     final boolean isCycle;
 
     /** Where the engine keeps a decoded result that callers may share. */
     public volatile @Nullable Object decoded;
 
+    /** One caller's own arguments, if the result holds objects of them. */
+    public final @Nullable Arguments passed;
+
     public Outcome(Key key, byte[] bytes) {
+        this(key, bytes, null);
+    }
+
+    private Outcome(Key key, byte[] bytes, @Nullable Arguments passed) {
         super(key);
         this.bytes = bytes;
-        isCycle = failedWith(WorkMessage.Break.CYCLE);
+        this.passed = passed;
+        isCycle = Outcomes.Failure.CYCLE.is(bytes);
+    }
+
+    /** This outcome as the caller who passed these arguments must decode it. */
+    public Outcome answering(@Nullable Arguments arguments) {
+        return arguments != null && Outcomes.needsArguments(bytes) ? new Outcome(key(), bytes, arguments) : this;
     }
 
     boolean isTooDeep() {
-        return failedWith(TOO_DEEP);
+        return Outcomes.Failure.TOO_DEEP.is(bytes);
     }
 
     boolean isGuilty() {
-        return failedWith(GUILTY);
-    }
-
-    private boolean failedWith(String words) {
-        return Outcomes.isFailure(bytes) && Outcomes.describe(bytes).contains(words);
+        return Outcomes.Failure.GUILTY.is(bytes);
     }
 }

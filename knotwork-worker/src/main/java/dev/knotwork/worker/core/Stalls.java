@@ -90,7 +90,7 @@ final class Stalls {
                 closing.add(request);
             }
         }
-        Outcome cycle = new Outcome(order.child(), Outcomes.failure(order.message()));
+        Outcome cycle = new Outcome(order.child(), Outcomes.Failure.CYCLE.outcome(order.message()));
         closing.stream().filter(request -> request.call != null).forEach(request -> calls.refuse(request, cycle));
     }
 
