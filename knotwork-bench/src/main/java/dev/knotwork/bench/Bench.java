@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -13,7 +14,8 @@ import java.util.function.Supplier;
 /**
  * {@code knotwork run knotwork-bench.jar CORES [SHAPE...]} runs each shape on a new seed, checks its answer, and prints
  * a JSON line. A shape's bound is the greater of its longest chain and its work over the cores. Sizes grow with CORES,
- * so that each bound is about ten seconds. The benchmarks of {@link WorkingDay} run only when they are named.
+ * so that each bound is about ten seconds. The benchmarks of {@link WorkingDay} and {@link Fleet} run only
+ * when they are named.
  */
 public final class Bench {
     private Bench() {}
@@ -55,17 +57,18 @@ public final class Bench {
         int cores = Integer.parseInt(args[0]);
         double secondsPerMicro = Work.secondsPerMicro();
         boolean allCorrect = true;
-        try (Cluster cluster = Cluster.connect(Objects.requireNonNull(System.getenv("KNOTWORK_CLUSTER")))) {
+        try (Cluster cluster = Cluster.connect(Replies.addresses())) {
             Map<String, LongFunction<Trial>> shapes = shapes(cores, cluster);
-            Map<String, Supplier<String>> day = WorkingDay.benchmarks(cores);
+            Map<String, Supplier<String>> named = new TreeMap<>(WorkingDay.benchmarks(cores));
+            named.putAll(Fleet.benchmarks(cores));
             for (String name : args.length > 1 ? List.of(args).subList(1, args.length) : shapes.keySet()) {
-                if (day.containsKey(name)) {
+                if (named.containsKey(name)) {
                     System.out.println(
-                            "{\"shape\":\"" + name + "\"," + day.get(name).get() + "}");
+                            "{\"shape\":\"" + name + "\"," + named.get(name).get() + "}");
                     continue;
                 }
                 LongFunction<Trial> shape = Objects.requireNonNull(
-                        shapes.get(name), () -> "Pick from " + shapes.keySet() + " and " + day.keySet());
+                        shapes.get(name), () -> "Pick from " + shapes.keySet() + " and " + named.keySet());
                 allCorrect &= time(name, shape.apply(ThreadLocalRandom.current().nextLong()), cores, secondsPerMicro);
             }
         }

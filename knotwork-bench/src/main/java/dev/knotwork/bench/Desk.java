@@ -3,20 +3,12 @@ package dev.knotwork.bench;
 import dev.knotwork.Cluster;
 import dev.knotwork.Knot;
 import dev.knotwork.Knotwork;
-import dev.knotwork.client.Session;
-import dev.knotwork.net.Credentials;
-import dev.knotwork.protocol.Address;
 import java.util.List;
-import java.util.Objects;
-import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 
 /** One user's run, which values books of positions, checks the answers, and knows how many calls that took. */
 final class Desk implements AutoCloseable {
-    private static final Pattern EXECUTIONS = Pattern.compile("\"executions\":(\\d+)");
-
-    private final String addresses = Objects.requireNonNull(System.getenv("KNOTWORK_CLUSTER"));
-    private final Cluster cluster = Cluster.connect(addresses);
+    private final Cluster cluster = Cluster.connect(Replies.addresses());
 
     /** @param micros the work of each position */
     record Book(List<Long> positions, int micros) {
@@ -71,17 +63,11 @@ final class Desk implements AutoCloseable {
 
     /** Fails unless the run has started exactly this many bodies so far. */
     void requireExecutions(long expected) {
-        try (Session session = Session.connect(Address.parseAll(addresses), Credentials.find())) {
-            String summary = session.query("run", cluster.runId());
-            long executions = EXECUTIONS
-                    .matcher(summary.substring(summary.indexOf("\"workers\":")))
-                    .results()
-                    .mapToLong(match -> Long.parseLong(match.group(1)))
-                    .sum();
-            if (executions != expected) {
-                throw new IllegalStateException(
-                        "Run " + cluster.runId() + " executed " + executions + " calls, and not " + expected);
-            }
+        long executions = LongStream.of(Replies.column("workers", "executions", "run", cluster.runId()))
+                .sum();
+        if (executions != expected) {
+            throw new IllegalStateException(
+                    "Run " + cluster.runId() + " executed " + executions + " calls, and not " + expected);
         }
     }
 
