@@ -1,5 +1,7 @@
 package dev.knotwork.faults.inject;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.function.Predicate;
 import static dev.knotwork.faults.inject.Injector.BALLAST_STEP;
 import static dev.knotwork.faults.inject.Injector.LONG_OUTAGE;
 import static dev.knotwork.faults.inject.Injector.LOST;
@@ -53,7 +55,7 @@ final class DriveFaults {
     /** @param all the coordinators, a leader first */
     void inject(Fault fault, List<LocalNode> all, Status status) throws IOException, InterruptedException {
         List<LocalNode> victims = switch (fault) {
-            case POWER_ALL, SLOW_THEN_POWER -> all;
+            case POWER_ALL, POWER_AFTER_CHECKPOINT, SLOW_THEN_POWER -> all;
             case POWER_TWO, FULL_DISKS -> all.subList(0, 2);
             case SLOW_TWO ->
                 all.reversed().stream()
@@ -73,6 +75,7 @@ final class DriveFaults {
             }
             case POWER_ALL -> blackOut(all, () -> {});
             case POWER_IN_CHECKPOINT -> inCheckpoint(all);
+            case POWER_AFTER_CHECKPOINT -> afterCheckpoint(all);
             case POWER_IN_CATCH_UP -> inCatchUp(all);
             case SLOW_LEADER, SLOW_TWO -> stallInBursts(victims, LONG_OUTAGE);
             case SLOW_THEN_POWER -> {
@@ -90,6 +93,10 @@ final class DriveFaults {
             case FULL_DISKS -> fill(victims, 0);
             default -> throw new IllegalArgumentException(fault.toString());
         }
+        nodes.restart();
+        for (LocalNode node : all) {
+            requireUndamaged(node);
+        }
     }
 
     private void stallInBursts(List<LocalNode> victims, Duration time) throws IOException, InterruptedException {
@@ -105,7 +112,7 @@ final class DriveFaults {
     /** Ballast makes checkpoints frequent, and has the logs trimmed behind them. */
     private void inCheckpoint(List<LocalNode> all) throws IOException, InterruptedException {
         load.saveBallast(BALLAST_STEP);
-        beside(() -> load.saveBallast(2 * BALLAST_STEP), () -> blackOut(all, () -> await(all.getFirst(), "", "draft")));
+        beside(() -> load.saveBallast(2 * BALLAST_STEP), () -> blackOut(all, () -> await(all.getFirst(), "", "draft", _ -> true)));
     }
 
     private void inCatchUp(List<LocalNode> all) throws IOException, InterruptedException {
@@ -117,23 +124,51 @@ final class DriveFaults {
         beside(
                 nodes::restart,
                 () -> blackOut(all, () -> {
-                    await(victim, ".incoming", "log-");
+                    await(victim, ".incoming", "log-", _ -> true);
                     LockSupport.parkNanos(delayNanos);
                 }));
     }
 
-    /** Spins until the store of some shard has a file whose name starts so, since it may last only a millisecond. */
-    private static void await(LocalNode node, String folderSuffix, String prefix) {
-        List<File> stores = Stream.of(0, 1, 2, 3, 4)
-                .map(shard -> new File(node.dir(), "shard-" + shard + folderSuffix + "/state"))
+    private void afterCheckpoint(List<LocalNode> all) throws IOException, InterruptedException {
+        List<String> old = all.stream()
+                .flatMap(node -> storeFiles(node, "", "manifest-"))
                 .toList();
-        Instant end = Instant.now().plus(TO_APPEAR);
-        while (stores.stream()
-                .map(store -> store.list((_, name) -> name.startsWith(prefix)))
-                .allMatch(names -> names == null || names.length == 0)) {
-            if (Instant.now().isAfter(end)) {
-                throw new KnotworkException(node.name() + " has made no " + prefix + " file in " + stores);
+        blackOut(all, () -> {
+            for (LocalNode node : all) {
+                await(node, "", "manifest-", file -> !old.contains(file));
             }
+            Thread.sleep(LONGEST_STALL_MILLIS);
+        });
+    }
+
+    /** It spins, since the file may last only a millisecond. */
+    private static void await(LocalNode node, String folderSuffix, String prefix, Predicate<String> wanted) {
+        Instant end = Instant.now().plus(TO_APPEAR);
+        while (storeFiles(node, folderSuffix, prefix).noneMatch(wanted)) {
+            if (Instant.now().isAfter(end)) {
+                throw new KnotworkException(node.name() + " has made no " + prefix + " file in " + TO_APPEAR);
+            }
+        }
+    }
+
+    private static Stream<String> storeFiles(LocalNode node, String folderSuffix, String prefix) {
+        return list(new File(node.dir()), "shard-")
+                .filter(folder -> folder.getName().matches("shard-\\d+" + folderSuffix))
+                .flatMap(folder -> list(new File(folder, "state"), prefix))
+                .map(File::getPath);
+    }
+
+    private static Stream<File> list(File folder, String prefix) {
+        return Stream.ofNullable(folder.listFiles((_, name) -> name.startsWith(prefix)))
+                .flatMap(Stream::of);
+    }
+
+    /** None of these faults harms what was synced. A repair from peers would hide a missing sync, so it is a finding. */
+    private static void requireUndamaged(LocalNode node) throws IOException {
+        try (Stream<String> log = Files.lines(Path.of(node.log()), ISO_8859_1)) {
+            log.filter(line -> line.contains(" is damaged")).findFirst().ifPresent(line -> {
+                throw new KnotworkException(node.name() + " has lost data that it took for synced: " + line);
+            });
         }
     }
 

@@ -44,6 +44,8 @@ public enum Fault {
     POWER_ALL,
     /** All lose power just as one writes a checkpoint. */
     POWER_IN_CHECKPOINT,
+    /** All lose power a moment after each has finished a checkpoint, long before a kernel would write it back. */
+    POWER_AFTER_CHECKPOINT,
     /** All lose power while one that has lost its disk copies a checkpoint. */
     POWER_IN_CATCH_UP,
     /** A leader's drive stalls in bursts. */
