@@ -27,7 +27,7 @@ final class LoadCommand implements Callable<Integer> {
 
     @Option(
             names = "--scale",
-            description = "Adds trees twelve deep that fill every slot, 22,000 requests for one key, and then 60,000"
+            description = "Adds trees twelve deep that fill every slot, 22,000 requests for one key, and then 70,000"
                     + " for another. Kill the worker that it names. The load lasts at least until those have ended.")
     boolean scale;
 

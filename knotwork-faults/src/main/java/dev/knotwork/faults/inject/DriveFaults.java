@@ -1,7 +1,5 @@
 package dev.knotwork.faults.inject;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.function.Predicate;
 import static dev.knotwork.faults.inject.Injector.BALLAST_STEP;
 import static dev.knotwork.faults.inject.Injector.LONG_OUTAGE;
 import static dev.knotwork.faults.inject.Injector.LOST;
@@ -9,6 +7,7 @@ import static dev.knotwork.faults.record.Event.Type.FAULT;
 import static dev.knotwork.faults.record.Event.Type.HEALED;
 import static dev.knotwork.faults.record.Event.Type.LOW_DISK;
 import static dev.knotwork.faults.record.Event.Type.OUTAGE;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.local.LocalNode;
@@ -28,6 +27,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The faults that need each coordinator on a {@link Drive}. */
@@ -112,7 +112,9 @@ final class DriveFaults {
     /** Ballast makes checkpoints frequent, and has the logs trimmed behind them. */
     private void inCheckpoint(List<LocalNode> all) throws IOException, InterruptedException {
         load.saveBallast(BALLAST_STEP);
-        beside(() -> load.saveBallast(2 * BALLAST_STEP), () -> blackOut(all, () -> await(all.getFirst(), "", "draft", _ -> true)));
+        beside(
+                () -> load.saveBallast(2 * BALLAST_STEP),
+                () -> blackOut(all, () -> await(all.getFirst(), "", "draft", _ -> true)));
     }
 
     private void inCatchUp(List<LocalNode> all) throws IOException, InterruptedException {
@@ -130,9 +132,8 @@ final class DriveFaults {
     }
 
     private void afterCheckpoint(List<LocalNode> all) throws IOException, InterruptedException {
-        List<String> old = all.stream()
-                .flatMap(node -> storeFiles(node, "", "manifest-"))
-                .toList();
+        List<String> old =
+                all.stream().flatMap(node -> storeFiles(node, "", "manifest-")).toList();
         blackOut(all, () -> {
             for (LocalNode node : all) {
                 await(node, "", "manifest-", file -> !old.contains(file));

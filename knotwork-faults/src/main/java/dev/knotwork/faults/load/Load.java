@@ -40,6 +40,7 @@ public final class Load implements AutoCloseable {
     private static final int SLOTS_PER_PROBE = 8;
     private static final int SLOTS_PER_DEEP_TREE = 100;
     private static final int FLOODERS = 1024;
+    private static final int FLOODERS_PER_SLOT = 8;
 
     /** The overload goes on until this many calls have been refused, or for this long. */
     private static final int FLOOD_REFUSALS = 10_000;
@@ -226,8 +227,9 @@ public final class Load implements AutoCloseable {
             return true;
         };
         try (ExecutorService flooders = Executors.newVirtualThreadPerTaskExecutor()) {
-            flooders.invokeAll(
-                    IntStream.range(0, FLOODERS).mapToObj(_ -> flooder).toList());
+            flooders.invokeAll(IntStream.range(0, Math.max(FLOODERS, FLOODERS_PER_SLOT * world.slots()))
+                    .mapToObj(_ -> flooder)
+                    .toList());
         }
     }
 

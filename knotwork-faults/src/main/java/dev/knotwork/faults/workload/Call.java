@@ -81,7 +81,7 @@ public record Call(Kind kind, long id) {
 
     /** How many parents ask for it at once. It is more than the check needs, since some are lost with their workers. */
     public int callers() {
-        return kind == Kind.HOT ? 22_000 : kind == Kind.CROWD ? 60_000 : 0;
+        return kind == Kind.HOT ? 22_000 : kind == Kind.CROWD ? 70_000 : 0;
     }
 
     /** Whether this is the error that it is meant to end in. */
