@@ -7,6 +7,7 @@ import dev.knotwork.coordinator.shard.Shard;
 import dev.knotwork.net.Listener;
 import dev.knotwork.net.SocketLoop;
 import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.EpochReply;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Status;
@@ -20,9 +21,12 @@ import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,7 +85,6 @@ public final class Coordinator implements AutoCloseable {
             addShard(shard);
         }
         addControl();
-        addLoop(Hello.OPERATOR, "operator", loop -> new Orders(loop, replicas));
         Map<Integer, SocketLoop> services = new HashMap<>(loops);
         services.put(Hello.HUB, hubLoop);
         listener = Listener.open(config.listen(), config.credentials(), services);
@@ -113,6 +116,10 @@ public final class Coordinator implements AutoCloseable {
             Control control = new Control(
                     loop, new ControlConfig(config.name(), config.coordinators(), config.shards(), heapBytes / 4));
             groups.put("control", (dir, group) -> new ControlReplica(dir, group, loop, control));
+            LongFunction<Optional<EpochReply>> beginEpoch =
+                    number -> CompletableFuture.supplyAsync(() -> control.beginEpoch(number), loop)
+                            .join();
+            addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, replicas, beginEpoch));
             return control;
         });
     }

@@ -6,12 +6,16 @@ import dev.knotwork.protocol.Loop;
 import dev.knotwork.replication.Group;
 import dev.knotwork.replication.Replica;
 import dev.knotwork.store.Forget;
+import dev.knotwork.store.Marks;
 import dev.knotwork.store.ResultStore;
+import dev.knotwork.store.ShardOrder;
 import dev.knotwork.values.Key;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -20,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Joins a {@link Shard} on its loop to its store on disk and its Raft group. */
-final class ShardReplica implements Replica, Results {
+final class ShardReplica implements Replica, Results, Forget.Leader {
     private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
     private static final long SCRUB_BYTES_PER_SECOND = 10 << 20;
     private static final long FORGET_STEP_BYTES = 256 << 20;
@@ -49,6 +53,21 @@ final class ShardReplica implements Replica, Results {
             unreadable(e);
             throw new UncheckedIOException(e);
         }
+    }
+
+    @Override
+    public byte @Nullable [] content(Key key) {
+        try {
+            return store.content(key);
+        } catch (IOException e) {
+            unreadable(e);
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public Marks marks() {
+        return store.marks();
     }
 
     @Override
@@ -114,14 +133,19 @@ final class ShardReplica implements Replica, Results {
         return leading;
     }
 
-    /** Takes one step of forgetting, and blocks until it is applied here. Content stays, since anyone may name it. */
-    Forget.Step forget(long beforeMillis) throws IOException {
-        return Forget.step(
-                store,
-                entry -> group.append(entry).join(),
-                beforeMillis,
-                FORGET_STEP_BYTES,
-                (key, value) -> key.equals(Key.ofContent(value)));
+    /** Blocks until it is applied here. */
+    <A> A carryOut(ShardOrder<A> order) throws IOException {
+        return new Forget(store, this, InstantSource.system(), FORGET_STEP_BYTES).carryOut(order);
+    }
+
+    @Override
+    public void append(byte[] entry) {
+        group.append(entry).join();
+    }
+
+    @Override
+    public void shutOutOldHubs() {
+        CompletableFuture.runAsync(shard::shutOutOldHubs, loop).join();
     }
 
     /** Finds damage to results that nobody reads, while the other members still have them. */

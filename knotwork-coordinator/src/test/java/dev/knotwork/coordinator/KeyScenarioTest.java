@@ -315,7 +315,7 @@ class KeyScenarioTest extends Scenario {
                 new Fail(KEY, TWO),
                 new Answer(RUN, new Ticket(0, 0), TWO),
                 new Demand(RUN, 1, 0, true, 0),
-                new Leading(99),
+                new Leading(99, 0, 0),
                 new Accepted(RUN, 0));
         for (Message message : forbidden) {
             Probe client = client(0);

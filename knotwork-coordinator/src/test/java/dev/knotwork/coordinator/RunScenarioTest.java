@@ -16,6 +16,7 @@ import dev.knotwork.protocol.RunMessage.Accepted;
 import dev.knotwork.protocol.RunMessage.Allowance;
 import dev.knotwork.protocol.RunMessage.Cancel;
 import dev.knotwork.protocol.RunMessage.Open;
+import dev.knotwork.protocol.RunMessage.Opened;
 import dev.knotwork.protocol.RunMessage.Printed;
 import dev.knotwork.protocol.RunMessage.Refused;
 import dev.knotwork.protocol.RunMessage.Resync;
@@ -223,8 +224,9 @@ class RunScenarioTest extends Scenario {
         Probe small = client(1, 21);
         say(large, job(20, 0, 1000, false));
         say(small, job(21, 0, 3, false));
-        assertThat(large.take(RunMessage.class)).hasExactlyElementsOfTypes(Refused.class);
-        assertThat(small.take(RunMessage.class)).hasExactlyElementsOfTypes(Allowance.class, Accepted.class);
+        assertThat(large.take(RunMessage.class)).hasExactlyElementsOfTypes(Opened.class, Refused.class);
+        assertThat(small.take(RunMessage.class))
+                .hasExactlyElementsOfTypes(Opened.class, Allowance.class, Accepted.class);
     }
 
     @Test
@@ -267,7 +269,7 @@ class RunScenarioTest extends Scenario {
         network.run(10);
         say(client, job(RUN, 0, 1, false));
         assertThat(client.take(RunMessage.class))
-                .hasExactlyElementsOfTypes(Resync.class, Allowance.class, Accepted.class);
+                .hasExactlyElementsOfTypes(Resync.class, Opened.class, Allowance.class, Accepted.class);
     }
 
     @Test

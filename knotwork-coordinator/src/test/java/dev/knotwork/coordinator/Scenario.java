@@ -23,6 +23,7 @@ import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.replication.Group;
 import dev.knotwork.replication.GroupStatus;
+import dev.knotwork.store.Marks;
 import dev.knotwork.store.ResultStore;
 import dev.knotwork.values.Key;
 import java.io.IOException;
@@ -239,6 +240,20 @@ abstract class Scenario {
                 } catch (IOException e) {
                     throw new UncheckedIOException(e);
                 }
+            }
+
+            @Override
+            public byte[] content(Key key) {
+                try {
+                    return store.content(key);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }
+
+            @Override
+            public Marks marks() {
+                return store.marks();
             }
 
             @Override

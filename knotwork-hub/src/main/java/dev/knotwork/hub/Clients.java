@@ -59,6 +59,12 @@ final class Clients {
         }
     }
 
+    /** Closes every link. No later leader is told of their runs. */
+    void closeAll() {
+        arrivals.keySet().forEach(Link::close);
+        routes.clear();
+    }
+
     /** The clients that have been here since before this time. */
     List<Link> presentSince(long time) {
         return arrivals.entrySet().stream()

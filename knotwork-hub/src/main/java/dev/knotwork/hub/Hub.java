@@ -12,6 +12,7 @@ import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Directory;
+import dev.knotwork.protocol.NodeMessage.Epoch;
 import dev.knotwork.protocol.NodeMessage.Following;
 import dev.knotwork.protocol.NodeMessage.HubReport;
 import dev.knotwork.protocol.NodeMessage.Leading;
@@ -73,6 +74,7 @@ public final class Hub implements Endpoint {
     private final Clients clients;
     private final Outages outages;
     private final Relays relays;
+    private final EpochGate gate;
     private @Nullable Directory directory;
     private long nextReport;
     private boolean stranded;
@@ -85,6 +87,7 @@ public final class Hub implements Endpoint {
         this.clients = new Clients(control);
         this.outages = new Outages(control);
         this.relays = new Relays(control, workers);
+        this.gate = new EpochGate(control);
         this.moves = config.name().hashCode();
     }
 
@@ -112,6 +115,7 @@ public final class Hub implements Endpoint {
             upstream(link.hello()).opened(link);
             return;
         }
+        gate.opened(link);
         if (directory != null) {
             link.send(directory, 0);
         }
@@ -138,6 +142,11 @@ public final class Hub implements Endpoint {
         Hello hello = link.hello();
         if (hello.service() != Hello.HUB) {
             fromAbove(link, upstream(hello), message);
+        } else if (message instanceof Epoch theirs) {
+            if (!gate.admits(theirs)) {
+                workers.leaving(link);
+                gate.refuse(link, theirs, loop.now());
+            }
         } else if (hello.role() == Role.WORKER) {
             fromWorker(link, message);
         } else if (!fromClient(link, message)) {
@@ -241,7 +250,8 @@ public final class Hub implements Endpoint {
             return;
         }
         switch (message) {
-            case Leading leading -> upstream.leading(link, leading.term());
+            case Leading leading when upstream == control || gate.mayUse(leading) -> upstream.leading(link, leading);
+            case Leading unused -> upstream.following(link);
             case Following unused -> upstream.following(link);
             // Any coordinator can show a new hub the way. After that only the leader knows best.
             case Directory latest when directory == null || link == control.leader() -> learn(latest);
@@ -298,9 +308,21 @@ public final class Hub implements Endpoint {
     }
 
     private void newControlLeader() {
+        if (gate.newLeader(loop.now())) {
+            startOver();
+        }
         report();
         clients.newLeader();
         relays.newLeader();
+    }
+
+    /** Drops all that may name content, in a new epoch. That includes what is on its way here on any link. */
+    private void startOver() {
+        workers.closeAll();
+        clients.closeAll();
+        shards.forEach(shard -> shard.dialer.redial());
+        claims.clear();
+        relays.fromControl(new WorkMessage.Runs(List.of()));
     }
 
     /** Sends a new worker straight on if this hub is not one for workers. Returns whether it did. */

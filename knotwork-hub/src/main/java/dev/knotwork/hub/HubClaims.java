@@ -124,6 +124,13 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         }
     }
 
+    /** Drops every value, saved or not. The links of all waiters must have been closed. */
+    void clear() {
+        cache.clear();
+        List.copyOf(all()).forEach(this::drop);
+        unsavedBytes = 0;
+    }
+
     @Override
     protected Merged create(Key key) {
         return new Merged(key);

@@ -5,12 +5,15 @@ import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.Leading;
 import dev.knotwork.protocol.relay.CoordinatorDialer;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +23,7 @@ final class Upstream {
 
     private final Loop loop;
     private final Runnable onNewLeader;
-    private final Map<Link, Long> terms = new LinkedHashMap<>();
+    private final Map<Link, Leading> terms = new LinkedHashMap<>();
     private final Set<Link> open = new HashSet<>();
     private @Nullable Link leader;
     private long lostAt;
@@ -49,9 +52,14 @@ final class Upstream {
         }
     }
 
-    void leading(Link link, long term) {
+    /** What the leader said of itself. There must be one. */
+    Leading greeting() {
+        return Objects.requireNonNull(terms.get(leader));
+    }
+
+    void leading(Link link, Leading greeting) {
         following(link);
-        terms.put(link, term);
+        terms.put(link, greeting);
         choose();
     }
 
@@ -82,8 +90,9 @@ final class Upstream {
         if (terms.isEmpty()) {
             return;
         }
-        Link best =
-                Collections.max(terms.entrySet(), Map.Entry.comparingByValue()).getKey();
+        Link best = Collections.max(
+                        terms.entrySet(), Map.Entry.comparingByValue(Comparator.comparingLong(Leading::term)))
+                .getKey();
         if (best != leader) {
             if (leader != null) {
                 // It may not know that it is deposed. Closing makes it forget what this hub told it.

@@ -158,6 +158,14 @@ final class Workers {
         link.send(new Move(hub), 0);
     }
 
+    /** Closes every link, with no blame for anyone's calls. */
+    void closeAll() {
+        members.forEach((link, member) -> {
+            member.leaving = true;
+            link.close();
+        });
+    }
+
     /** The close of its link will be no death. */
     void leaving(Link link) {
         Member member = members.get(link);

@@ -36,6 +36,14 @@ public final class Chunks implements ChunkStore {
         this.uplink = uplink;
     }
 
+    /**
+     * A key in the same shard, which a Watch finds saved, with no bytes, if a writer need not store this chunk. That is
+     * not so for a chunk that {@code forget} has retired, though it can still be read. It is its own inverse.
+     */
+    public static Key receiptOf(Key chunk) {
+        return new Key(chunk.high(), ~chunk.low());
+    }
+
     @Override
     public CompletableFuture<byte[]> read(Key key) {
         return start(key, transfer -> transfer.read = true).thenCompose(transfer -> transfer.saved);
@@ -43,7 +51,7 @@ public final class Chunks implements ChunkStore {
 
     @Override
     public CompletableFuture<Boolean> has(Key key) {
-        return start(key, _ -> {}).thenCompose(transfer -> transfer.found);
+        return start(receiptOf(key), _ -> {}).thenCompose(transfer -> transfer.found);
     }
 
     @Override

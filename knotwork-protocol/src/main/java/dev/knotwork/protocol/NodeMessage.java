@@ -21,8 +21,23 @@ public sealed interface NodeMessage extends Message {
     /** Down, from a hub to a worker: leave at least this long between frames. */
     record Pace(long nanos) implements NodeMessage {}
 
-    /** Down, from a shard or the control group: I lead, and have applied all that is committed. Repeat your state. */
-    record Leading(long term) implements NodeMessage {}
+    /**
+     * Down, from a shard or the control group: I lead, and have applied all that is committed. Repeat your state.
+     *
+     * @param epoch the control leader's is the cluster's. A shard serves no hub of an earlier one.
+     * @param latestEpoch a shard has not prepared for any later one, so a hub of such must take it for deposed
+     */
+    record Leading(long term, long epoch, long latestEpoch) implements NodeMessage {}
+
+    /**
+     * Down, first on a hub's link to a worker or a client: the hub's epoch. Up, first on a link from one that may hold
+     * names of content: the epoch that they are from. An epoch ends when {@code forget} is about to free content, which
+     * it does only while no run is open.
+     */
+    record Epoch(long number) implements NodeMessage {}
+
+    /** Down, from a hub, which then closes the link: your epoch is over, so the content that you know may be gone. */
+    record Outdated() implements NodeMessage {}
 
     /** Up, from a hub to a shard that said Leading: that was all of my state. */
     record Repeated() implements NodeMessage {}

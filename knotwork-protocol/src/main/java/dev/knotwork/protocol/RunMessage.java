@@ -12,6 +12,9 @@ public sealed interface RunMessage extends Message {
      */
     record Open(long run, String name, String user) implements RunMessage {}
 
+    /** Down, in answer to Open: the epoch will not end while the run is open, so its client may store content. */
+    record Opened(long run) implements RunMessage {}
+
     /**
      * Up: accept these top-level calls, all or none. Task {@code i} has the ticket {@code (job, i)}. Answered with
      * Accepted or Refused, and then with a {@link WorkMessage.Answer} for each, perhaps more than once.

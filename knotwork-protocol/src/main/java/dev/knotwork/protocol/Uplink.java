@@ -32,6 +32,8 @@ public final class Uplink {
 
     private boolean open;
     private long nextRound;
+    private long epoch;
+    private boolean bound;
 
     public Uplink(Loop loop, Hello hello, List<Address> seeds, long randomSeed) {
         this.loop = loop;
@@ -56,6 +58,14 @@ public final class Uplink {
         open = true;
         failedAt.remove(address);
         untried.clear();
+        if (bound) {
+            send(new NodeMessage.Epoch(epoch), 0);
+        }
+    }
+
+    /** This process may come to know names of content from now on, so only a hub of the present epoch may take it. */
+    public void bindToEpoch() {
+        bound = true;
     }
 
     public void closed() {
@@ -86,6 +96,7 @@ public final class Uplink {
                 address = null;
                 from.close();
             }
+            case NodeMessage.Epoch hubs when !bound -> epoch = hubs.number();
             case NodeMessage.Pace pace -> from.pace(pace.nanos());
             default -> {}
         }

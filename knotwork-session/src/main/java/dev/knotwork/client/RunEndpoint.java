@@ -30,6 +30,8 @@ public final class RunEndpoint implements Endpoint {
     static final String CLOSED = "The connection to the cluster has been closed.";
 
     private static final String SILENT = "The cluster does not answer, so a majority of its coordinators may be down.";
+    private static final String OUTDATED = "This connection was lost for so long that its run ended, and meanwhile"
+            + " `knotwork forget` freed code and Refs that it may name. Connect again, and repeat its calls.";
     private static final long SECOND = 1_000_000_000;
 
     /** How long a request waits when the control leader says nothing at all. It covers several elections. */
@@ -52,6 +54,7 @@ public final class RunEndpoint implements Endpoint {
     private final Questions questions;
     private final CompletableFuture<@Nullable Void> connected = new CompletableFuture<>();
     private final CompletableFuture<@Nullable Void> left = new CompletableFuture<>();
+    private final CompletableFuture<@Nullable Void> opened = new CompletableFuture<>();
     private final long startedAt;
 
     /** Callers block until accepted, or come through a {@link SendWindow}, which bounds this. */
@@ -63,7 +66,7 @@ public final class RunEndpoint implements Endpoint {
 
     private int failedLinks;
 
-    /** The cluster hears of the run at its first call, so that a session which only asks questions opens none. */
+    /** The cluster hears of the run at its first call or upload, so that a session which only asks questions opens none. */
     private boolean announced;
 
     private long expectedSent;
@@ -90,7 +93,7 @@ public final class RunEndpoint implements Endpoint {
         this.notices = notices;
         uplink = new Uplink(loop, new Hello(Hello.Role.CLIENT, open.user(), Hello.HUB), seeds, open.run());
         chunks = new Chunks(loop, uplink);
-        transfers = new Transfers(loop, chunks);
+        transfers = new Transfers(loop, chunks, this::opening);
         questions = new Questions(uplink);
         jobs = new Jobs(open.run());
         startedAt = loop.now();
@@ -185,7 +188,7 @@ public final class RunEndpoint implements Endpoint {
     }
 
     @Override
-    public void opened(Link opened) {
+    public void opened(Link link) {
         uplink.opened();
         outage = outage == null ? null : SILENT;
         chunks.repeat();
@@ -212,6 +215,12 @@ public final class RunEndpoint implements Endpoint {
                 chunks.received(about);
             }
             case RunMessage about when about.run() == open.run() -> received(about);
+            case NodeMessage.Outdated _ -> {
+                end(new KnotworkException(OUTDATED));
+                questions.failAskedBy(Long.MAX_VALUE, OUTDATED);
+                transfers.close(OUTDATED);
+                leave();
+            }
             case NodeMessage.Reply reply -> questions.replied(reply);
             case NodeMessage about -> uplink.received(from, about);
             default -> {}
@@ -220,6 +229,10 @@ public final class RunEndpoint implements Endpoint {
 
     private void received(RunMessage message) {
         switch (message) {
+            case RunMessage.Opened _ -> {
+                uplink.bindToEpoch();
+                opened.complete(null);
+            }
             case RunMessage.Accepted accepted -> {
                 heardLeader();
                 jobs.accepted(accepted.job());
@@ -267,9 +280,8 @@ public final class RunEndpoint implements Endpoint {
         if (left.isDone()) {
             return Long.MAX_VALUE;
         }
-        if (!announced && !jobs.isEmpty()) {
-            announced = true;
-            announce();
+        if (!jobs.isEmpty()) {
+            announceOnce();
         }
         if (now >= nextSweep) {
             nextSweep = now + SWEEP_NANOS;
@@ -334,6 +346,21 @@ public final class RunEndpoint implements Endpoint {
         }
         jobs.repeatAll();
         questions.repeatAll(loop.now());
+    }
+
+    /** Completes once the control leader knows of the run. Any thread. */
+    private CompletableFuture<?> opening() {
+        if (!opened.isDone()) {
+            loop.execute(this::announceOnce);
+        }
+        return opened;
+    }
+
+    private void announceOnce() {
+        if (!announced && !left.isDone()) {
+            announced = true;
+            announce();
+        }
     }
 
     private void announce() {

@@ -21,12 +21,15 @@ final class Transfers implements ChunkStore {
 
     private final Loop loop;
     private final ChunkStore chunks;
+    private final Supplier<CompletableFuture<?>> opening;
 
     private final Set<Transfer> open = ConcurrentHashMap.newKeySet();
 
     private @Nullable String closed;
 
-    Transfers(Loop loop, ChunkStore chunks) {
+    /** @param opening opens the run, before which {@code forget} could free what the cluster says it has */
+    Transfers(Loop loop, ChunkStore chunks, Supplier<CompletableFuture<?>> opening) {
+        this.opening = opening;
         this.loop = loop;
         this.chunks = chunks;
     }
@@ -38,12 +41,14 @@ final class Transfers implements ChunkStore {
 
     @Override
     public CompletableFuture<Boolean> has(Key key) {
-        return start(loop.now(), () -> chunks.has(key));
+        return start(loop.now(), () -> opening.get().thenCompose(_ -> chunks.has(key)));
     }
 
     @Override
     public CompletableFuture<?> write(Key key, byte[] chunk) {
-        return start(loop.now(), () -> chunks.write(key, chunk).thenApply(_ -> true));
+        return start(
+                loop.now(),
+                () -> opening.get().thenCompose(_ -> chunks.write(key, chunk)).thenApply(_ -> true));
     }
 
     private synchronized <T> CompletableFuture<T> start(long since, Supplier<CompletableFuture<T>> begin) {
@@ -66,7 +71,7 @@ final class Transfers implements ChunkStore {
     }
 
     synchronized void close(String why) {
-        closed = why;
+        closed = closed == null ? why : closed;
         failBegunBy(NEVER, why);
     }
 }

@@ -1,5 +1,6 @@
 package dev.knotwork.store;
 
+import dev.knotwork.values.Content;
 import dev.knotwork.values.Key;
 import java.nio.ByteBuffer;
 
@@ -9,6 +10,7 @@ public final class Batch {
 
     private ByteBuffer body = ByteBuffer.allocate(4096);
     private int size;
+    private boolean names;
 
     /** Adds a result. If a key comes twice, the first value counts. */
     public void add(Key key, byte[] value) {
@@ -22,6 +24,7 @@ public final class Batch {
         }
         Records.write(body, key, value);
         size++;
+        names = names || !Content.namedBy(value).isEmpty();
     }
 
     /** How many results it holds. */
@@ -45,9 +48,11 @@ public final class Batch {
 
     /** The frame shares the batch's memory until the next {@link #add}. */
     Frame finishFrame(long time) {
-        Frame frame = Frame.of(Frame.Kind.RESULTS, size, time, body.slice(0, body.position()));
+        Frame.Kind kind = names ? Frame.Kind.NAMING_RESULTS : Frame.Kind.RESULTS;
+        Frame frame = Frame.of(kind, size, time, body.slice(0, body.position()));
         body.clear();
         size = 0;
+        names = false;
         return frame;
     }
 }

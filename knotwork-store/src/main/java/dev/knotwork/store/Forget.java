@@ -1,121 +1,174 @@
 package dev.knotwork.store;
 
+import dev.knotwork.store.ShardOrder.Step;
 import dev.knotwork.values.Key;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 
 /**
- * Drops old results through the log, so alike on every replica. It goes in steps from the oldest on, since what is kept
- * is copied, and takes twice its room until the step ends.
+ * Carries out the {@link ShardOrder}s of a {@link Forgetting} at one shard's leader. All changes go through the log, so they
+ * are alike on every replica. Each order begins by appending, which shows that this replica is not behind.
  */
 public final class Forget {
+    /** The message of a failure that trying again will not cure. */
+    public static final String OVERTAKEN = "Another forget has taken over";
+
     /** Keeping a result copies it, and applying one entry should copy no more than about 64 MB. */
     private static final int KEYS_PER_ENTRY = 256;
 
-    private Forget() {}
+    /** A page ends at one name for this many bytes of a step, which makes it some megabytes at most. */
+    private static final int STEP_BYTES_PER_NAME = 16 * 1024;
 
-    /** Appends an entry to the replicated log, and returns once it is applied to the store in hand. */
-    public interface Appender {
+    /** The shard's leader. */
+    public interface Leader {
+        /** Appends an entry to the replicated log, and returns once it is applied to the store in hand. */
         void append(byte[] entry) throws IOException;
+
+        /** Returns once nothing that a hub of an earlier epoch than the store's has sent can still be appended. */
+        void shutOutOldHubs();
     }
 
-    /**
-     * What one step did. The sizes are those of keys and values.
-     *
-     * @param last nothing older than the time is left
-     */
-    public record Step(long dropped, long droppedBytes, long kept, long keptBytes, boolean last) {}
+    private final ResultStore store;
+    private final Leader leader;
+    private final InstantSource calendar;
+    private final long stepBytes;
 
-    /**
-     * Drops the oldest of the results saved before a time, but for those that pass a test. Nothing that passes it is
-     * ever lost, wherever a step stops and whatever runs beside it.
-     *
-     * @param beforeMillis not in the future, since all later results are dated no earlier
-     * @param stepBytes about how much to look at
-     */
-    public static Step step(
-            ResultStore store, Appender log, long beforeMillis, long stepBytes, BiPredicate<Key, byte[]> keep)
-            throws IOException {
-        // Keeping nothing raises the store's clock, so that no old result can arrive after the scan.
-        log.append(keepEntry(List.of(), beforeMillis));
-        Survey survey = new Survey(beforeMillis, stepBytes, keep);
-        store.scan(survey);
-        for (byte[] entry : entries(survey.cut, survey.kept)) {
-            log.append(entry);
+    /** @param stepBytes about how much of the log one order reads */
+    public Forget(ResultStore store, Leader leader, InstantSource calendar, long stepBytes) {
+        this.store = store;
+        this.leader = leader;
+        this.calendar = calendar;
+        this.stepBytes = stepBytes;
+    }
+
+    public <A> A carryOut(ShardOrder<A> order) throws IOException {
+        Object answer = switch (order) {
+            case ShardOrder.Look _ -> look();
+            case ShardOrder.Retire retire -> retire(retire);
+            case ShardOrder.Fence fence -> fence(fence.ticket());
+            case ShardOrder.Trace trace -> trace(trace);
+            case ShardOrder.Keep keep -> keep(keep);
+            case ShardOrder.Cut cut -> cut(cut);
+        };
+        return order.answerType().cast(answer);
+    }
+
+    private ShardOrder.State look() throws IOException {
+        leader.append(Directive.keep(0, List.of()).toEntry());
+        return state();
+    }
+
+    private ShardOrder.State retire(ShardOrder.Retire order) throws IOException {
+        append(Directive.retire(order.ticket(), order.before()));
+        return state();
+    }
+
+    private ShardOrder.State fence(long ticket) throws IOException {
+        append(Directive.fence(ticket));
+        leader.shutOutOldHubs();
+        // This one comes after the last commit of an old hub, and so brings that into the trace.
+        append(Directive.fence(ticket));
+        return state();
+    }
+
+    private ShardOrder.Page trace(ShardOrder.Trace order) throws IOException {
+        confirm(order.ticket());
+        ShardOrder.Page page =
+                store.trace(order.from(), new Tracer(stepBytes, Math.toIntExact(1 + stepBytes / STEP_BYTES_PER_NAME)));
+        // Another forgetting may have cut what this one had yet to read.
+        requireHeld(order.ticket());
+        return page;
+    }
+
+    private ShardOrder.State keep(ShardOrder.Keep order) throws IOException {
+        confirm(order.ticket());
+        List<Key> retired = new ArrayList<>();
+        for (Key key : order.keys()) {
+            if (store.get(key) == null) {
+                retired.add(key);
+            }
         }
-        return new Step(
-                survey.dropped, survey.droppedBytes, survey.kept.size(), survey.keptBytes, survey.cut == beforeMillis);
+        copy(order.ticket(), retired);
+        return state();
+    }
+
+    /** It goes in steps from the oldest on, since what it keeps takes twice its room until the step ends. */
+    private Step cut(ShardOrder.Cut order) throws IOException {
+        confirm(order.ticket());
+        long before = store.marks().retiredBefore();
+        Survey survey = new Survey(before, order.sweptBefore());
+        store.scan(survey);
+        copy(order.ticket(), survey.kept);
+        append(Directive.cut(order.ticket(), survey.cut, order.sweptBefore()));
+        return new Step(survey.results, survey.resultBytes, survey.freedBytes, survey.keptBytes, survey.cut == before);
+    }
+
+    private void copy(long ticket, List<Key> keys) throws IOException {
+        for (List<Key> some :
+                keys.stream().gather(Gatherers.windowFixed(KEYS_PER_ENTRY)).toList()) {
+            append(Directive.keep(ticket, some));
+        }
+    }
+
+    private void confirm(long ticket) throws IOException {
+        append(Directive.keep(ticket, List.of()));
+    }
+
+    private void append(Directive directive) throws IOException {
+        leader.append(directive.toEntry());
+        requireHeld(directive.ticket());
+    }
+
+    private void requireHeld(long ticket) throws IOException {
+        if (store.marks().ticket() != ticket) {
+            throw new IOException(OVERTAKEN);
+        }
+    }
+
+    private ShardOrder.State state() {
+        return new ShardOrder.State(store.marks(), calendar.millis(), store.retiredBytes());
     }
 
     /** Finds where a step ends, and what it must keep. */
-    private static final class Survey implements ResultStore.Visitor {
-        final Set<Key> kept = new LinkedHashSet<>();
+    private final class Survey implements ResultStore.Visitor {
+        final List<Key> kept = new ArrayList<>();
         long cut;
-        long dropped;
-        long droppedBytes;
+        long results;
+        long resultBytes;
+        long freedBytes;
         long keptBytes;
-        private final long stepBytes;
-        private final BiPredicate<Key, byte[]> keep;
+        private final long sweptBefore;
         private long latest;
 
-        Survey(long beforeMillis, long stepBytes, BiPredicate<Key, byte[]> keep) {
-            this.cut = beforeMillis;
-            this.stepBytes = stepBytes;
-            this.keep = keep;
+        Survey(long before, long sweptBefore) {
+            this.cut = before;
+            this.sweptBefore = sweptBefore;
         }
 
         @Override
-        public boolean visit(Key key, byte[] value, long savedMillis) {
+        public boolean visit(Key key, byte[] value, long savedMillis) throws IOException {
             // A cut is by time, so it cannot fall between two results of the same millisecond.
-            if (savedMillis >= cut || (savedMillis > latest && droppedBytes + keptBytes >= stepBytes)) {
+            if (savedMillis >= cut || (savedMillis > latest && resultBytes + freedBytes + keptBytes >= stepBytes)) {
                 cut = Math.min(cut, savedMillis);
                 return false;
             }
             latest = savedMillis;
-            if (keep.test(key, value)) {
+            int bytes = Key.BYTES + value.length;
+            if (!key.equals(Key.ofContent(value))) {
+                results++;
+                resultBytes += bytes;
+            } else if (savedMillis >= sweptBefore) {
                 kept.add(key);
-                keptBytes += Key.BYTES + value.length;
+                keptBytes += bytes;
+            } else if (store.get(key) != null) {
+                keptBytes += bytes;
             } else {
-                dropped++;
-                droppedBytes += Key.BYTES + value.length;
+                freedBytes += bytes;
             }
             return true;
         }
-    }
-
-    /**
-     * The entries that drop every result saved before a time, except for some keys. Only the last entry drops
-     * anything, so <b>append it only when all the others are known to be applied</b>. Stopping early does no harm.
-     *
-     * @param keep keys that stay, and from then on count as newly saved. Those that are absent or young are ignored.
-     */
-    static List<byte[]> entries(long beforeMillis, Set<Key> keep) {
-        List<byte[]> entries = new ArrayList<>();
-        keep.stream()
-                .gather(Gatherers.windowFixed(KEYS_PER_ENTRY))
-                .forEachOrdered(keys -> entries.add(keepEntry(keys, beforeMillis)));
-        entries.add(Frame.of(Frame.Kind.FORGET, 0, beforeMillis, ByteBuffer.allocate(0))
-                .toEntry());
-        return entries;
-    }
-
-    private static byte[] keepEntry(List<Key> keys, long beforeMillis) {
-        ByteBuffer body = ByteBuffer.allocate(keys.size() * Key.BYTES);
-        keys.forEach(key -> body.putLong(key.high()).putLong(key.low()));
-        return Frame.of(Frame.Kind.KEEP, keys.size(), beforeMillis, body.flip()).toEntry();
-    }
-
-    static List<Key> keys(Frame keep) {
-        ByteBuffer body = keep.body().duplicate();
-        return Stream.generate(() -> new Key(body.getLong(), body.getLong()))
-                .limit(keep.count())
-                .toList();
     }
 }

@@ -21,12 +21,18 @@ record Frame(Kind kind, int count, long time, ByteBuffer body, int bodyChecksum)
 
     /** The order is part of the format. */
     enum Kind {
-        /** The body is {@link Records}. Only this kind reaches the log. */
+        /** The body is {@link Records}. Only this kind and the next reach the log. */
         RESULTS,
-        /** The body is keys, whose results must outlive a FORGET of the same time, as must all later ones. */
+        /** The same, where some record may name content. */
+        NAMING_RESULTS,
+        /** Gives the shard to a higher ticket, and retires all from before the time. The rest need that ticket. */
+        RETIRE,
+        /** Makes the ticket the shard's epoch. */
+        FENCE,
+        /** Copies those of the keys that are retired to the log's end. */
         KEEP,
-        /** Drops the results from before the time. There is no body. */
-        FORGET
+        /** Drops what is retired and from before the time, and raises {@link Marks#sweptBefore}. */
+        CUT
     }
 
     static Frame of(Kind kind, int count, long time, ByteBuffer body) {

@@ -29,10 +29,6 @@ final class Log implements Closeable {
     private volatile long end;
     private long clock;
 
-    // The last answer of firstSince, which every entry of one forgetting asks for.
-    private long sinceTime = Long.MIN_VALUE;
-    private long sincePosition;
-
     Log(Folder folder, Guard guard, Limits limits, Manifest manifest) {
         this.folder = folder;
         this.guard = guard;
@@ -143,15 +139,10 @@ final class Log implements Closeable {
 
     /** The position of the first batch of this time or later, or else the end. For the writer. */
     long firstSince(long time) throws IOException {
-        if (time == sinceTime) {
-            return Math.max(sincePosition, floor);
-        }
         try (LogReader reader = readerNear(time)) {
             for (Frame frame = reader.next(); frame != null; frame = reader.next()) {
                 if (frame.time() >= time) {
-                    sinceTime = time;
-                    sincePosition = reader.position() - frame.size();
-                    return sincePosition;
+                    return reader.position() - frame.size();
                 }
             }
         }

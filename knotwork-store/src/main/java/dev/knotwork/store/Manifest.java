@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  * @param clock the time of the last batch
  * @param indexedTo the runs cover the log up to this position. Opening indexes the rest again.
  * @param nextRunId no name that a checkpoint had is used again, since a peer may hold part of that file
+ * @param retiredTo the log is retired up to this position
  * @param segments oldest first
  * @param runs oldest first within each partition
  */
@@ -23,23 +24,28 @@ record Manifest(
         long clock,
         long indexedTo,
         long nextRunId,
+        long retiredTo,
+        Marks marks,
         List<Segment.Info> segments,
         List<IndexRun.Info> runs) {
-    static final Manifest EMPTY = new Manifest(-1, 0, 0, 0, 0, List.of(), List.of());
+    static final Manifest EMPTY = new Manifest(-1, 0, 0, 0, 0, 0, Marks.NONE, List.of(), List.of());
 
     byte[] encode() {
-        int longs = 5 + 4 * (segments.size() + runs.size());
+        int longs = 10 + 5 * segments.size() + 4 * runs.size();
         ByteBuffer out = ByteBuffer.allocate(1 + longs * Long.BYTES + 3 * Integer.BYTES);
         out.put(Format.VERSION)
                 .putLong(index)
                 .putLong(end)
                 .putLong(clock)
                 .putLong(indexedTo)
-                .putLong(nextRunId);
+                .putLong(nextRunId)
+                .putLong(retiredTo);
+        out.putLong(marks.ticket()).putLong(marks.retiredBefore());
+        out.putLong(marks.epoch()).putLong(marks.sweptBefore());
         out.putInt(segments.size());
         for (Segment.Info segment : segments) {
             out.putLong(segment.start()).putLong(segment.length());
-            out.putLong(segment.count()).putLong(segment.newest());
+            out.putLong(segment.count()).putLong(segment.newest()).putLong(segment.names() ? 1 : 0);
         }
         out.putInt(runs.size());
         for (IndexRun.Info run : runs) {
@@ -61,7 +67,10 @@ record Manifest(
                 in.getLong(),
                 in.getLong(),
                 in.getLong(),
-                Stream.generate(() -> new Segment.Info(in.getLong(), in.getLong(), in.getLong(), in.getLong()))
+                in.getLong(),
+                new Marks(in.getLong(), in.getLong(), in.getLong(), in.getLong()),
+                Stream.generate(() -> new Segment.Info(
+                                in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getLong() != 0))
                         .limit(in.getInt())
                         .toList(),
                 Stream.generate(() -> new IndexRun.Info(in.getLong(), (int) in.getLong(), in.getLong(), in.getLong()))

@@ -28,16 +28,15 @@ public final class ResultStore implements Closeable {
          * @param savedMillis the time by which {@link Forget} judges the result
          * @return whether to go on
          */
-        boolean visit(Key key, byte[] value, long savedMillis);
+        boolean visit(Key key, byte[] value, long savedMillis) throws IOException;
     }
-
-    private static final int KEPT_BATCH_BYTES = 1024 * 1024;
 
     private final Guard guard = new Guard();
     private final Folder folder;
     private final Log log;
     private final Index index;
     private final Sieve sieve;
+    private final Retirement retirement;
     private final Merger merger;
     private final Background merging;
     private final Background syncing;
@@ -51,7 +50,8 @@ public final class ResultStore implements Closeable {
         this.folder = folder;
         log = new Log(folder, guard, limits, manifest);
         index = new Index(guard, limits, log, manifest.indexedTo());
-        sieve = new Sieve(index, log);
+        sieve = new Sieve(index);
+        retirement = new Retirement(log, index, this::append, manifest);
         merger = new Merger(folder, guard, log, index, manifest);
         merging = new Background("store-merge", this::merge, this::fail);
         syncing = new Background("store-sync", log::sync, this::fail);
@@ -103,15 +103,36 @@ public final class ResultStore implements Closeable {
         return openedAt;
     }
 
-    /** The key's value, or null if it has none. */
+    /** The key's value, or null if it has none or that is retired. */
     public byte @Nullable [] get(Key key) throws IOException {
         guard.beginRead();
         try {
             index.prefetch(new long[] {Hashes.of(key)}, 0, 1);
-            return index.find(key, log.floor());
+            return index.find(key, retirement.end());
         } finally {
             guard.endRead();
         }
+    }
+
+    /** The chunk of content with this key, retired or not, or null if there is none. */
+    public byte @Nullable [] content(Key key) throws IOException {
+        guard.beginRead();
+        try {
+            byte[] value = index.find(key, log.floor());
+            return value != null && key.equals(Key.ofContent(value)) ? value : null;
+        } finally {
+            guard.endRead();
+        }
+    }
+
+    public Marks marks() {
+        return retirement.marks();
+    }
+
+    /** How much of the log is retired, and not yet cut. */
+    public long retiredBytes() {
+        long floor = log.floor();
+        return retirement.end() - floor;
     }
 
     /** Makes a {@link #get} of each of a few dozen keys cheaper, by letting their cache misses overlap. */
@@ -138,42 +159,25 @@ public final class ResultStore implements Closeable {
             Frame frame = Frame.read(entry.slice(), Frame.IN_ENTRY);
             applied = entryIndex;
             return switch (frame.kind()) {
-                case RESULTS -> save(frame);
-                case KEEP -> keep(Forget.keys(frame), frame.time());
-                case FORGET -> forget(frame.time());
+                case RESULTS, NAMING_RESULTS -> save(frame);
+                case RETIRE, FENCE, KEEP, CUT -> forget(Directive.of(frame));
             };
         });
     }
 
     private List<Key> save(Frame batch) throws IOException {
-        Sieve.Sifted sifted = sieve.sift(batch);
+        Sieve.Sifted sifted = sieve.sift(batch, retirement.end());
         append(sifted.winners());
         return sifted.lost();
     }
 
-    /** Copies results to the log's end, out of reach of the coming cut. */
-    private List<Key> keep(List<Key> keys, long before) throws IOException {
-        log.raiseClock(before);
-        long cut = log.firstSince(before);
-        Batch copies = new Batch();
-        for (Key key : keys) {
-            byte[] value = index.find(key, log.floor());
-            if (value != null && index.find(key, cut) == null) {
-                copies.add(key, value);
-            }
-            if (copies.bytes() >= KEPT_BATCH_BYTES) {
-                append(copies.finishFrame(before));
-            }
+    private List<Key> forget(Directive directive) throws IOException {
+        retirement.apply(directive);
+        if (directive.kind() == Frame.Kind.CUT) {
+            forgotten = true;
+            merging.request();
+            syncing.request();
         }
-        append(copies.finishFrame(before));
-        return List.of();
-    }
-
-    private List<Key> forget(long before) throws IOException {
-        log.forgetBefore(before);
-        forgotten = true;
-        merging.request();
-        syncing.request();
         return List.of();
     }
 
@@ -213,14 +217,22 @@ public final class ResultStore implements Closeable {
             log.sync();
             List<IndexRun.Info> runs = index.runs().stream().map(IndexRun::info).toList();
             List<Part> parts = folder.commit(new Manifest(
-                    entryIndex, log.end(), log.clock(), index.indexedTo(), merger.nextRunId(), log.infos(), runs));
+                    entryIndex,
+                    log.end(),
+                    log.clock(),
+                    index.indexedTo(),
+                    merger.nextRunId(),
+                    retirement.end(),
+                    marks(),
+                    log.infos(),
+                    runs));
             forgotten = false;
             merging.request();
             return parts;
         });
     }
 
-    /** Visits the results, oldest first, up to the last that was applied before this call. */
+    /** Visits the results, retired or not, oldest first, up to the last that was applied before this call. */
     void scan(Visitor visitor) throws IOException {
         try (LogReader reader = log.reader(log.floor())) {
             for (Frame batch = reader.next(); batch != null; batch = reader.next()) {
@@ -232,6 +244,12 @@ public final class ResultStore implements Closeable {
                 }
             }
         }
+    }
+
+    /** Lists names in what is not retired. */
+    ShardOrder.Page trace(ShardOrder.Place from, Tracer tracer) throws IOException {
+        long start = retirement.end();
+        return tracer.page(log, from.batch() < start ? new ShardOrder.Place(start, 0) : from, retirement.traceTo());
     }
 
     /** Whether files of forgotten results wait for a checkpoint to free them. */
@@ -247,7 +265,7 @@ public final class ResultStore implements Closeable {
         folder.readManifest();
     }
 
-    /** How many results it holds. While a {@link Forget} is under way, those that it keeps count twice. */
+    /** How many results it holds. Those that are retired count until they are cut. */
     public long count() {
         return log.infos().stream().mapToLong(Segment.Info::count).sum();
     }

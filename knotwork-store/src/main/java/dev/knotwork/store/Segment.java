@@ -17,8 +17,9 @@ final class Segment implements Closeable {
      * @param start the log position of its first byte
      * @param count how many records it holds
      * @param newest the time of its last batch
+     * @param names whether any of its records may name content
      */
-    record Info(long start, long length, long count, long newest) {
+    record Info(long start, long length, long count, long newest, boolean names) {
         long end() {
             return start + length;
         }
@@ -40,7 +41,7 @@ final class Segment implements Closeable {
 
     static Segment create(Folder folder, long start) throws IOException {
         Path file = folder.segment(start);
-        return new Segment(file, FileChannel.open(file, CREATE_NEW, READ, WRITE), new Info(start, 0, 0, 0));
+        return new Segment(file, FileChannel.open(file, CREATE_NEW, READ, WRITE), new Info(start, 0, 0, 0, false));
     }
 
     /** Opens it as a checkpoint left it, dropping what was written later. */
@@ -61,7 +62,8 @@ final class Segment implements Closeable {
     void append(Frame frame) throws IOException {
         Info old = info;
         Disk.write(channel, frame.header(old.end()), frame.body().duplicate());
-        info = new Info(old.start, old.length + frame.size(), old.count + frame.count(), frame.time());
+        boolean names = old.names || frame.kind() == Frame.Kind.NAMING_RESULTS;
+        info = new Info(old.start, old.length + frame.size(), old.count + frame.count(), frame.time(), names);
     }
 
     /** Reads up to {@code length} bytes, stopping at the segment's end. */

@@ -14,19 +14,18 @@ final class Sieve {
     record Sifted(Frame winners, List<Key> lost) {}
 
     private final Index index;
-    private final Log log;
 
     // Scratch for one batch: where each record starts, its hash, and a hash set of record numbers plus one.
     private int[] offsets = new int[0];
     private long[] hashes = new long[0];
     private int[] seen = new int[0];
 
-    Sieve(Index index, Log log) {
+    Sieve(Index index) {
         this.index = index;
-        this.log = log;
     }
 
-    Sifted sift(Frame batch) throws IOException {
+    /** @param since records before this log position do not count */
+    Sifted sift(Frame batch, long since) throws IOException {
         ByteBuffer body = batch.body();
         int count = batch.count();
         int mask = 8 * Integer.highestOneBit(count + 1) - 1;
@@ -47,7 +46,7 @@ final class Sieve {
             int to = Math.min(count, from + Index.PREFETCH_WINDOW);
             index.prefetch(hashes, from, to);
             for (int i = from; i < to; i++) {
-                if (cameEarlier(body, i, mask) || index.find(Records.key(body, offsets[i]), log.floor()) != null) {
+                if (cameEarlier(body, i, mask) || index.find(Records.key(body, offsets[i]), since) != null) {
                     losers.set(i);
                     lost.add(Records.key(body, offsets[i]));
                 }

@@ -1,124 +1,164 @@
 package dev.knotwork.store;
 
-import static dev.knotwork.store.Samples.TINY;
-import static dev.knotwork.store.Samples.entry;
-import static dev.knotwork.store.Samples.fill;
 import static dev.knotwork.store.Samples.key;
 import static dev.knotwork.store.Samples.value;
+import static dev.knotwork.store.Trees.assertWhole;
+import static dev.knotwork.store.Trees.tree;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.knotwork.Ref;
+import dev.knotwork.store.Trees.Tree;
 import dev.knotwork.values.Key;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** Results are dated by their numbers, in hundreds. The long ones stand for content. */
 class ForgetTest {
-    private static final int SAVED = 4_000;
-    private static final int BEFORE = 3_000;
-    private static final int WHOLE = Integer.MAX_VALUE;
+    private static final Key OLD = key(-1);
+    private static final Key YOUNG = key(-2);
 
-    private ResultStore store;
-    private long index = SAVED;
-    private int appends;
+    private Shards shards;
+    private byte[] old;
+
+    /** Three levels of Refs, in 7 chunks. */
+    private static Ref<Tree> nested() {
+        return tree(0, List.of(tree(1, List.of(tree(4, List.of())))));
+    }
 
     @BeforeEach
-    void open(@TempDir Path dir) throws IOException {
-        store = ResultStore.open(dir, TINY);
-        fill(store, 0, SAVED);
+    void saveAnOldResult() throws IOException {
+        shards = new Shards();
+        old = shards.save(OLD, new Trees(shards).encode(nested()));
+        shards.now += 1_000;
     }
 
     @AfterEach
     void close() throws IOException {
-        store.close();
+        shards.close();
     }
 
     @Test
-    void smallStepsAddUpToTheWholeAndEachAsksForACheckpoint() throws IOException {
-        int steps = 0;
-        long dropped = 0;
-        for (boolean last = false; !last; steps++) {
-            Forget.Step step = step(this::apply, BEFORE, 20_000);
-            assertThat(store.wantsCheckpoint()).isTrue();
-            store.checkpoint(index);
-            assertThat(store.wantsCheckpoint()).isFalse();
-            dropped += step.dropped();
-            last = step.last();
-        }
+    void contentThatOnlyOldResultsNameIsFreedWithThem() throws IOException {
+        IntStream.range(0, 600).forEach(number -> shards.save(key(number), value(number)));
 
-        assertThat(steps).isGreaterThan(5);
-        assertThat(dropped).isEqualTo(BEFORE * 5 / 6);
-        assertOnlyShortOnesAreGone(BEFORE);
-    }
+        ShardOrder.Step total = shards.forget(0).total();
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2, 3})
-    void aStepThatFailsAtAnyEntryDropsNothingAndCanBeRepeated(int failing) throws IOException {
-        Forget.Appender deposed = entry -> {
-            if (appends++ == failing) {
-                throw new IOException("deposed");
-            }
-            apply(entry);
-        };
-
-        assertThatThrownBy(() -> step(deposed, BEFORE, WHOLE)).hasMessage("deposed");
-        assertOnlyShortOnesAreGone(0);
-        step(this::apply, BEFORE, WHOLE);
-        assertOnlyShortOnesAreGone(BEFORE);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2, 3})
-    void anotherForgettingAtAnyEntryLosesNothingThatIsKept(int overtaken) throws IOException {
-        Forget.Appender slow = entry -> {
-            if (appends++ == overtaken) {
-                step(this::apply, SAVED, WHOLE);
-            }
-            apply(entry);
-        };
-
-        step(slow, BEFORE, WHOLE);
-
-        assertOnlyShortOnesAreGone(SAVED);
+        assertThat(total.results()).isEqualTo(601);
+        assertThat(total.freedContentBytes()).isGreaterThan(600_000);
+        assertThat(shards.records()).isZero();
+        assertThat(shards.store(0).wantsCheckpoint()).isTrue();
     }
 
     @Test
-    void whatALeaderWithASlowClockSavesAfterTheScanIsNotDropped() throws IOException {
-        Forget.Appender raced = entry -> {
-            if (appends++ == 1) {
-                store.apply(++index, entry(SAVED, SAVED + 6, 0));
-            }
-            apply(entry);
+    void aYoungResultKeepsOldContentToAnyDepthAndNoOther() throws IOException {
+        shards.save(YOUNG, new Trees(shards).encode(nested().get().branches().getFirst()));
+
+        shards.forget(500);
+
+        assertThat(shards.get(OLD)).isNull();
+        assertWhole(shards, shards.get(YOUNG));
+        assertThat(shards.records()).isEqualTo(1 + 4);
+    }
+
+    @Test
+    void youngContentThatNoResultNamesStillVouchesForItsOldParts() throws IOException {
+        byte[] uploaded = new Trees(shards).encode(tree(2, List.of(nested())));
+
+        shards.forget(500);
+
+        assertWhole(shards, uploaded);
+    }
+
+    @Test
+    void whileARunIsOpenResultsGoAndAllContentStays() throws IOException {
+        shards.quiet = () -> false;
+
+        assertThat(shards.forget(0).swept()).isFalse();
+
+        assertThat(shards.get(OLD)).isNull();
+        assertWhole(shards, old);
+    }
+
+    @Test
+    void withNothingOldNoEpochBegins() throws IOException {
+        shards.quiet = () -> {
+            throw new AssertionError("It would restart every worker for nothing");
         };
 
-        step(raced, 2 * SAVED, WHOLE);
-
-        assertOnlyShortOnesAreGone(SAVED);
-        assertThat(store.get(key(SAVED))).isEqualTo(value(SAVED));
+        assertThat(shards.forget(5_000).total().results()).isZero();
     }
 
-    private Forget.Step step(Forget.Appender log, long before, long bytes) throws IOException {
-        return Forget.step(store, log, before, bytes, ForgetTest::isLong);
+    @Test
+    void aNewRunThatWritesContentAboutToBeFreedMakesItsOwnCopy() throws IOException {
+        AtomicReference<byte[]> uploaded = new AtomicReference<>();
+        shards.onShutOut = _ -> uploaded.compareAndSet(null, new Trees(shards).encode(nested()));
+
+        shards.forget(0);
+
+        assertWhole(shards, uploaded.get());
     }
 
-    private static boolean isLong(Key key, byte[] value) {
-        return value.length > 100;
+    @Test
+    void theLastCommitOfAnOldHubKeepsWhatItNames() throws IOException {
+        shards.onShutOut = shard -> {
+            if (shard == YOUNG.shard(Shards.COUNT)) {
+                shards.save(YOUNG, old);
+            }
+        };
+
+        shards.forget(0);
+
+        assertWhole(shards, shards.get(YOUNG));
     }
 
-    private void apply(byte[] entry) throws IOException {
-        store.apply(++index, ByteBuffer.wrap(entry));
+    @Test
+    void aRetiredResultCanBeSavedAgainEvenUnderASlowClock() throws IOException {
+        shards.quiet = () -> {
+            shards.now = 0;
+            assertThat(shards.save(OLD, value(1))).isEqualTo(value(1));
+            return true;
+        };
+
+        shards.forget(0);
+
+        assertThat(shards.get(OLD)).isEqualTo(value(1));
     }
 
-    private void assertOnlyShortOnesAreGone(int before) throws IOException {
-        for (int i = 0; i < SAVED; i++) {
-            assertThat(store.get(key(i))).isEqualTo(i >= before || isLong(key(i), value(i)) ? value(i) : null);
-        }
+    @Test
+    void aSweepThatStopsBetweenShardsLeavesNoManifestToVouchForWhatIsGone() throws IOException {
+        List<Ref<Tree>> trees =
+                IntStream.range(2, 12).mapToObj(i -> tree(4 * i, List.of())).toList();
+        trees.forEach(new Trees(shards)::encode);
+        shards.beforeEntry = _ -> {
+            if (shards.store(0).count() == 0) {
+                throw new IOException("interrupted");
+            }
+        };
+        assertThatThrownBy(() -> shards.forget(0)).hasMessage("interrupted");
+
+        shards.beforeEntry = _ -> {};
+        shards.quiet = () -> false;
+        shards.forget(0);
+
+        trees.forEach(tree -> assertWhole(shards, new Trees(shards).encode(Ref.of(tree.get()))));
+    }
+
+    @Test
+    void aForgettingThatIsOvertakenStopsBeforeItFreesWhatARunHasRead() throws IOException {
+        shards.save(YOUNG, old);
+        shards.onShutOut = _ -> {
+            // A new run reads the young result, and a second forgetting drops that before the first has traced it.
+            shards.quiet = () -> false;
+            shards.forget(0);
+        };
+
+        assertThatThrownBy(() -> shards.forget(500)).hasMessage(Forget.OVERTAKEN);
+
+        assertWhole(shards, old);
     }
 }

@@ -32,12 +32,14 @@ class ReplicaModelTest {
     private final Map<Key, Saved> model = new HashMap<>();
     private final List<Entry> entries = new ArrayList<>();
     private long clock;
+    private long retired;
 
     @Property(tries = 8, seed = "1", shrinking = ShrinkingMode.OFF)
     void answersAsAPlainMap(@ForAll long seed) throws IOException {
         model.clear();
         entries.clear();
         clock = 0;
+        retired = 0;
         SplittableRandom random = new SplittableRandom(seed);
         Path root = Files.createTempDirectory("store");
         Path dir = root.resolve("first");
@@ -109,18 +111,20 @@ class ReplicaModelTest {
     }
 
     private void forget(SplittableRandom random) {
-        long before = clock + random.nextInt(-400, 50);
+        long before = Math.max(retired, clock + random.nextInt(-400, 50));
+        retired = before;
+        clock = Math.max(clock, before);
         Set<Key> keep = new LinkedHashSet<>();
         random.ints(random.nextInt(600), 0, KEYS).forEach(number -> keep.add(key(number)));
         for (Key key : keep) {
-            clock = Math.max(clock, before);
             Saved saved = model.get(key);
             if (saved != null && saved.time < before) {
                 model.put(key, new Saved(saved.value, clock));
             }
         }
         model.values().removeIf(saved -> saved.time < before);
-        Forget.entries(before, keep).forEach(bytes -> entries.add(new Entry(bytes, List.of())));
+        Samples.forgetting(entries.size() + 1L, before, keep)
+                .forEach(bytes -> entries.add(new Entry(bytes, List.of())));
     }
 
     private void compare(ResultStore store) throws IOException {

@@ -88,7 +88,7 @@ class ResultStoreTest {
             store.checkpoint(index.get());
             assertThat(store.diskBytes()).isGreaterThan(1_500_000);
 
-            for (byte[] entry : Forget.entries(19_900, Set.of(key(7)))) {
+            for (byte[] entry : Samples.forgetting(1, 19_900, Set.of(key(7)))) {
                 store.apply(index.incrementAndGet(), ByteBuffer.wrap(entry));
             }
 
@@ -111,6 +111,10 @@ class ResultStoreTest {
         try (ResultStore store = ResultStore.open(dir, new Limits(1, 8_000, 1 << 20, 200_000));
                 ExecutorService threads = Executors.newCachedThreadPool()) {
             fill(store, 0, 100);
+            Key chunk = Key.ofContent(value(0));
+            Batch content = new Batch();
+            content.add(chunk, value(0));
+            store.apply(1, ByteBuffer.wrap(content.finish(0)));
             Future<?> getter = threads.submit(() -> {
                 for (SplittableRandom random = new SplittableRandom(1); !done.get(); ) {
                     long number = random.nextLong(saved.get());
@@ -118,7 +122,7 @@ class ResultStoreTest {
                     if (found != null || number >= forgotten.get()) {
                         assertThat(found).isEqualTo(value(number));
                     }
-                    assertThat(store.get(key(0))).as("a kept result").isEqualTo(value(0));
+                    assertThat(store.content(chunk)).as("kept content").isEqualTo(value(0));
                 }
                 return null;
             });
@@ -135,7 +139,7 @@ class ResultStoreTest {
                     if (first % 20_000 == 0) {
                         forgotten.set(first / 2);
                         long index = first;
-                        for (byte[] entry : Forget.entries(first / 2, Set.of(key(0)))) {
+                        for (byte[] entry : Samples.forgetting(first, first / 2, Set.of(chunk))) {
                             store.apply(++index, ByteBuffer.wrap(entry));
                         }
                         store.checkpoint(index);

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
@@ -42,6 +43,16 @@ final class Samples {
         for (long first = from; first < to; first += 100) {
             store.apply(first, entry(first, first + 100, first));
         }
+    }
+
+    /** The entries that drop all from before a time but some keys. Each call needs a higher ticket. */
+    static List<byte[]> forgetting(long ticket, long before, Set<Key> keep) {
+        return Stream.of(
+                        Directive.retire(ticket, before),
+                        Directive.keep(ticket, List.copyOf(keep)),
+                        Directive.cut(ticket, before, 0))
+                .map(Directive::toEntry)
+                .toList();
     }
 
     /** Does what a member that catches up does. */

@@ -45,6 +45,15 @@ public final class Content {
         return Manifest.parse(verified(key, await(store.read(key))));
     }
 
+    /**
+     * The chunks that must stay for as long as these saved bytes do, be they an outcome or a manifest. Any other chunk
+     * may by chance give keys that name nothing.
+     */
+    public static List<Key> namedBy(byte[] saved) {
+        List<Key> names = Envelope.names(saved);
+        return names.isEmpty() ? Manifest.listedIn(saved) : names;
+    }
+
     static byte[] verified(Key key, byte[] chunk) {
         if (!key.equals(VERIFIED.get(chunk, Key::ofContent))) {
             throw new KnotworkException("Chunk " + key + " is damaged: its bytes do not match its digest");

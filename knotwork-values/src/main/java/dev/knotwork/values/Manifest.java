@@ -1,9 +1,11 @@
 package dev.knotwork.values;
 
 import dev.knotwork.KnotworkException;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The chunk whose key names a piece of content. Content stays alive by its manifest, its chunks and all that it names.
@@ -30,6 +32,21 @@ public record Manifest(List<Key> chunks, List<Key> named, byte[] tail) {
         byte[] tail = new byte[in.remaining()];
         in.get(tail);
         return new Manifest(chunks, named, tail);
+    }
+
+    /** All that a manifest lists, or nothing if the bytes are no manifest. */
+    static List<Key> listedIn(byte[] bytes) {
+        if (bytes.length < Integer.BYTES || ByteBuffer.wrap(bytes).getInt() != VERSION) {
+            return List.of();
+        }
+        try {
+            Manifest manifest = parse(bytes);
+            return Stream.concat(manifest.chunks.stream(), manifest.named.stream())
+                    .toList();
+        } catch (BufferUnderflowException _) {
+            // It is a chunk that happens to begin like one.
+            return List.of();
+        }
     }
 
     byte[] toBytes() {

@@ -30,7 +30,7 @@ final class Relaunch {
     private static final String SCRIPT = """
             (($$ == %d)) || exit
             for file in /proc/$$/fd/*; do n=${file##*/}; ((n < 3)) || exec {n}>&-; done
-            echo "The worker is starting again, because a call crashed or halted its JVM, or filled its heap." >&2
+            echo "The worker is starting again: for a forget, or because a call crashed or halted its JVM, or filled its heap." >&2
             %s=$1 exec "${@:2}"
             """;
 

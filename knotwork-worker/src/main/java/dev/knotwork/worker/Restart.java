@@ -18,6 +18,10 @@ public final class Restart {
     private static final long POLL_NANOS = 100_000_000;
     private static final int HALT_STATUS = 70;
 
+    /** A cause that is no fault, and is not reported as one. */
+    @SuppressWarnings("StaticAssignmentOfThrowable")
+    static final Error PLANNED = new Error();
+
     /** What broke the worker. Setting it takes neither memory nor stack. */
     static volatile @Nullable Throwable cause;
 
@@ -77,7 +81,9 @@ public final class Restart {
                 if (status == HALT_STATUS) {
                     forgo(status);
                 }
-                describe(failure);
+                if (failure != PLANNED) {
+                    describe(failure);
+                }
             } finally {
                 runtime.halt(status);
             }

@@ -6,7 +6,9 @@ import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.Uplink;
+import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.values.Key;
 import dev.knotwork.worker.core.Scheduler;
 import java.time.Duration;
@@ -20,13 +22,14 @@ public final class Worker implements Endpoint {
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
 
     private final Loop loop;
+    private final Uplink uplink;
     private final Scheduler scheduler;
     private final Absence hub = new Absence("link to a hub", LOG::warn, LOG::info);
 
     public Worker(Loop loop, WorkerConfig config) {
         this.loop = loop;
         Hello hello = new Hello(Hello.Role.WORKER, config.name(), Hello.HUB);
-        Uplink uplink = new Uplink(
+        uplink = new Uplink(
                 loop, hello, config.cluster(), ThreadLocalRandom.current().nextLong());
         scheduler = new Scheduler(loop, uplink, config.batching(), made -> new SlotEngine(loop, uplink, made, config));
         Printing.capture();
@@ -50,6 +53,13 @@ public final class Worker implements Endpoint {
 
     @Override
     public void received(Link link, Message message) {
+        if (message instanceof NodeMessage.Outdated) {
+            // Names of content are in caches, in running calls and in the programs' static fields.
+            LOG.info("Starting again with empty memory, because forget is freeing content");
+            Restart.after(Restart.PLANNED);
+        } else if (message instanceof WorkMessage.Runs open && !open.runs().isEmpty()) {
+            uplink.bindToEpoch();
+        }
         scheduler.received(link, message);
     }
 

@@ -8,19 +8,15 @@ import dev.knotwork.cli.node.NodeCommand;
 import dev.knotwork.cli.text.Units;
 import dev.knotwork.client.Session;
 import dev.knotwork.net.Credentials;
-import dev.knotwork.protocol.Address;
-import dev.knotwork.protocol.Forgotten;
-import dev.knotwork.protocol.NodeMessage.Reply;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.store.Forgetting;
+import dev.knotwork.store.ShardOrder.Step;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.function.ToLongFunction;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -30,15 +26,12 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "forget",
         header = "Frees the disk that old results take.",
-        description = "A call whose result is forgotten runs again when it is next made. Runs may go on meanwhile, and"
-                + " it is safe to interrupt and to repeat. It needs a node's credentials.")
+        description =
+                "A call whose result is forgotten runs again when it is next made. Old code, Refs and large values"
+                        + " that no newer result names go too, if no run is open. Runs may start and go on meanwhile, and it"
+                        + " is safe to interrupt and to repeat. It needs a node's credentials.")
 @SuppressWarnings("NullAway.Init")
 public final class ForgetCommand implements Callable<Integer> {
-    /** Covers several elections. */
-    private static final Duration PATIENCE = Duration.ofSeconds(30);
-
-    private static final Duration PAUSE = Duration.ofMillis(500);
-
     @Spec
     private CommandSpec spec;
 
@@ -53,56 +46,36 @@ public final class ForgetCommand implements Callable<Integer> {
             description = "Forgets results saved longer ago than this, such as 7d, 12h, 30m or 0s.")
     private Duration age;
 
-    private final List<Address> coordinators = new ArrayList<>();
-    private final List<Forgotten> steps = new ArrayList<>();
-    private Credentials credentials;
+    @Option(
+            names = "--wait",
+            paramLabel = "TIME",
+            converter = Span.class,
+            description = "How long to wait for a moment with no run open, such as 4h. Default: 0s.")
+    private Duration wait = Duration.ZERO;
 
     @Override
-    public Integer call() throws InterruptedException {
-        credentials = NodeCommand.nodeCredentials();
+    public Integer call() {
+        Credentials credentials = NodeCommand.nodeCredentials();
         Status status;
         try (Session session = Replies.connect(cluster)) {
             status = Replies.ask(session, Status.class, "status");
         }
-        status.coordinators().forEach(coordinator -> coordinators.add(Address.parse(coordinator.address())));
         PrintWriter out = spec.commandLine().getOut();
-        for (Status.Shard shard : status.shards()) {
-            do {
-                steps.add(step(shard.number()));
-                out.println("Shard " + shard.number() + ": "
-                        + Units.count(steps.getLast().results()) + " results");
-                out.flush();
-            } while (!steps.getLast().last());
+        Forgetting.Outcome outcome;
+        try {
+            outcome = Forgetting.run(new Leaders(status, credentials, wait, out), age, new SecureRandom());
+        } catch (IOException e) {
+            throw new KnotworkException(
+                    e.getMessage() + ". Nothing is harmed. Check `knotwork status`, and run this again.", e);
         }
-        out.println("Forgot " + Units.count(sum(Forgotten::results)) + " results ("
-                + Units.bytes(sum(Forgotten::resultBytes)) + ") saved before "
-                + Instant.ofEpochMilli(steps.getLast().beforeMillis()) + ".");
-        out.println("Kept " + Units.bytes(sum(Forgotten::keptContentBytes))
-                + " of older code, Refs and large values, which a client, a call or a newer result may name.");
+        Step total = outcome.total();
+        out.println("Forgot " + Units.count(total.results()) + " results (" + Units.bytes(total.resultBytes())
+                + ") saved before " + Instant.ofEpochMilli(outcome.before()) + ".");
+        out.println("Freed " + Units.bytes(total.freedContentBytes()) + " of code, Refs and large values. Kept "
+                + Units.bytes(total.keptContentBytes())
+                + (outcome.swept()
+                        ? ", which newer results or runs name."
+                        : ", which an open run may name. To free that too, give --wait a time in which all runs end."));
         return 0;
-    }
-
-    /** Asks each coordinator in turn, until the one that leads the shard has taken a step. */
-    private Forgotten step(int shard) throws InterruptedException {
-        long before =
-                steps.isEmpty() ? Instant.now().toEpochMilli() : steps.getLast().beforeMillis();
-        List<String> arguments = List.of("" + shard, "" + age.toMillis(), "" + before);
-        Map<Address, String> refusals = new LinkedHashMap<>();
-        for (long start = System.nanoTime(); System.nanoTime() - start < PATIENCE.toNanos(); Thread.sleep(PAUSE)) {
-            for (int i = 0; i < coordinators.size(); i++) {
-                Address coordinator = coordinators.get((shard + i) % coordinators.size());
-                Reply reply = Order.give(coordinator, credentials, "forget", arguments);
-                if (reply.ok()) {
-                    return Replies.read(reply.text(), Forgotten.class);
-                }
-                refusals.put(coordinator, reply.text());
-            }
-        }
-        throw new KnotworkException("No coordinator could forget in shard " + shard + ": " + refusals
-                + ". Nothing is harmed. Check `knotwork status`, and run this again.");
-    }
-
-    private long sum(ToLongFunction<Forgotten> part) {
-        return steps.stream().mapToLong(part).sum();
     }
 }

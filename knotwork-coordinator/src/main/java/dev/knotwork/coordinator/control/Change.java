@@ -35,13 +35,21 @@ sealed interface Change {
 
     record Finished(long run, long job) implements Change {}
 
+    /** An epoch begins. It is written only while no run is open. */
+    record Epoch(long number) implements Change {
+        @Override
+        public long run() {
+            return 0;
+        }
+    }
+
     /** No less than what it adds to an entry. */
     default int size() {
         return switch (this) {
             case Header header ->
                 48 + 3 * (header.name().length() + header.user().length());
             case Added added -> 24 + added.calls().length;
-            case Finished unused -> 24;
+            case Finished _, Epoch _ -> 24;
         };
     }
 
@@ -60,6 +68,7 @@ sealed interface Change {
                 }
                 case Added added -> PackedTasks.putBytes(out.put((byte) 'A').putLong(added.job()), added.calls());
                 case Finished finished -> out.put((byte) 'F').putLong(finished.job());
+                case Epoch epoch -> out.put((byte) 'E').putLong(epoch.number());
             }
         }
         out.putInt(checksum(out.slice(0, out.position())));
@@ -95,6 +104,7 @@ sealed interface Change {
             }
             case 'A' -> new Added(run, in.getLong(), PackedTasks.getBytes(in));
             case 'F' -> new Finished(run, in.getLong());
+            case 'E' -> new Epoch(in.getLong());
             default -> throw new IOException("An entry of the control log holds a change of an unknown kind.");
         };
     }

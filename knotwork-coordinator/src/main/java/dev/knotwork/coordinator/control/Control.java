@@ -1,12 +1,15 @@
 package dev.knotwork.coordinator.control;
 
 import dev.knotwork.coordinator.member.MemberEndpoint;
+import dev.knotwork.protocol.EpochReply;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.Leading;
 import dev.knotwork.protocol.NodeMessage.Polled;
 import dev.knotwork.replication.Group;
+import java.util.Optional;
 
 /**
  * One coordinator's member of the control group. While it leads, it accepts top-level calls and deals them out, passes
@@ -27,6 +30,16 @@ public final class Control extends MemberEndpoint<ControlLeader> {
     public void lead(long term, Group group, Ledger ledger) {
         coordinators.watch(true);
         begin(term, new ControlLeader(loop, config, coordinators, group, ledger));
+    }
+
+    /** See {@link EpochReply}. It is empty unless this member leads. Call it on the loop's thread. */
+    public Optional<EpochReply> beginEpoch(long number) {
+        return Optional.ofNullable(leader()).map(leader -> leader.beginEpoch(number, () -> shutOutAllBut(number)));
+    }
+
+    @Override
+    protected Leading greeting(ControlLeader leader, long term) {
+        return new Leading(term, leader.epoch(), leader.epoch());
     }
 
     @Override

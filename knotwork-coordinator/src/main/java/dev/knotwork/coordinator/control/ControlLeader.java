@@ -2,6 +2,7 @@ package dev.knotwork.coordinator.control;
 
 import dev.knotwork.coordinator.member.Appends;
 import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.EpochReply;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
@@ -17,6 +18,7 @@ import dev.knotwork.protocol.WorkMessage.Stalled;
 import dev.knotwork.protocol.WorkMessage.Tasks;
 import dev.knotwork.protocol.relay.Polls;
 import dev.knotwork.replication.Group;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** The control group for one term of leading. It hands each message to the part that it concerns. */
@@ -35,6 +37,10 @@ final class ControlLeader implements Endpoint {
     private final Polls polls;
     private final Queries queries;
     private final long hearingEnd;
+    private long epoch;
+
+    /** The next epoch is on its way to disk, so no run may open. Each client asks again once it has begun. */
+    private boolean endingEpoch;
 
     /** When this turn of the loop began, or -1 between turns. It saves reading the clock for every answer. */
     private long turn = -1;
@@ -50,6 +56,31 @@ final class ControlLeader implements Endpoint {
                 POLL_NANOS);
         this.queries = new Queries(config.name(), runs, fleet, coordinators, stalls, polls, loop);
         this.hearingEnd = loop.now() + HEARING_NANOS;
+        this.epoch = ledger.epoch();
+    }
+
+    long epoch() {
+        return epoch;
+    }
+
+    /** Starts to make a later epoch durable, if no run is open, and runs an action once it has begun. */
+    EpochReply beginEpoch(long number, Runnable then) {
+        // The runs of clients without jobs are not in the ledger, so a new leader gives them time to come back.
+        boolean quiet = runs.isQuiet() && loop.now() >= hearingEnd + RunBook.LINGER_NANOS;
+        if (quiet && number > epoch && !endingEpoch) {
+            endingEpoch = true;
+            writer.write(List.of(new Change.Epoch(number)), () -> {
+                epoch = number;
+                endingEpoch = false;
+                then.run();
+            });
+        }
+        return new EpochReply(
+                epoch,
+                runs.all()
+                        .filter(Run::isActive)
+                        .map(run -> run.status(loop.now()))
+                        .toList());
     }
 
     @Override
@@ -70,6 +101,7 @@ final class ControlLeader implements Endpoint {
             case Tasks tasks ->
                 runs.withDealer(tasks.run(), dealer -> dealer.given(link, tasks.tasks(), fleet::hasWorkers));
             case Scatter scatter -> fleet.scatter(scatter);
+            case RunMessage _ when endingEpoch -> {}
             case RunMessage run -> runs.received(link, run, now);
             case Stalled stalled -> stalled.edges().forEach(edge -> stalls.add(link, edge, now));
             case Report report -> {

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
 
-/** What the control group replicates: the unfinished jobs, and the latest runs. Any thread may call it. */
+/** What the control group replicates: the unfinished jobs, the latest runs and the epoch. Any thread may call it. */
 public final class Ledger {
     /** How many runs without jobs are remembered. */
     static final int HISTORY = 300;
@@ -20,6 +20,7 @@ public final class Ledger {
     private final SequencedMap<Long, Change.Header> headers = new LinkedHashMap<>();
 
     private final Map<Long, Map<Long, Change.Added>> jobs = new HashMap<>();
+    private long epoch;
 
     /** Applies a committed entry, or one of a {@link #snapshot}. */
     public synchronized void apply(ByteBuffer entry) throws IOException {
@@ -32,6 +33,7 @@ public final class Ledger {
                     }
                     forgetOldest();
                 }
+                case Change.Epoch next -> epoch = next.number();
                 case Change.Added added ->
                     jobs.computeIfAbsent(added.run(), unused -> new LinkedHashMap<>())
                             .put(added.job(), added);
@@ -46,7 +48,12 @@ public final class Ledger {
 
     /** Entries that bring an empty ledger to this state. */
     public Stream<byte[]> snapshot() {
-        return contents().stream().map(change -> Change.toEntry(List.of(change)));
+        return Stream.concat(Stream.of(new Change.Epoch(epoch())), contents().stream())
+                .map(change -> Change.toEntry(List.of(change)));
+    }
+
+    synchronized long epoch() {
+        return epoch;
     }
 
     /** Each run's header, followed by its unfinished jobs in the order of their acceptance. */

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** The control leader's runs, open and ended. It takes their jobs from acceptance to the last answer. */
 final class RunBook {
     /** How long a run stays open without a client or a job, for its client to come back and last reports to come in. */
-    private static final long LINGER_NANOS = 5_000_000_000L;
+    static final long LINGER_NANOS = 5_000_000_000L;
 
     private static final int MAX_OPEN = 2048;
     private static final int MAX_NAME_CHARS = 200;
@@ -79,6 +79,11 @@ final class RunBook {
     /** Whether any call is unfinished. */
     boolean isWorking() {
         return backlog.calls() > 0;
+    }
+
+    /** Whether no run is open, so that no client and no job names any content. */
+    boolean isQuiet() {
+        return open.isEmpty() && all().noneMatch(Run::isActive);
     }
 
     void opened(Link hub) {
@@ -177,6 +182,7 @@ final class RunBook {
                 new Change.Header(request.run(), shorten(request.name()), shorten(request.user()), 0, -1, false);
         Run run = known != null ? known : new Run(header, backlog, now);
         run.clientHubs.add(hub);
+        hub.send(new RunMessage.Opened(run.id), 0);
         if (run.isCancelled()) {
             run.tell(new Cancel(run.id));
         } else if (run.dealer == null && !admit(run)) {

@@ -7,8 +7,10 @@ import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Following;
 import dev.knotwork.protocol.NodeMessage.Leading;
 import dev.knotwork.values.Key;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
     private final Set<Link> hubs = new LinkedHashSet<>();
+
+    /** The epoch in which each hub was greeted. What it sends on that link may be from then. */
+    private final Map<Link, Long> epochs = new HashMap<>();
+
     private @Nullable L leader;
     private long term;
 
@@ -55,6 +61,7 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
     @Override
     public void closed(Link link, String reason) {
         if (hubs.remove(link)) {
+            epochs.remove(link);
             hubsChanged();
             if (leader != null) {
                 leader.closed(link, reason);
@@ -70,9 +77,17 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
     /** A hub has come or gone, whether or not this member leads. */
     protected void hubsChanged() {}
 
+    protected abstract Leading greeting(L leader, long term);
+
+    /** Closes the links that are from another epoch than this one. */
+    protected final void shutOutAllBut(long epoch) {
+        hubs.stream().filter(hub -> epochs.getOrDefault(hub, epoch) != epoch).forEach(Link::close);
+    }
+
     protected final void begin(long term, L leader) {
         this.term = term;
         this.leader = leader;
+        shutOutAllBut(greeting(leader, term).epoch());
         hubs.forEach(this::greet);
     }
 
@@ -82,7 +97,9 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
 
     private void greet(Link hub) {
         if (leader != null) {
-            hub.send(new Leading(term), 0);
+            Leading greeting = greeting(leader, term);
+            epochs.putIfAbsent(hub, greeting.epoch());
+            hub.send(greeting, 0);
             leader.opened(hub);
         }
     }

@@ -1,5 +1,6 @@
 package dev.knotwork.coordinator.shard;
 
+import dev.knotwork.store.Marks;
 import dev.knotwork.values.Key;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,16 @@ public interface Results {
      * @throws UncheckedIOException if it cannot tell. The shard then stops leading.
      */
     byte @Nullable [] get(Key key);
+
+    /** The chunk of content with this key, even a retired one, which {@link #get} does not find. */
+    default byte @Nullable [] content(Key key) {
+        return null;
+    }
+
+    /** How far forgetting has come. */
+    default Marks marks() {
+        return Marks.NONE;
+    }
 
     /** How many results it holds. */
     long count();

@@ -5,11 +5,13 @@ import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.Leading;
 import dev.knotwork.protocol.NodeMessage.Poll;
 import dev.knotwork.protocol.NodeMessage.Polled;
 import dev.knotwork.protocol.NodeMessage.ShardReport;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.replication.Group;
+import dev.knotwork.store.Marks;
 import java.io.UncheckedIOException;
 import java.time.InstantSource;
 import java.util.List;
@@ -27,6 +29,7 @@ public final class Shard extends MemberEndpoint<ShardLeader> {
     private final Supplier<Status.Coordinator> host;
     private final InstantSource calendar;
     private long hubsChangedAt;
+    private Runnable leadAfresh = () -> {};
 
     /**
      * @param count how many shards the cluster has
@@ -44,7 +47,21 @@ public final class Shard extends MemberEndpoint<ShardLeader> {
 
     /** Starts to lead, with all that was committed applied to {@code results}. Call it on the loop's thread. */
     public void lead(long term, Group group, Results results) {
+        leadAfresh = () -> lead(term, group, results);
         begin(term, new ShardLeader(loop, group, results, calendar, new Hearing(loop.now(), hubsChangedAt)));
+    }
+
+    /** Drops the links of an earlier epoch, and all that is not yet appended. Call it on the loop's thread. */
+    public void shutOutOldHubs() {
+        if (leader() != null) {
+            leadAfresh.run();
+        }
+    }
+
+    @Override
+    protected Leading greeting(ShardLeader leader, long term) {
+        Marks marks = leader.marks();
+        return new Leading(term, marks.epoch(), marks.ticket());
     }
 
     @Override

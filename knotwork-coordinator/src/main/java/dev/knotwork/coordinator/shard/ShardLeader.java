@@ -3,12 +3,14 @@ package dev.knotwork.coordinator.shard;
 import static dev.knotwork.protocol.relay.Patience.sendDown;
 
 import dev.knotwork.coordinator.member.Appends;
+import dev.knotwork.protocol.Chunks;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.KeyMessage.Commit;
 import dev.knotwork.protocol.KeyMessage.Release;
 import dev.knotwork.protocol.KeyMessage.Saved;
 import dev.knotwork.protocol.KeyMessage.Wait;
+import dev.knotwork.protocol.KeyMessage.Watch;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
@@ -17,6 +19,7 @@ import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.relay.Claims;
 import dev.knotwork.protocol.relay.Pending;
 import dev.knotwork.replication.Group;
+import dev.knotwork.store.Marks;
 import dev.knotwork.values.Key;
 import java.time.InstantSource;
 import java.util.LinkedHashMap;
@@ -63,6 +66,10 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
         return results.count();
     }
 
+    Marks marks() {
+        return results.marks();
+    }
+
     @Override
     public void opened(Link link) {
         hearing.greeted(link);
@@ -82,9 +89,26 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
                 markSuspect(release.key(), release.suspicion());
                 received(link, release);
             }
+            case Watch watch -> watch(link, watch);
             case KeyMessage key -> received(link, key);
             case Repeated unused -> hearing.heard(link);
             default -> {}
+        }
+    }
+
+    /** A Watch may ask for a chunk's receipt, or read a retired chunk. A Commit of the latter must save it again. */
+    private void watch(Link hub, Watch watch) {
+        Key key = watch.key();
+        if (results.get(Chunks.receiptOf(key)) != null) {
+            sendDown(hub, new Saved(key, new byte[0]));
+            return;
+        }
+        received(hub, watch);
+        // Asking only after the miss leaves no moment in which the chunk could be retired unseen.
+        Pending pending = get(key);
+        byte[] chunk = pending != null && pending.commit == null ? results.content(key) : null;
+        if (chunk != null) {
+            deliver(new Saved(key, chunk));
         }
     }
 

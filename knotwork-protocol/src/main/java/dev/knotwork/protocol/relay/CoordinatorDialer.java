@@ -36,6 +36,11 @@ public final class CoordinatorDialer {
         });
     }
 
+    /** Replaces every link with a new one. */
+    public void redial() {
+        links.keySet().forEach(Link::close);
+    }
+
     /** Where a link leads, or null if it is not one of these. */
     public @Nullable Address addressOf(Link link) {
         return links.get(link);

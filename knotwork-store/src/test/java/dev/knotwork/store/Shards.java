@@ -1,0 +1,204 @@
+package dev.knotwork.store;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.values.ChunkStore;
+import dev.knotwork.values.Key;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** Real stores behind a made-up Raft, and the chunks in them as a hub with a perfect cache serves them. */
+final class Shards implements Forgetting.Cluster, ChunkStore, AutoCloseable {
+    static final int COUNT = 3;
+
+    /** Something that happens in the middle of a forgetting. It may throw, to stop that. */
+    interface Event {
+        void happen(int shard) throws IOException;
+    }
+
+    Event beforeEntry = _ -> {};
+    Event afterEntry = _ -> {};
+    Event onShutOut = _ -> {};
+    BooleanSupplier quiet = () -> true;
+    long now = 1;
+
+    /** Small enough for many steps, and for a page to end at each name. */
+    long stepBytes = 2_000;
+
+    private final Path root;
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final ResultStore[] stores = new ResultStore[COUNT];
+    private final List<List<byte[]>> logs = new ArrayList<>();
+    private final Map<Key, byte[]> cache = new HashMap<>();
+    private long epoch;
+
+    Shards() throws IOException {
+        root = Files.createTempDirectory("shards");
+        for (int shard = 0; shard < COUNT; shard++) {
+            logs.add(new ArrayList<>());
+            stores[shard] = ResultStore.open(root.resolve("" + shard), Samples.TINY);
+        }
+    }
+
+    Forgetting.Outcome forget(long ageMillis) throws IOException {
+        now++;
+        return Forgetting.run(this, Duration.ofMillis(ageMillis), random);
+    }
+
+    /** Saves a value unless the key has one, and returns the winner. */
+    byte[] save(Key key, byte[] value) {
+        Batch batch = new Batch();
+        batch.add(key, value);
+        try {
+            apply(key.shard(COUNT), batch.finish(now++));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return get(key);
+    }
+
+    byte[] get(Key key) {
+        try {
+            return stores[key.shard(COUNT)].get(key);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    ResultStore store(int shard) {
+        return stores[shard];
+    }
+
+    long records() {
+        return List.of(stores).stream().mapToLong(ResultStore::count).sum();
+    }
+
+    void checkpoint(int shard) throws IOException {
+        stores[shard].checkpoint(logs.get(shard).size() - 1L);
+    }
+
+    /** A member that was behind, at the last checkpoint, catches up and takes the lead. */
+    void elect(int shard) throws IOException {
+        stores[shard].close();
+        stores[shard] = ResultStore.open(root.resolve("" + shard), Samples.TINY);
+        for (long index = stores[shard].openedAt() + 1; index < logs.get(shard).size(); index++) {
+            stores[shard].apply(index, ByteBuffer.wrap(logs.get(shard).get((int) index)));
+        }
+    }
+
+    void apply(int shard, byte[] entry) throws IOException {
+        logs.get(shard).add(entry);
+        stores[shard].apply(logs.get(shard).size() - 1L, ByteBuffer.wrap(entry));
+    }
+
+    /** The same chunks, with no cache before them. */
+    ChunkStore uncached() {
+        return new ChunkStore() {
+            @Override
+            public CompletableFuture<byte[]> read(Key key) {
+                try {
+                    byte[] chunk = stores[key.shard(COUNT)].content(key);
+                    return chunk != null ? completedFuture(chunk) : failedFuture(new KnotworkException("Lost " + key));
+                } catch (IOException e) {
+                    return failedFuture(e);
+                }
+            }
+
+            @Override
+            public CompletableFuture<Boolean> has(Key key) {
+                return completedFuture(get(key) != null);
+            }
+
+            @Override
+            public CompletableFuture<?> write(Key key, byte[] chunk) {
+                return completedFuture(save(key, chunk));
+            }
+        };
+    }
+
+    @Override
+    public CompletableFuture<byte[]> read(Key key) {
+        return uncached().read(key).thenApply(chunk -> cache.computeIfAbsent(key, _ -> chunk));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> has(Key key) {
+        return cache.containsKey(key) ? completedFuture(true) : uncached().has(key);
+    }
+
+    @Override
+    public CompletableFuture<?> write(Key key, byte[] chunk) {
+        return completedFuture(cache.computeIfAbsent(key, _ -> save(key, chunk)));
+    }
+
+    @Override
+    public int shards() {
+        return COUNT;
+    }
+
+    /** It tries again after an election, which closes the store in hand. */
+    @Override
+    public <A> A give(int shard, ShardOrder<A> order) throws IOException {
+        ResultStore leader = stores[shard];
+        Forget.Leader log = new Forget.Leader() {
+            @Override
+            public void append(byte[] entry) throws IOException {
+                beforeEntry.happen(shard);
+                apply(shard, entry);
+                afterEntry.happen(shard);
+                if (stores[shard] != leader) {
+                    throw new IOException("deposed");
+                }
+            }
+
+            @Override
+            public void shutOutOldHubs() {
+                try {
+                    onShutOut.happen(shard);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }
+        };
+        try {
+            return new Forget(leader, log, InstantSource.fixed(Instant.ofEpochMilli(now)), stepBytes).carryOut(order);
+        } catch (IOException e) {
+            if (!"deposed".equals(e.getMessage())) {
+                throw e;
+            }
+            return give(shard, order);
+        }
+    }
+
+    @Override
+    public boolean beginEpoch(long ticket) {
+        if (ticket > epoch && quiet.getAsBoolean()) {
+            epoch = ticket;
+            cache.clear();
+        }
+        return epoch == ticket;
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (ResultStore store : stores) {
+            store.close();
+        }
+        Samples.delete(root);
+    }
+}

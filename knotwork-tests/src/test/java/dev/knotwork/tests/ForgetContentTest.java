@@ -1,0 +1,144 @@
+package dev.knotwork.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.knotwork.Cluster;
+import dev.knotwork.Knot;
+import dev.knotwork.Ref;
+import dev.knotwork.cli.local.Jvm;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.ThreadLocalRandom;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Forgetting on a cluster whose results are mostly content. */
+@Tag("heavy") // On 4 cores or fewer, only bin/test --full runs it.
+class ForgetContentTest {
+    private static TestCluster cluster;
+
+    /** The mark is random, and so shows whether the call ran again. */
+    record Marked(long mark, Ref<List<Ref<long[]>>> tables) {}
+
+    static final class Functions {
+        /** A worker stores it once, and from then on believes that the cluster has it. */
+        static final Ref<long[]> CONSTANT = Ref.of(numbers(0));
+
+        static long[] numbers(int seed) {
+            return new SplittableRandom(seed).longs(200_000).toArray();
+        }
+
+        @Knot
+        static Ref<long[]> table(int seed) {
+            return Ref.of(numbers(seed));
+        }
+
+        @Knot
+        static Marked marked(int call, int seed) {
+            return new Marked(ThreadLocalRandom.current().nextLong(), Ref.of(List.of(table(seed), CONSTANT)));
+        }
+
+        @Knot
+        static int hash(Ref<long[]> table) {
+            return Arrays.hashCode(table.get());
+        }
+    }
+
+    @BeforeAll
+    static void start() throws IOException {
+        cluster = TestCluster.start("--coordinators", "3", "--shards", "3", "--workers", "1", "--slots", "1");
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void allContentIsFreedAndNeitherAFrozenWorkerNorAHubBelievesOtherwise() throws Exception {
+        long first = markOfWhole(1, 1);
+        cluster.pause("worker-1");
+
+        assertThat(forget()).contains("Kept 0 B");
+        assertThat(cluster.status().shards()).allMatch(shard -> shard.results() == 0);
+
+        cluster.resume("worker-1");
+        long second = markOfWhole(1, 1);
+        assertThat(second).isNotEqualTo(first);
+        cluster.killAll();
+        cluster.restart();
+        assertThat(markOfWhole(1, 1)).isEqualTo(second);
+    }
+
+    @Test
+    void aYoungResultKeepsOldContentThroughALeadersDeath(@TempDir Path dir) throws Exception {
+        Path printed = Files.createFile(dir.resolve("printed"));
+        Command forget;
+        long young;
+        try (Cluster client = connect()) {
+            client.call(() -> Functions.table(2));
+            client.call(() -> Functions.table(3));
+            forget = Command.start(
+                    cluster.environment(),
+                    List.of("bash", "-c", "set -o pipefail; \"$@\" | tee \"$0\"", printed),
+                    Jvm.command(),
+                    List.of("forget", "--older-than=0s", "--wait=5m"));
+            await().atMost(Command.LIMIT).until(() -> Files.readString(printed).contains("is open"));
+            // Its child comes from the worker's cache, so the content is not stored again.
+            young = client.call(() -> Functions.marked(4, 2)).mark();
+        }
+
+        cluster.kill("coordinator-2");
+        assertThat(forget.await().output())
+                .contains("which newer results or runs name")
+                .doesNotContain("Freed 0 B", "Kept 0 B");
+
+        cluster.killAll();
+        cluster.restart();
+        try (Cluster client = connect()) {
+            Marked again = client.call(() -> Functions.marked(4, 2));
+            assertThat(again.mark()).isEqualTo(young);
+            assertThat(again.tables().get().getFirst().get()).isEqualTo(Functions.numbers(2));
+        }
+    }
+
+    @Test
+    void aConnectedClientKeepsItsRefs() throws Exception {
+        try (Cluster client = connect()) {
+            Ref<long[]> unread = client.call(() -> Functions.table(5));
+
+            assertThat(forget()).contains("Run " + client.runId(), "Freed 0 B");
+            cluster.killAll();
+            cluster.restart();
+
+            assertThat(client.call(() -> Functions.hash(unread))).isEqualTo(Arrays.hashCode(Functions.numbers(5)));
+        }
+    }
+
+    private static long markOfWhole(int call, int seed) {
+        try (Cluster client = connect()) {
+            Marked marked = client.call(() -> Functions.marked(call, seed));
+            assertThat(marked.tables().get())
+                    .extracting(table -> Arrays.hashCode(table.get()))
+                    .containsExactly(Arrays.hashCode(Functions.numbers(seed)), Arrays.hashCode(Functions.numbers(0)));
+            return marked.mark();
+        }
+    }
+
+    private static String forget() throws Exception {
+        return cluster.knotwork("forget", "--older-than=0s").await().output();
+    }
+
+    private static Cluster connect() {
+        return Cluster.connect(
+                cluster.local().address(), cluster.local().credentials().path());
+    }
+}
