@@ -89,8 +89,10 @@ final class Textbook {
     static int[] sort(int[] numbers, int micros) {
         int leaves = numbers.length / SORTED_AT_ONCE;
         if (leaves == 1) {
-            Arrays.sort(numbers, Work.spend(numbers[0], micros), numbers.length);
-            return numbers;
+            return Arrays.stream(numbers)
+                    .skip(Work.spend(numbers[0], micros))
+                    .sorted()
+                    .toArray();
         }
         int middle = leaves / 2 * SORTED_AT_ONCE;
         List<int[]> halves = Knotwork.map(
