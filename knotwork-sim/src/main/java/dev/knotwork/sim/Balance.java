@@ -12,11 +12,12 @@ import dev.knotwork.sim.Script.Work;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** How well one top-level call keeps 32 slots on one machine busy, when it is hard to share out. */
 final class Balance {
-    private static final int SLOTS = 32;
+    static final int SLOTS = 32;
 
     private Balance() {}
 
@@ -75,6 +76,16 @@ final class Balance {
                         ? Script.of(new Call(items + 1L, false), new Work(10 * MILLIS))
                         : Script.of(new Work(100 * MILLIS));
         play(trial, gated, 10 * MILLIS * items);
+    }
+
+    /** One {@code map} after another, as in an iterative method. Each must fill the slots and drain them again. */
+    static void rounds(Trial trial, int items) {
+        int rounds = 50;
+        List<Script.Step> maps = IntStream.range(0, rounds)
+                .<Script.Step>mapToObj(round -> new Each(Programs.range(1 + (long) round * items, items), true))
+                .toList();
+        Script root = Script.of(maps.toArray(Script.Step[]::new));
+        play(trial, id -> id == 0 ? root : Script.of(new Work(5 * MILLIS)), 5 * MILLIS * rounds * items);
     }
 
     private static void play(Trial trial, Program program, long workNanos) {

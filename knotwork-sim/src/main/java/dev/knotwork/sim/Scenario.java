@@ -24,6 +24,8 @@ enum Scenario {
     SPINE,
     ONE_MAP,
     GATE,
+    ROUNDS,
+    SHORT_ROUNDS,
     NIGHT,
     ROUGH_NIGHT,
     CYCLE;
@@ -48,6 +50,8 @@ enum Scenario {
             case SPINE -> Balance.spine(trial);
             case ONE_MAP -> Balance.oneMap(trial);
             case GATE -> Balance.gate(trial);
+            case ROUNDS -> Balance.rounds(trial, 20 * Balance.SLOTS);
+            case SHORT_ROUNDS -> Balance.rounds(trial, 3 * Balance.SLOTS);
             case NIGHT -> Night.play(trial, false);
             case ROUGH_NIGHT -> Night.play(trial, true);
             case CYCLE -> Scale.cycle(trial);

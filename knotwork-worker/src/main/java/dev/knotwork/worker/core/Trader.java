@@ -14,6 +14,9 @@ final class Trader {
     /** How long a batch of tasks is taken as a sign that as many again are to be had. */
     private static final long SUPPLY_NANOS = 100_000_000;
 
+    /** Others may be idle, so a worker that comes to have calls to spare says so this many times sooner. */
+    private static final int OFFER_HASTE = 8;
+
     final Run run;
     private final Engine engine;
     private final Outbox outbox;
@@ -87,12 +90,17 @@ final class Trader {
     boolean update() {
         barren &= run.backlog.queued == 0;
         int want = want();
+        if (toldWant > 0 && inHand() < supply()) {
+            // If the next batch does not come in a round trip there is none, and others may need part of this one.
+            supplyUntil = Math.min(supplyUntil, outbox.now + run.window.patience + outbox.roundTrip);
+        }
         boolean idleChanged = want > 0 && isIdle() != toldIdle;
         if (want > 2 * toldWant
                 || (want == 0 && toldWant > 0)
                 || (!run.dealing && magnitude(spare(!barren)) != magnitude(toldSpare))
                 || (idleChanged && outbox.now >= toldAt + IDLE_NEWS_NANOS)) {
-            tell(run.window.patience);
+            boolean firstOffer = !run.dealing && toldSpare == 0 && spare(!barren) > 0;
+            tell(run.window.patience / (firstOffer ? OFFER_HASTE : 1));
             return false;
         }
         return idleChanged;
@@ -143,7 +151,7 @@ final class Trader {
 
     /** While tasks come in large batches it stays a batch ahead, and does not pass them on as soon as they arrive. */
     private int keep() {
-        return Math.max(run.window.keep, 2 * (supply() - 1));
+        return Math.max(run.window.keep, supply() - 1);
     }
 
     private int supply() {
