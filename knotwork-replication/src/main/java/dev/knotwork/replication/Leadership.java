@@ -11,8 +11,8 @@ final class Leadership {
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
     private static final long SETTLE_NANOS = TimeUnit.MILLISECONDS.toNanos(Settings.ELECTION_MAX_MILLIS);
 
-    /** Ratis commits nothing that the leader itself has not synced. */
-    private static final long HUNG_DISK_NANOS = TimeUnit.SECONDS.toNanos(8);
+    /** Ratis commits nothing that the leader itself has not synced. An election follows, and calls must move within 10 s. */
+    private static final long HUNG_DISK_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final MemberContext context;
     private final AtomicLong failedTerm = new AtomicLong(-1);

@@ -64,7 +64,7 @@ final class RaftNode {
                         context.settings().forRatis(context.folder().log().root()))
                 .setParameters(rpc.asParameters())
                 .setStateMachine(driver)
-                .setThreadGroup(context.threads())
+                .setThreadGroup(new RatisThreads(context.threads(), driver::logHasClosed))
                 .build();
         try {
             server.start();

@@ -138,6 +138,11 @@ final class ReplicaDriver extends BaseStateMachine {
         }
     }
 
+    /** Whether Ratis has closed the log, which it also does by itself when a write fails. */
+    boolean logHasClosed() {
+        return division.isDone() && !division.join().getRaftLog().isOpened();
+    }
+
     /** Applies nothing more. A last checkpoint spares the next start from applying the log again. */
     void stop(boolean checkpoint) {
         synchronized (applying) {
