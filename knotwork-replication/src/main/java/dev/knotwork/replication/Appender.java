@@ -35,7 +35,7 @@ final class Appender extends LogAppenderBase {
     private static final Logger LOGGER = LoggerFactory.getLogger(Appender.class);
     private static final int BATCH_BYTES = 1 << 20;
     private static final int BATCH_ENTRIES = 4096;
-    private static final int LINGER_MILLIS = 20;
+    private static final int LINGER_MILLIS = 100;
     private static final int RETRY_MILLIS = 100;
     private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(Settings.HEARTBEAT_MILLIS);
 

@@ -42,6 +42,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
 
     private final Loop loop;
     private final Results results;
+    private final Linger linger;
     private final Committer committer;
     private final Hearing hearing;
 
@@ -58,7 +59,8 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     ShardLeader(Loop loop, Group group, Results results, InstantSource calendar, Hearing hearing) {
         this.loop = loop;
         this.results = results;
-        this.committer = new Committer(new Appends(loop, group), calendar, results, this::deliverAll);
+        this.linger = new Linger(loop.now());
+        this.committer = new Committer(new Appends(loop, group), linger, calendar, results, this::deliverAll);
         this.hearing = hearing;
     }
 
@@ -149,7 +151,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     @Override
     protected void asked(Pending pending, Link from) {
         if (pending.commit != null) {
-            committer.hurry(from.patience());
+            linger.hurry(from.patience());
         }
         settle(pending, 0);
         if (pending.holder != from) {

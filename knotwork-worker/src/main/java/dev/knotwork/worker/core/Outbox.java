@@ -10,6 +10,9 @@ final class Outbox {
     /** A longer wait is an outage, and says nothing of the next round trip. */
     private static final long LONGEST_SAMPLE_NANOS = 200_000_000;
 
+    /** Too short to be felt, but no patience at all would tell the shards that a slot is idle. */
+    private static final long BUSY_PATIENCE_NANOS = 500_000;
+
     private final Uplink uplink;
     private @Nullable Call timed;
     private long timedAt;
@@ -29,6 +32,9 @@ final class Outbox {
     /** How many times the usual work a frame should carry. It is more than 1 where frames are dear. */
     final int batching;
 
+    /** Some run has more work here than the slots can take, so none of them idles while another run waits. */
+    boolean busy;
+
     Outbox(Uplink uplink, int batching) {
         this.batching = batching;
         this.uplink = uplink;
@@ -40,7 +46,7 @@ final class Outbox {
 
     void send(Message message, long patience) {
         lastPatience = patience;
-        uplink.send(message, patience);
+        uplink.send(message, busy ? Math.max(patience, BUSY_PATIENCE_NANOS) : patience);
     }
 
     void claim(Call call) {

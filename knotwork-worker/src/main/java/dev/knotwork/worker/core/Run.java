@@ -60,7 +60,7 @@ final class Run {
     long callEndedAt;
 
     /** More work could be opened if the window were wider. */
-    private boolean plenty;
+    boolean plenty;
 
     private long usedBytes;
 

@@ -195,11 +195,14 @@ public final class Scheduler implements Endpoint {
     public long tick(long now) {
         outbox.now = now;
         inTurn = false;
+        boolean plenty = false;
         for (Trader trader : runs.values()) {
             if (!trader.run.isEmpty()) {
                 trader.run.measure();
+                plenty |= trader.run.plenty;
             }
         }
+        outbox.busy = plenty && engine.idleSlots() == 0;
         engine.catchUp(now);
         budget.limit = engine.budget(budget.used);
         calls.reclaim(engine.idleSlots());
