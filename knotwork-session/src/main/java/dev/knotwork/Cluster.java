@@ -2,6 +2,7 @@ package dev.knotwork;
 
 import dev.knotwork.client.Call;
 import dev.knotwork.client.Caller;
+import dev.knotwork.client.Futures;
 import dev.knotwork.client.Session;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
@@ -48,6 +49,7 @@ public final class Cluster implements AutoCloseable {
 
     private final Session session;
     private final Caller caller;
+    private final Futures futures = new Futures();
     private final boolean patient;
 
     private Cluster(Session session, boolean patient) {
@@ -109,7 +111,7 @@ public final class Cluster implements AutoCloseable {
     public <R extends @Nullable Object> CompletableFuture<R> submit(Work<R, ?> work) {
         Call call = caller.submit(work);
         call.awaitAcceptance();
-        return (CompletableFuture<R>) call.future();
+        return (CompletableFuture<R>) futures.of(call);
     }
 
     /**
@@ -162,9 +164,22 @@ public final class Cluster implements AutoCloseable {
         session.cancel();
     }
 
-    /** Disconnects. Calls that are still waiting fail here, but the cluster finishes those that it has accepted. */
+    /**
+     * Waits for the futures that {@link #submit} has returned, and their callbacks, and then {@linkplain #disconnect
+     * disconnects}. It stops waiting if this thread is interrupted, or the cluster has been unavailable for 12 seconds.
+     */
     @Override
     public void close() {
+        try {
+            futures.await(session::isCutOff);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        disconnect();
+    }
+
+    /** Leaves at once. Calls that are still waiting fail here, but the cluster finishes those that it has accepted. */
+    public void disconnect() {
         session.close();
     }
 

@@ -3,6 +3,7 @@ package dev.knotwork.net;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Wire;
 import dev.knotwork.protocol.WireWriter;
 import io.netty.buffer.ByteBuf;
@@ -151,7 +152,7 @@ final class Dialer extends ChannelInboundHandlerAdapter {
 
     private void answered(long patience, byte[] bytes, int start, int end) {
         if (start < end) {
-            link.abort(SocketLoop.REFUSED + address + " says: " + new String(bytes, start, end - start, UTF_8));
+            link.abort(Link.REFUSED + address + " says: " + new String(bytes, start, end - start, UTF_8));
         } else if (channel != null) {
             welcomed = true;
             link.open(channel);
@@ -195,7 +196,7 @@ final class Dialer extends ChannelInboundHandlerAdapter {
         if (!rejected) {
             return "cannot reach " + address + ": " + detail;
         }
-        return SocketLoop.REFUSED + "the credentials in " + loop.credentials().path() + " do not fit " + address + " ("
+        return Link.REFUSED + "the credentials in " + loop.credentials().path() + " do not fit " + address + " ("
                 + detail + "). Set " + Credentials.VARIABLE + " to the folder that came from that cluster's operator.";
     }
 }

@@ -35,9 +35,6 @@ import org.jspecify.annotations.Nullable;
  * {@link Error}, ends the loop, because the endpoint's state can no longer be trusted.
  */
 public final class SocketLoop implements Loop, AutoCloseable {
-    /** Begins the reason for a close that trying again will not cure: wrong credentials, role or version. */
-    public static final String REFUSED = "refused: ";
-
     private static final int HALT_STATUS = 70;
     private static final long ORIGIN = System.nanoTime();
     private static final long SWEEP_NANOS = 100_000_000;

@@ -10,6 +10,7 @@ import dev.knotwork.net.Probe.Opened;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Hello.Role;
+import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.NodeMessage.Poll;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -57,7 +58,7 @@ class AdmissionTest {
     void aClientsCertificateOpensNoOtherRoleOrService() throws Exception {
         for (Role role : List.of(Role.WORKER, Role.HUB, Role.COORDINATOR)) {
             assertThat(reason(node.clientCredentials, node.address, new Hello(role, "x", Hello.HUB)))
-                    .startsWith(SocketLoop.REFUSED)
+                    .startsWith(Link.REFUSED)
                     .contains("cannot join as a node");
         }
         assertThat(reason(node.clientCredentials, node.address, new Hello(Role.CLIENT, "x", 0)))
@@ -80,7 +81,7 @@ class AdmissionTest {
     @Test
     void anotherClustersCredentialsGetAReasonThatSaysWhatToDo() throws Exception {
         assertThat(reason(Credentials.create(dir.resolve("theirs")), node.address, Node.CLIENT))
-                .startsWith(SocketLoop.REFUSED)
+                .startsWith(Link.REFUSED)
                 .contains("another cluster", "theirs", Credentials.VARIABLE);
     }
 

@@ -174,7 +174,7 @@ class LinkTest {
         assertThat(hub.failure.get()).isSameAs(error);
         assertThat(caller.next(Closed.class).reason()).doesNotContain("silent");
         caller.dial(node.address, Node.WORKER);
-        assertThat(caller.next(Closed.class).reason()).doesNotStartWith(SocketLoop.REFUSED);
+        assertThat(caller.next(Closed.class).reason()).doesNotStartWith(Link.REFUSED);
     }
 
     @Test

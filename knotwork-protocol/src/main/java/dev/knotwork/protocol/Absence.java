@@ -34,13 +34,17 @@ public final class Absence {
         this.inform = inform;
     }
 
-    /** The first reason is the one to tell, since retries fail in their own ways. */
+    /** The first reason is the one to tell, since retries fail in their own ways. A refusal is told at once. */
     public void missing(long now, String reason) {
         if (nextWarning == PRESENT) {
             since = now;
             nextWarning = now + grace;
             why = reason;
         } else if (warned) {
+            why = reason;
+        }
+        if (!warned && reason.startsWith(Link.REFUSED)) {
+            nextWarning = now;
             why = reason;
         }
     }

@@ -6,6 +6,9 @@ package dev.knotwork.protocol;
  * its loop's thread may use it.
  */
 public interface Link {
+    /** Begins the reason for a close that trying again will not cure: wrong credentials, role or version. */
+    String REFUSED = "refused: ";
+
     /** What the end that opened it said. */
     Hello hello();
 

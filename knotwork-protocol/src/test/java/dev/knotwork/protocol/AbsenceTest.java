@@ -30,6 +30,16 @@ class AbsenceTest {
     }
 
     @Test
+    void aRefusalIsToldAtOnceAndNotAtEveryRetry() {
+        for (int second = 0; second < 10; second++) {
+            absence.missing(second * SECOND, Link.REFUSED + "wrong credentials");
+            absence.tick(second * SECOND);
+        }
+
+        assertThat(log).containsExactly("No link for 0 s: refused: wrong credentials");
+    }
+
+    @Test
     void aLongOneIsToldOnceAMinuteAndWhenItEnds() {
         absence.present(0);
         missFor(10, 100);

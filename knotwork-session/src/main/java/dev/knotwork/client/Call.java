@@ -67,17 +67,8 @@ public final class Call {
         }
     }
 
-    /** The result, decoded and delivered on a thread of its own, so that no callback can hold up another. */
-    public CompletableFuture<@Nullable Object> future() {
-        CompletableFuture<@Nullable Object> future = new CompletableFuture<>();
-        var _ = outcome.whenComplete((_, _) -> Thread.startVirtualThread(() -> {
-            try {
-                future.complete(result());
-            } catch (Throwable thrown) {
-                future.completeExceptionally(thrown);
-            }
-        }));
-        return future;
+    void whenDone(Runnable action) {
+        var _ = outcome.whenComplete((_, _) -> action.run());
     }
 
     Task task(Ticket ticket) {

@@ -1,7 +1,6 @@
 package dev.knotwork.client;
 
 import dev.knotwork.KnotworkException;
-import dev.knotwork.net.SocketLoop;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Chunks;
 import dev.knotwork.protocol.Endpoint;
@@ -83,6 +82,7 @@ public final class RunEndpoint implements Endpoint {
     private boolean outageNoticed;
     private volatile @Nullable KnotworkException ended;
     private volatile boolean unanswered;
+    private volatile boolean cutOff;
     private volatile long longestStall;
 
     /** @param notices takes lines for the user, on the loop's thread */
@@ -133,6 +133,11 @@ public final class RunEndpoint implements Endpoint {
     /** Any thread. */
     boolean hasUnanswered() {
         return unanswered || !arrivals.isEmpty();
+    }
+
+    /** Any thread. */
+    boolean isCutOff() {
+        return cutOff;
     }
 
     /** The longest time between two answers with calls outstanding. Any thread. */
@@ -200,7 +205,7 @@ public final class RunEndpoint implements Endpoint {
     public void closed(Link closed, String reason) {
         uplink.closed();
         beginOutage("The cluster cannot be reached (" + reason + ").");
-        boolean hopeless = reason.startsWith(SocketLoop.REFUSED) || loop.now() - startedAt >= CONNECT_NANOS;
+        boolean hopeless = reason.startsWith(Link.REFUSED) || loop.now() - startedAt >= CONNECT_NANOS;
         if (++failedLinks >= seeds.size() && hopeless) {
             connected.completeExceptionally(new KnotworkException(reason));
         }
@@ -296,6 +301,7 @@ public final class RunEndpoint implements Endpoint {
     /** Tells those who have waited too long why. */
     private void sweep(long now) {
         long overdue = now - GIVE_UP_NANOS;
+        cutOff = outage != null && outageSince <= overdue;
         questions.failAskedBy(overdue, unavailable());
         questions.repeatStale(now);
         chunks.expire(now);

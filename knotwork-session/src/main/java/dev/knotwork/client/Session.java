@@ -4,6 +4,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.net.SocketLoop;
 import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.values.ChunkStore;
 import java.security.SecureRandom;
@@ -72,7 +73,7 @@ public final class Session implements AutoCloseable {
             String why = String.valueOf(e.getMessage());
             throw new KnotworkException("Cannot connect to the cluster at "
                     + addresses.stream().map(Address::toString).collect(Collectors.joining(",")) + ": " + why
-                    + (why.startsWith(SocketLoop.REFUSED) ? "" : ". Check the address, and that the cluster is up."));
+                    + (why.startsWith(Link.REFUSED) ? "" : ". Check the address, and that the cluster is up."));
         }
     }
 
@@ -108,6 +109,11 @@ public final class Session implements AutoCloseable {
     /** Whether any call is still waiting. */
     public boolean hasUnanswered() {
         return endpoint.hasUnanswered();
+    }
+
+    /** Whether the cluster has been unavailable for so long that a new call would fail. */
+    public boolean isCutOff() {
+        return endpoint.isCutOff();
     }
 
     /** The longest that the run has gone from one answer to the next with calls outstanding. */

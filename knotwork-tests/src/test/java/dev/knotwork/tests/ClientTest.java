@@ -118,6 +118,16 @@ class ClientTest {
     }
 
     @Test
+    void closingWaitsForSubmittedCallsAndTheirCallbacks() {
+        CompletableFuture<Long> chained;
+        try (Cluster own = Cluster.connect(
+                cluster.local().address(), cluster.local().credentials().path())) {
+            chained = own.submit(() -> Functions.twice(-3)).thenApply(six -> own.call(() -> Functions.twice(six)));
+        }
+        assertThat(chained).isCompletedWithValue(-12L);
+    }
+
+    @Test
     void anUnsupportedCaptureIsNamed() {
         Thread thread = Thread.currentThread();
         assertThatThrownBy(() -> client.call(() -> thread.getName()))

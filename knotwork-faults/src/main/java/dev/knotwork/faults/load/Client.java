@@ -76,7 +76,7 @@ final class Client implements AutoCloseable {
 
     @Override
     public void close() {
-        cluster.close();
+        cluster.disconnect();
     }
 
     final class Request {
