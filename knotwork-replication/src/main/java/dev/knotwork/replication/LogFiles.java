@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Does for Ratis's files what Ratis leaves undone: it syncs no folder, and cannot open a log with a torn end. */
 final class LogFiles {
     private static final Pattern SEGMENT = Pattern.compile("log_(inprogress_)?(\\d+)(-\\d+)?");
+    private static final String VOTE = "raft-meta";
     private static final int SECTOR_BYTES = 512;
     private static final int HEAD_BYTES = 32;
 
@@ -79,6 +80,15 @@ final class LogFiles {
         }
     }
 
+    /** Ratis renames a new file of the term and vote into place even if writing it failed, and then cannot read it. */
+    boolean hasLostVote() throws IOException {
+        return Files.size(current.resolve(VOTE)) == 0;
+    }
+
+    void resetVote(long term) throws IOException {
+        Disk.sync(Files.writeString(current.resolve(VOTE), "term=" + term + "\nvotedFor=\n"));
+    }
+
     /** Makes Ratis's last renames durable, among them that of the file with the term and the vote. */
     void syncNames() throws IOException {
         Disk.sync(current);
@@ -115,7 +125,7 @@ final class LogFiles {
     }
 
     Tail findTail() throws IOException {
-        if (!Files.exists(current.resolve("raft-meta"))) {
+        if (!Files.exists(current.resolve(VOTE))) {
             // Ratis would quietly start a new log.
             throw new IOException("The Raft log in " + current + " is missing");
         }

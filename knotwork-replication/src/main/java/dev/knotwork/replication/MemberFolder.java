@@ -79,6 +79,10 @@ final class MemberFolder {
             Files.copy(tail.file(), Files.createDirectories(damaged).resolve("log-" + System.currentTimeMillis()));
         }
         tail.cut();
+        if (log().hasLostVote()) {
+            doubt("lost its term and vote to a full disk");
+            log().resetVote(FOUNDING.getTerm());
+        }
     }
 
     /** Whether this is the folder of a member that has met its cluster, and so may hold data. In doubt, it is. */

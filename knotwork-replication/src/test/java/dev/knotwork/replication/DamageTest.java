@@ -58,6 +58,19 @@ class DamageTest {
     }
 
     @Test
+    void allRestartAfterFullDisksLeftTheirVotesEmpty() throws IOException {
+        try (Coordinators cluster = Coordinators.running(root, 3)) {
+            cluster.crash(0, 1, 2);
+            for (int seat = 0; seat < 3; seat++) {
+                Files.write(cluster.segments(seat).getLast().resolveSibling("raft-meta"), new byte[0]);
+            }
+            cluster.start(0, 1, 2);
+            cluster.append(5);
+            cluster.awaitAgreement();
+        }
+    }
+
+    @Test
     void corruptLogsAreRepairedFromPeers() throws IOException {
         try (Coordinators cluster = Coordinators.running(root, 5)) {
             cluster.append(20);

@@ -40,7 +40,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
         ((Logger) LoggerFactory.getLogger(RATIS)).setLevel(verbose ? Level.INFO : Level.ERROR);
     }
 
-    /** Libraries warn at every retry while a peer is down, so each of their loggers gets one short warning a minute. */
+    /** Libraries complain at every retry while a peer is down or a disk is full, so each of their loggers gets one short warning and one error a minute. */
     static final class QuietAppender extends AppenderBase<ILoggingEvent> {
         private static final long QUIET_MILLIS = 60_000;
 
@@ -54,12 +54,14 @@ public final class Logging extends ContextAwareBase implements Configurator {
         @Override
         protected void append(ILoggingEvent event) {
             String logger = event.getLoggerName();
-            boolean routine = event.getLevel() == Level.WARN && !logger.startsWith(OURS);
-            if (routine) {
-                if (event.getTimeStamp() < quietUntil.getOrDefault(logger, 0L)) {
+            boolean complaint = event.getLevel().isGreaterOrEqual(Level.WARN) && !logger.startsWith(OURS);
+            boolean routine = complaint && event.getLevel() == Level.WARN;
+            if (complaint) {
+                String kind = logger + event.getLevel();
+                if (event.getTimeStamp() < quietUntil.getOrDefault(kind, 0L)) {
                     return;
                 }
-                quietUntil.put(logger, event.getTimeStamp() + QUIET_MILLIS);
+                quietUntil.put(kind, event.getTimeStamp() + QUIET_MILLIS);
             }
             String line = Instant.ofEpochMilli(event.getTimeStamp()) + " " + event.getLevel() + " "
                     + logger.substring(logger.lastIndexOf('.') + 1) + ": " + event.getFormattedMessage();
