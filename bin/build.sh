@@ -39,13 +39,11 @@ make_build() {
   mv knotwork-cli/target/lib "$staging" &&
     cp knotwork-cli/target/knotwork-cli-*.jar knotwork-cli/src/main/resources/jvm/*.args "$staging" || return
   [[ -d $1 ]] || mv "$staging" "$1" || return
-  if (($(nproc) <= 4)); then
-    cache_classes "$1" >"$log" 2>&1 </dev/null 9>&- || echo "knotwork: nodes will start slowly. See $PWD/$log."
-  fi
+  cache_classes "$1" >"$log" 2>&1 </dev/null 9>&- || echo "knotwork: commands will start slowly. See $PWD/$log."
   remove_unused_builds "$1"
 }
 
-# On a few cores, loading the same classes in every node is a third of the time that a cluster takes to start.
+# Loading classes is a third of the CPU that a node takes to start, and half of a short command's.
 cache_classes() {
   local scratch=$PWD/target/builds/.training
   rm -rf "$scratch" && mkdir -m 700 "$scratch" || return
