@@ -78,6 +78,22 @@ final class Balance {
         play(trial, gated, 10 * MILLIS * items);
     }
 
+    /** There is just one long call for each slot. */
+    static void fewLong(Trial trial) {
+        play(trial, Programs.tree(SLOTS, 1, SECONDS), SLOTS * SECONDS);
+    }
+
+    /** Each item makes a quick call before its long work, so it looks quick until it is too late to move it. */
+    static void late(Trial trial) {
+        int items = 10 * SLOTS;
+        Program late = id -> id == 0
+                ? Script.of(new Each(Programs.range(1, items), true))
+                : id <= items
+                        ? Script.of(new Call(id + items, false), new Work(100 * MILLIS))
+                        : Script.of(new Work(10 * MICROS));
+        play(trial, late, 100 * MILLIS * items);
+    }
+
     /** One {@code map} after another, as in an iterative method. Each must fill the slots and drain them again. */
     static void rounds(Trial trial, int items) {
         int rounds = 50;

@@ -24,6 +24,8 @@ enum Scenario {
     SPINE,
     ONE_MAP,
     GATE,
+    FEW_LONG,
+    LATE,
     ROUNDS,
     SHORT_ROUNDS,
     NIGHT,
@@ -50,6 +52,8 @@ enum Scenario {
             case SPINE -> Balance.spine(trial);
             case ONE_MAP -> Balance.oneMap(trial);
             case GATE -> Balance.gate(trial);
+            case FEW_LONG -> Balance.fewLong(trial);
+            case LATE -> Balance.late(trial);
             case ROUNDS -> Balance.rounds(trial, 20 * Balance.SLOTS);
             case SHORT_ROUNDS -> Balance.rounds(trial, 3 * Balance.SLOTS);
             case NIGHT -> Night.play(trial, false);

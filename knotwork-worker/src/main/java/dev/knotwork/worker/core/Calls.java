@@ -234,6 +234,9 @@ final class Calls {
             call.frame = null;
             frame.run.window.callEnded();
             frame.run.callEndedAt = outbox.now;
+            if (frame.hasWaited()) {
+                frame.run.surge.parentEnded();
+            }
             if (!Outcomes.isFailure(outcome)) {
                 call.result = outcome;
                 call.become(State.COMMITTING, call.run);

@@ -120,6 +120,10 @@ public final class Frame {
         return outOfMemory && !closed;
     }
 
+    boolean hasWaited() {
+        return activeAt != 0;
+    }
+
     Frame retrying() {
         retry = true;
         return this;

@@ -20,9 +20,13 @@ final class Run {
     /** With more than this ready to run, a worker is not racing ahead of its slots. */
     private static final long LITTLE_WORK_NANOS = 5_000_000;
 
+    /** While calls are dealt, at least this many parents for each slot may park at once, even in a new, narrow window. */
+    private static final int DEALT_PARENTS = 64;
+
     final long id;
     final Lane lane;
     final Window window;
+    final Surge surge;
     final Backlog backlog = new Backlog();
     final ArrayDeque<Task> tasks = new ArrayDeque<>();
     final Set<Frame> taskFrames = new LinkedHashSet<>();
@@ -30,7 +34,6 @@ final class Run {
     private final Calls calls;
     private final Outbox outbox;
     private final Budget budget;
-    private final Surge surge;
 
     /** The calls that this turn spreads over all the workers, or null if it claims them itself. */
     private @Nullable Gift scattered;
@@ -94,7 +97,7 @@ final class Run {
 
     /** Whether it has been taking on work too fast. While calls are dealt, it works in bursts of a window. */
     boolean isSurging() {
-        return held > 0 && surge.isHigh(dealing ? 2 * window.size : 0);
+        return held > 0 && surge.isHigh(dealing ? Math.max(2 * window.size, DEALT_PARENTS * engine.slots()) : 0);
     }
 
     boolean hasMemory() {

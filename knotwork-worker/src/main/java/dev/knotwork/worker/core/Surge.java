@@ -7,7 +7,7 @@ package dev.knotwork.worker.core;
  */
 final class Surge {
     /** This many parents for each slot may park in a rush. */
-    private static final int ALLOWED = 8;
+    private static final int ALLOWED = 4;
 
     /** A cheaper call is not worth a trip to another worker. */
     private static final double LEAST_CALL_NANOS = 200_000;
@@ -23,6 +23,9 @@ final class Surge {
     /** How many parents have parked beyond twice the rate at which the slots can finish calls. */
     private double level;
 
+    /** How many parents have ended since few were parked. Until many have, they are taken to be dear. */
+    private long parentsEnded;
+
     private int parked;
     private long at;
     private boolean dear;
@@ -31,7 +34,16 @@ final class Surge {
         this.slots = slots;
     }
 
-    void update(int nowParked, double callNanos, long now) {
+    void parentEnded() {
+        parentsEnded++;
+    }
+
+    /** @param meanNanos the work for each call that has ended, which may be only the parents' quick children */
+    void update(int nowParked, double meanNanos, long now) {
+        if (nowParked <= slots) {
+            parentsEnded = 0;
+        }
+        double callNanos = Math.max(meanNanos, MOST_CALL_NANOS / (1 + parentsEnded));
         double absorbedInANano = 2.0 * slots / Math.clamp(callNanos, 1, MOST_CALL_NANOS);
         level += (nowParked - parked) - absorbedInANano * (now - at);
         level = Math.clamp(level, 0, ALLOWED * slots + absorbedInANano * LONGEST_NANOS);

@@ -65,6 +65,7 @@ final class Trader {
             supplyUntil = outbox.now + SUPPLY_NANOS;
         }
         toldWant = Math.max(0, toldWant - tasks.size());
+        toldIdle = false;
     }
 
     void give(int count) {

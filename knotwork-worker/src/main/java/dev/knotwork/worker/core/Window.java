@@ -14,7 +14,7 @@ final class Window {
     private static final int MOST_STEPS = 4 * AMPLE_STEPS;
 
     /** Until calls end, short steps may be only their beginnings. So the window starts here, and grows as they end. */
-    private static final int FIRST_STEPS = 32;
+    private static final int FIRST_STEPS = 4;
 
     /** Tasks differ so much in size that, with only the mean number in hand, a row of small ones leaves a slot idle. */
     private static final int LEAST_TASKS = 8;
