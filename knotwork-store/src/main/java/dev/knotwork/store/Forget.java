@@ -87,7 +87,7 @@ public final class Forget {
         confirm(order.ticket());
         List<Key> retired = new ArrayList<>();
         for (Key key : order.keys()) {
-            if (store.get(key) == null) {
+            if (store.needsKeeping(key)) {
                 retired.add(key);
             }
         }

@@ -6,7 +6,7 @@ import java.util.zip.CRC32C;
 
 /** The version and the checksum that all of the store's formats share. */
 final class Format {
-    static final byte VERSION = 2;
+    static final byte VERSION = 3;
 
     private Format() {}
 

@@ -39,15 +39,20 @@ final class Index implements Closeable {
 
     /** The key's value, if it has a record at or after a log position. */
     byte @Nullable [] find(Key key, long from) throws IOException {
+        return find(key, from, Long.MAX_VALUE);
+    }
+
+    /** The same, for a record that is also before another position. */
+    byte @Nullable [] find(Key key, long from, long to) throws IOException {
         long hash = Hashes.of(key);
-        byte[] value = read(filling.positions(hash), key, from);
+        byte[] value = read(filling.positions(hash), key, from, to);
         if (value == null && spilling != null) {
-            value = read(spilling.positions(hash), key, from);
+            value = read(spilling.positions(hash), key, from, to);
         }
         IndexRun[] candidates = runs[Hashes.partition(hash)];
         for (int i = candidates.length - 1; value == null && i >= 0; i--) {
             if (candidates[i].summary().mayHold(hash)) {
-                value = read(candidates[i].positions(hash), key, from);
+                value = read(candidates[i].positions(hash), key, from, to);
             }
         }
         return value;
@@ -71,9 +76,9 @@ final class Index implements Closeable {
         }
     }
 
-    private byte @Nullable [] read(long[] positions, Key key, long from) throws IOException {
+    private byte @Nullable [] read(long[] positions, Key key, long from, long to) throws IOException {
         for (long position : positions) {
-            byte[] value = position < from ? null : log.value(position, key);
+            byte[] value = position < from || position >= to ? null : log.value(position, key);
             if (value != null) {
                 return value;
             }

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  * @param indexedTo the runs cover the log up to this position. Opening indexes the rest again.
  * @param nextRunId no name that a checkpoint had is used again, since a peer may hold part of that file
  * @param retiredTo the log is retired up to this position
+ * @param traceTo see {@link Retirement#traceTo}
  * @param segments oldest first
  * @param runs oldest first within each partition
  */
@@ -25,13 +26,14 @@ record Manifest(
         long indexedTo,
         long nextRunId,
         long retiredTo,
+        long traceTo,
         Marks marks,
         List<Segment.Info> segments,
         List<IndexRun.Info> runs) {
-    static final Manifest EMPTY = new Manifest(-1, 0, 0, 0, 0, 0, Marks.NONE, List.of(), List.of());
+    static final Manifest EMPTY = new Manifest(-1, 0, 0, 0, 0, 0, 0, Marks.NONE, List.of(), List.of());
 
     byte[] encode() {
-        int longs = 10 + 5 * segments.size() + 4 * runs.size();
+        int longs = 11 + 5 * segments.size() + 4 * runs.size();
         ByteBuffer out = ByteBuffer.allocate(1 + longs * Long.BYTES + 3 * Integer.BYTES);
         out.put(Format.VERSION)
                 .putLong(index)
@@ -39,7 +41,8 @@ record Manifest(
                 .putLong(clock)
                 .putLong(indexedTo)
                 .putLong(nextRunId)
-                .putLong(retiredTo);
+                .putLong(retiredTo)
+                .putLong(traceTo);
         out.putLong(marks.ticket()).putLong(marks.retiredBefore());
         out.putLong(marks.epoch()).putLong(marks.sweptBefore());
         out.putInt(segments.size());
@@ -62,6 +65,7 @@ record Manifest(
         }
         Format.requireVersion(in.get(), file);
         return new Manifest(
+                in.getLong(),
                 in.getLong(),
                 in.getLong(),
                 in.getLong(),

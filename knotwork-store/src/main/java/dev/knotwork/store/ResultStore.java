@@ -223,6 +223,7 @@ public final class ResultStore implements Closeable {
                     index.indexedTo(),
                     merger.nextRunId(),
                     retirement.end(),
+                    retirement.traceTo(),
                     marks(),
                     log.infos(),
                     runs));
@@ -243,6 +244,16 @@ public final class ResultStore implements Closeable {
                     }
                 }
             }
+        }
+    }
+
+    /** See {@link Retirement#needsKeeping}. */
+    boolean needsKeeping(Key key) throws IOException {
+        guard.beginRead();
+        try {
+            return retirement.needsKeeping(key);
+        } finally {
+            guard.endRead();
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.knotwork.store;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.knotwork.values.Key;
 import java.io.IOException;
 import java.util.List;
@@ -26,7 +28,7 @@ final class Retirement {
         this.writer = writer;
         marks = manifest.marks();
         end = manifest.retiredTo();
-        traceTo = manifest.end();
+        traceTo = manifest.traceTo();
     }
 
     Marks marks() {
@@ -38,7 +40,7 @@ final class Retirement {
         return end;
     }
 
-    /** All from before the last fence, and every copy, lies before this position. The rest names nothing retired. */
+    /** All from before the last fence, and a copy of all that is kept, lies before this position. */
     long traceTo() {
         return traceTo;
     }
@@ -69,20 +71,31 @@ final class Retirement {
         }
     }
 
+    /**
+     * Whether the key is retired, and has no copy that the trace will meet. A copy that a run has written since the fence
+     * is not enough, since the run may not have written what that copy names. For a reader or the writer.
+     */
+    boolean needsKeeping(Key key) throws IOException {
+        return index.find(key, end, traceTo) == null && index.find(key, log.floor(), end) != null;
+    }
+
     private void keep(List<Key> keys) throws IOException {
-        long start = log.end();
+        boolean any = false;
         Batch copies = new Batch();
         for (Key key : keys.stream().distinct().toList()) {
-            byte[] value = index.find(key, end) == null ? index.find(key, log.floor()) : null;
-            if (value != null) {
-                copies.add(key, value);
+            if (!needsKeeping(key)) {
+                continue;
+            }
+            any = true;
+            if (index.find(key, end) == null) {
+                copies.add(key, requireNonNull(index.find(key, log.floor())));
             }
             if (copies.bytes() >= KEPT_BATCH_BYTES) {
                 writer.append(copies.finishFrame(log.clock()));
             }
         }
         writer.append(copies.finishFrame(log.clock()));
-        if (log.end() > start) {
+        if (any) {
             traceTo = log.end();
         }
     }

@@ -105,7 +105,7 @@ class ForgetModelTest {
             run = new Run(new Trees(shards), new ArrayList<>());
         }
         Key call = key(random.nextInt(CALLS));
-        switch (run.held.isEmpty() ? random.nextInt(2) : random.nextInt(6)) {
+        switch (run.held.isEmpty() ? random.nextInt(2) : random.nextInt(7)) {
             case 0 -> {
                 Ref<Tree> tree = Trees.tree(random.nextInt(TREES), random.nextInt(3) == 0 ? some() : List.of());
                 run.process.encode(tree);
@@ -115,6 +115,12 @@ class ForgetModelTest {
             case 2 -> hold(shards.save(call, run.process.encode(some().getFirst())));
             case 3 -> run.held.addAll(some().getFirst().get().branches());
             case 4 -> strays.put(call, run.process.encode(some().getFirst()));
+            case 5 -> {
+                // The same content from a new Ref. What it names keeps its receipts, and so is not written again.
+                Ref<Tree> again = Ref.of(some().getFirst().get());
+                run.process.encode(again);
+                run.held.add(again);
+            }
             default -> {
                 byte[] stray = strays.containsKey(call) ? strays.remove(call) : straysOfEndedEpochs.remove(call);
                 hold(stray == null ? null : shards.save(call, stray));

@@ -104,6 +104,24 @@ class ForgetTest {
     }
 
     @Test
+    void aManifestThatIsWrittenAgainAfterTheFenceIsStillTraced() throws IOException {
+        shards.save(YOUNG, old);
+        int[] entries = {-1};
+        shards.onShutOut = shard -> entries[0] = shard == Shards.COUNT - 1 ? 0 : -1;
+        shards.beforeEntry = _ -> {
+            // After the last fence, a run reads the young result and another hub stores the same outer Ref.
+            if (entries[0] >= 0 && entries[0]++ == 1) {
+                Trees reader = new Trees(shards.uncached());
+                reader.encode(Ref.of(reader.decode(shards.get(YOUNG)).get()));
+            }
+        };
+
+        shards.forget(500);
+
+        assertWhole(shards, shards.get(YOUNG));
+    }
+
+    @Test
     void theLastCommitOfAnOldHubKeepsWhatItNames() throws IOException {
         shards.onShutOut = shard -> {
             if (shard == YOUNG.shard(Shards.COUNT)) {
