@@ -1,14 +1,19 @@
 package dev.knotwork.sim;
 
-import static dev.knotwork.sim.Clock.MICROS;
-import static dev.knotwork.sim.Clock.MILLIS;
-import static dev.knotwork.sim.Clock.SECONDS;
+import static dev.knotwork.sim.net.Clock.MICROS;
+import static dev.knotwork.sim.net.Clock.MILLIS;
+import static dev.knotwork.sim.net.Clock.SECONDS;
 
-import dev.knotwork.sim.Script.Call;
-import dev.knotwork.sim.Script.Each;
-import dev.knotwork.sim.Script.Fork;
-import dev.knotwork.sim.Script.Join;
-import dev.knotwork.sim.Script.Work;
+import dev.knotwork.sim.cluster.Shape;
+import dev.knotwork.sim.cluster.World;
+import dev.knotwork.sim.program.Program;
+import dev.knotwork.sim.program.Programs;
+import dev.knotwork.sim.program.Script;
+import dev.knotwork.sim.program.Script.Call;
+import dev.knotwork.sim.program.Script.Each;
+import dev.knotwork.sim.program.Script.Fork;
+import dev.knotwork.sim.program.Script.Join;
+import dev.knotwork.sim.program.Script.Work;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.SplittableRandom;

@@ -1,8 +1,16 @@
 package dev.knotwork.sim;
 
-import static dev.knotwork.sim.Clock.MILLIS;
-import static dev.knotwork.sim.Clock.SECONDS;
+import static dev.knotwork.sim.net.Clock.MILLIS;
+import static dev.knotwork.sim.net.Clock.SECONDS;
 
+import dev.knotwork.sim.cluster.Client;
+import dev.knotwork.sim.cluster.Faults;
+import dev.knotwork.sim.cluster.Shape;
+import dev.knotwork.sim.cluster.World;
+import dev.knotwork.sim.net.Clock;
+import dev.knotwork.sim.program.Program;
+import dev.knotwork.sim.program.Programs;
+import dev.knotwork.sim.program.RandomProgram;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -1,11 +1,18 @@
 package dev.knotwork.sim;
 
-import static dev.knotwork.sim.Clock.MICROS;
-import static dev.knotwork.sim.Clock.SECONDS;
+import static dev.knotwork.sim.net.Clock.MICROS;
+import static dev.knotwork.sim.net.Clock.SECONDS;
 
-import dev.knotwork.sim.Script.Call;
-import dev.knotwork.sim.Script.Each;
-import dev.knotwork.sim.Script.Work;
+import dev.knotwork.sim.cluster.Faults;
+import dev.knotwork.sim.cluster.Shape;
+import dev.knotwork.sim.cluster.World;
+import dev.knotwork.sim.net.Costs;
+import dev.knotwork.sim.net.Machine;
+import dev.knotwork.sim.program.Program;
+import dev.knotwork.sim.program.Script;
+import dev.knotwork.sim.program.Script.Call;
+import dev.knotwork.sim.program.Script.Each;
+import dev.knotwork.sim.program.Script.Work;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,14 +1,26 @@
 package dev.knotwork.sim;
 
-import static dev.knotwork.sim.Clock.MILLIS;
-import static dev.knotwork.sim.Clock.SECONDS;
+import static dev.knotwork.sim.net.Clock.MILLIS;
+import static dev.knotwork.sim.net.Clock.SECONDS;
 
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Message;
-import dev.knotwork.sim.Script.Call;
-import dev.knotwork.sim.Script.Each;
-import dev.knotwork.sim.Script.Work;
+import dev.knotwork.sim.cluster.Client;
+import dev.knotwork.sim.cluster.Faults;
+import dev.knotwork.sim.cluster.Shape;
+import dev.knotwork.sim.cluster.World;
+import dev.knotwork.sim.net.Machine;
+import dev.knotwork.sim.net.Network;
+import dev.knotwork.sim.net.Node;
+import dev.knotwork.sim.net.SimLink;
+import dev.knotwork.sim.net.Violation;
+import dev.knotwork.sim.program.Program;
+import dev.knotwork.sim.program.Programs;
+import dev.knotwork.sim.program.Script;
+import dev.knotwork.sim.program.Script.Call;
+import dev.knotwork.sim.program.Script.Each;
+import dev.knotwork.sim.program.Script.Work;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.Outcomes;
 import java.util.LinkedHashSet;

@@ -1,7 +1,9 @@
 package dev.knotwork.sim;
 
-import static dev.knotwork.sim.Clock.MICROS;
+import static dev.knotwork.sim.net.Clock.MICROS;
 
+import dev.knotwork.sim.cluster.Faults;
+import dev.knotwork.sim.program.Programs;
 import java.util.Locale;
 
 /** What {@code bin/simulate} can play. */

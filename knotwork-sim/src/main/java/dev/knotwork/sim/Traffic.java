@@ -1,8 +1,12 @@
 package dev.knotwork.sim;
 
-import static dev.knotwork.sim.Clock.SECONDS;
+import static dev.knotwork.sim.net.Clock.SECONDS;
 
 import dev.knotwork.protocol.Message;
+import dev.knotwork.sim.cluster.World;
+import dev.knotwork.sim.net.Network;
+import dev.knotwork.sim.net.Node;
+import dev.knotwork.sim.net.SimLink;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

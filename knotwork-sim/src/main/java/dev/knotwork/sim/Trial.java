@@ -1,6 +1,12 @@
 package dev.knotwork.sim;
 
 import dev.knotwork.protocol.Message;
+import dev.knotwork.sim.cluster.Shape;
+import dev.knotwork.sim.cluster.World;
+import dev.knotwork.sim.net.Clock;
+import dev.knotwork.sim.net.Network;
+import dev.knotwork.sim.net.SimLink;
+import dev.knotwork.sim.program.Program;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;

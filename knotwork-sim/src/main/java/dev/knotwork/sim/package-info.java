@@ -1,10 +1,6 @@
 /**
- * A whole cluster on one thread, as a function of a seed.
- *
- * <p>The logic of workers, hubs, shards, control and clients is the product's own. What stands behind it is modelled:
- * time by {@code Clock}, sockets by {@code SimLoop} and {@code SimLink}, Raft by {@code Raft}, and threads and user code
- * by {@code ScriptedWorker}. {@code Faults} breaks things, {@code Oracle} watches the promises, and a {@code Scenario}
- * puts them together.
+ * A whole cluster on one thread, as a function of a seed. This package has the command and its scenarios. Each runs a
+ * {@code program} on a {@code cluster} of the product's own logic, over a simulated {@code net}.
  */
 @NullMarked
 package dev.knotwork.sim;

@@ -1,8 +1,15 @@
 package dev.knotwork.sim;
 
-import static dev.knotwork.sim.Clock.SECONDS;
+import static dev.knotwork.sim.net.Clock.SECONDS;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.knotwork.sim.cluster.Oracle;
+import dev.knotwork.sim.cluster.Shape;
+import dev.knotwork.sim.cluster.World;
+import dev.knotwork.sim.net.Clock;
+import dev.knotwork.sim.program.Program;
+import dev.knotwork.sim.program.Programs;
+import dev.knotwork.sim.program.Sum;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.Outcomes;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.knotwork.sim;
 
-import static dev.knotwork.sim.Clock.MILLIS;
+import static dev.knotwork.sim.net.Clock.MILLIS;
 
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
@@ -9,6 +9,13 @@ import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.sim.cluster.Shape;
+import dev.knotwork.sim.cluster.World;
+import dev.knotwork.sim.net.Clock;
+import dev.knotwork.sim.net.Machine;
+import dev.knotwork.sim.net.Node;
+import dev.knotwork.sim.net.SimLoop;
+import dev.knotwork.sim.program.Program;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -1,9 +1,14 @@
 package dev.knotwork.sim;
 
-import static dev.knotwork.sim.Clock.MILLIS;
-import static dev.knotwork.sim.Clock.SECONDS;
+import static dev.knotwork.sim.net.Clock.MILLIS;
+import static dev.knotwork.sim.net.Clock.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.knotwork.sim.cluster.Shape;
+import dev.knotwork.sim.cluster.World;
+import dev.knotwork.sim.net.Machine;
+import dev.knotwork.sim.net.SimLink;
+import dev.knotwork.sim.program.Programs;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

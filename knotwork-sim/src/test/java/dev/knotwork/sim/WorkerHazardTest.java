@@ -1,7 +1,7 @@
 package dev.knotwork.sim;
 
-import static dev.knotwork.sim.Clock.MILLIS;
-import static dev.knotwork.sim.Clock.SECONDS;
+import static dev.knotwork.sim.net.Clock.MILLIS;
+import static dev.knotwork.sim.net.Clock.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.protocol.KeyMessage;
@@ -9,7 +9,12 @@ import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage;
-import dev.knotwork.sim.Script.Call;
+import dev.knotwork.sim.cluster.Shape;
+import dev.knotwork.sim.program.Program;
+import dev.knotwork.sim.program.Programs;
+import dev.knotwork.sim.program.Script;
+import dev.knotwork.sim.program.Script.Call;
+import dev.knotwork.sim.program.Sum;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;

@@ -1,8 +1,14 @@
-package dev.knotwork.sim;
+package dev.knotwork.sim.cluster;
 
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.sim.net.Network;
+import dev.knotwork.sim.net.SimLink;
+import dev.knotwork.sim.net.Violation;
+import dev.knotwork.sim.program.Program;
+import dev.knotwork.sim.program.Script;
+import dev.knotwork.sim.program.Sum;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.Outcomes;
 import dev.knotwork.worker.core.Outcome;
@@ -18,7 +24,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Knows what is saved and what has run, and holds everything that anybody sees against it. */
-final class Oracle implements Network.Tap {
+public final class Oracle implements Network.Tap {
     private final Program program;
     private final Map<Key, byte[]> saved = new HashMap<>();
     private final Map<Long, Integer> executions = new HashMap<>();
@@ -27,11 +33,11 @@ final class Oracle implements Network.Tap {
     /** Work may have been lost or given up, so a call may run twice. */
     private boolean mayRerun;
 
-    Oracle(Program program) {
+    public Oracle(Program program) {
         this.program = program;
     }
 
-    void allowReruns() {
+    public void allowReruns() {
         mayRerun = true;
     }
 
@@ -39,30 +45,30 @@ final class Oracle implements Network.Tap {
         return saved.containsKey(Program.keyOf(id));
     }
 
-    int distinct() {
+    public int distinct() {
         return executions.size();
     }
 
-    LongStream executed() {
+    public LongStream executed() {
         return executions.keySet().stream().mapToLong(id -> id);
     }
 
-    long executions() {
+    public long executions() {
         return totalExecutions;
     }
 
-    int executions(long id) {
+    public int executions(long id) {
         return executions.getOrDefault(id, 0);
     }
 
-    void began(long id) {
+    public void began(long id) {
         totalExecutions++;
         int count = executions.merge(id, 1, Integer::sum);
         Violation.unless(count == 1 || mayRerun, () -> "P3: call " + id + " ran twice, though nothing went wrong");
     }
 
     /** A key's first value is committed. It must be what its body makes of its callees' saved values. */
-    void saved(Key key, byte[] value) {
+    public void saved(Key key, byte[] value) {
         Violation.unless(!Outcomes.isFailure(value), () -> "P1: a failure was saved: " + Outcomes.describe(value));
         long id = Sum.idOf(value);
         Script script = program.script(id);
@@ -87,7 +93,7 @@ final class Oracle implements Network.Tap {
     }
 
     /** Somebody has been given a value. */
-    void seen(Key key, byte[] value) {
+    public void seen(Key key, byte[] value) {
         byte[] first = saved.get(key);
         Violation.unless(
                 first != null, () -> "P2: a value of call " + Sum.idOf(value) + " was seen before it was saved");
@@ -95,7 +101,7 @@ final class Oracle implements Network.Tap {
     }
 
     /** A client has been given a top-level call's outcome. */
-    void answered(long id, byte[] outcome) {
+    public void answered(long id, byte[] outcome) {
         if (!Outcomes.isFailure(outcome)) {
             seen(Program.keyOf(id), outcome);
             return;

@@ -1,67 +1,67 @@
-package dev.knotwork.sim;
+package dev.knotwork.sim.net;
 
 import dev.knotwork.protocol.Address;
 import java.util.ArrayList;
 import java.util.List;
 
 /** A computer's place in the network. It outlasts the processes that run on it. */
-final class Machine {
-    final String name;
-    final Address address;
-    final List<Node> nodes = new ArrayList<>();
+public final class Machine {
+    public final String name;
+    public final Address address;
+    public final List<Node> nodes = new ArrayList<>();
 
     /** Starts its main process. */
-    Runnable boot = () -> {};
+    public Runnable boot = () -> {};
 
-    boolean powered = true;
+    public boolean powered = true;
 
     /** How many times longer than usual its calls take. */
-    int slowness = 1;
+    public int slowness = 1;
 
-    Costs costs = Costs.SLIGHT;
+    public Costs costs = Costs.SLIGHT;
 
     /** Each bit is a partition, and machines that differ in any cannot reach each other. */
-    long sides;
+    public long sides;
 
     /** How many faults keep it from sending, and from receiving. */
-    int mute;
+    public int mute;
 
-    int deaf;
+    public int deaf;
 
     /** Machines that it cannot reach, though others can. */
-    final List<Machine> cutFrom = new ArrayList<>();
+    public final List<Machine> cutFrom = new ArrayList<>();
 
     /** The most that is added to each packet, either way. */
-    long delay;
+    public long delay;
 
     Machine(String name) {
         this.name = name;
         address = new Address(name, 7400);
     }
 
-    boolean reaches(Machine other) {
+    public boolean reaches(Machine other) {
         boolean linked = sides == other.sides && mute == 0 && other.deaf == 0 && !cutFrom.contains(other);
         return powered && other.powered && (linked || other == this);
     }
 
     /** Whether it is running, and no fault is upon it. */
-    boolean isSound() {
+    public boolean isSound() {
         return isReachable() && delay == 0;
     }
 
     /** Whether it is sound but for any delay, and so is not lost. */
-    boolean isReachable() {
+    public boolean isReachable() {
         boolean running = !nodes.isEmpty() && !nodes.getFirst().isPaused();
         return running && sides == 0 && mute + deaf == 0 && cutFrom.isEmpty();
     }
 
     /** Ends its processes. Their connections close, unless the power has gone. */
-    void kill() {
+    public void kill() {
         List.copyOf(nodes).forEach(Node::kill);
     }
 
     /** Starts it, unless it is running. */
-    void restart() {
+    public void restart() {
         powered = true;
         if (nodes.isEmpty()) {
             boot.run();

@@ -1,4 +1,4 @@
-package dev.knotwork.sim;
+package dev.knotwork.sim.program;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -9,26 +9,26 @@ import java.util.List;
  *
  * @param catches it carries on when a callee throws
  */
-record Script(List<Step> steps, Ending ending, boolean catches) {
-    sealed interface Step {}
+public record Script(List<Step> steps, Ending ending, boolean catches) {
+    public sealed interface Step {}
 
-    record Work(long nanos) implements Step {}
+    public record Work(long nanos) implements Step {}
 
     /** Waits off its slot for something other than a call, such as a download. */
-    record Block(long nanos) implements Step {}
+    public record Block(long nanos) implements Step {}
 
     /** @param locked it is made under a lock, so its body runs on the caller's thread */
-    record Call(long id, boolean locked) implements Step {}
+    public record Call(long id, boolean locked) implements Step {}
 
     /** @param deferring the lambda ends in its call, so no thread waits for it */
-    record Each(List<Long> ids, boolean deferring) implements Step {}
+    public record Each(List<Long> ids, boolean deferring) implements Step {}
 
-    record Fork(long id, boolean deferring) implements Step {}
+    public record Fork(long id, boolean deferring) implements Step {}
 
     /** Waits for the oldest fork that has not been joined. */
-    record Join() implements Step {}
+    public record Join() implements Step {}
 
-    enum Ending {
+    public enum Ending {
         RETURNS,
         /** It returns something else each time, so that a rerun shows if anybody sees it. */
         RANDOM,
@@ -37,12 +37,12 @@ record Script(List<Step> steps, Ending ending, boolean catches) {
         FLAKY
     }
 
-    static Script of(Step... steps) {
+    public static Script of(Step... steps) {
         return new Script(List.of(steps), Ending.RANDOM, false);
     }
 
     /** The calls whose outcomes it takes, in order. Those in one list are given up at the first that throws. */
-    List<List<Long>> callees() {
+    public List<List<Long>> callees() {
         List<List<Long>> callees = new ArrayList<>();
         ArrayDeque<Long> forks = new ArrayDeque<>();
         for (Step step : steps) {

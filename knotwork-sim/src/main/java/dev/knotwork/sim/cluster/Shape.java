@@ -1,7 +1,9 @@
-package dev.knotwork.sim;
+package dev.knotwork.sim.cluster;
 
-import static dev.knotwork.sim.Clock.MICROS;
-import static dev.knotwork.sim.Clock.MILLIS;
+import static dev.knotwork.sim.net.Clock.MICROS;
+import static dev.knotwork.sim.net.Clock.MILLIS;
+
+import dev.knotwork.sim.net.Clock;
 
 /**
  * A cluster's size and settings. It always has five coordinators.
@@ -10,17 +12,17 @@ import static dev.knotwork.sim.Clock.MILLIS;
  * @param budgetBytes each worker's memory for calls in flight
  * @param cachedResults how many each worker keeps
  */
-record Shape(int workers, int slots, int hubs, long roundTrip, long budgetBytes, int cachedResults) {
+public record Shape(int workers, int slots, int hubs, long roundTrip, long budgetBytes, int cachedResults) {
     /** One-slot workers on separate machines, with a hub for every eighty. */
-    static Shape of(int workers) {
+    public static Shape of(int workers) {
         return new Shape(workers, 1, workers / 80, 1500 * MICROS, 300 << 20, 10_000);
     }
 
-    Shape withBudget(long bytes) {
+    public Shape withBudget(long bytes) {
         return new Shape(workers, slots, hubs, roundTrip, bytes, cachedResults);
     }
 
-    static Shape random(Clock clock, int workers) {
+    public static Shape random(Clock clock, int workers) {
         return new Shape(
                 workers,
                 (int) clock.spread(1, 6),

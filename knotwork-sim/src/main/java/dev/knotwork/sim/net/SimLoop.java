@@ -1,6 +1,6 @@
-package dev.knotwork.sim;
+package dev.knotwork.sim.net;
 
-import static dev.knotwork.sim.Clock.MILLIS;
+import static dev.knotwork.sim.net.Clock.MILLIS;
 
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Endpoint;
@@ -16,20 +16,20 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A loop that takes turns as the socket loop does. A turn costs time, so a busy loop takes events in batches. */
-final class SimLoop implements Loop {
+public final class SimLoop implements Loop {
     private static final long SWEEP_NANOS = 100 * MILLIS;
 
-    final Node node;
+    public final Node node;
     final Set<SimLink> links = new LinkedHashSet<>();
 
     /** Those with a frame to send. */
     final Set<SimLink> unflushed = new LinkedHashSet<>();
 
     /** Totals since it started. Frames are counted both ways. */
-    long spentNanos;
+    public long spentNanos;
 
-    long frames;
-    long turns;
+    public long frames;
+    public long turns;
 
     private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
     private @Nullable Endpoint endpoint;

@@ -1,16 +1,16 @@
-package dev.knotwork.sim;
+package dev.knotwork.sim.net;
 
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 
 /** Simulated time, the events that are due in it, and the one source of chance. */
-final class Clock {
-    static final long MICROS = 1_000;
-    static final long MILLIS = 1_000_000;
-    static final long SECONDS = 1_000_000_000;
+public final class Clock {
+    public static final long MICROS = 1_000;
+    public static final long MILLIS = 1_000_000;
+    public static final long SECONDS = 1_000_000_000;
 
-    final SplittableRandom random;
+    public final SplittableRandom random;
 
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private long now;
@@ -23,26 +23,26 @@ final class Clock {
         }
     }
 
-    Clock(long seed) {
+    public Clock(long seed) {
         random = new SplittableRandom(seed);
     }
 
-    long now() {
+    public long now() {
         return now;
     }
 
-    void after(long nanos, Runnable action) {
+    public void after(long nanos, Runnable action) {
         events.add(new Event(now + Math.max(0, nanos), serial++, action));
     }
 
-    void every(long nanos, Runnable action) {
+    public void every(long nanos, Runnable action) {
         after(nanos, () -> {
             action.run();
             every(nanos, action);
         });
     }
 
-    void pass(long nanos) {
+    public void pass(long nanos) {
         long end = now + nanos;
         while (!events.isEmpty() && events.element().time() <= end) {
             Event event = events.remove();
@@ -53,15 +53,15 @@ final class Clock {
     }
 
     /** A number in which every order of magnitude between the bounds is as likely as any other. */
-    long spread(long least, long most) {
+    public long spread(long least, long most) {
         return Math.round(least * StrictMath.pow((double) most / least, random.nextDouble()));
     }
 
-    boolean oneIn(int cases) {
+    public boolean oneIn(int cases) {
         return random.nextInt(cases) == 0;
     }
 
-    <T> T pick(List<T> choices) {
+    public <T> T pick(List<T> choices) {
         return choices.get(random.nextInt(choices.size()));
     }
 }

@@ -1,6 +1,6 @@
-package dev.knotwork.sim;
+package dev.knotwork.sim.net;
 
-import static dev.knotwork.sim.Clock.MILLIS;
+import static dev.knotwork.sim.net.Clock.MILLIS;
 
 import java.util.ArrayDeque;
 

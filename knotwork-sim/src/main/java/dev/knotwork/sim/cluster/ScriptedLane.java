@@ -1,6 +1,8 @@
-package dev.knotwork.sim;
+package dev.knotwork.sim.cluster;
 
 import dev.knotwork.protocol.Task;
+import dev.knotwork.sim.net.Violation;
+import dev.knotwork.sim.program.Program;
 import dev.knotwork.worker.core.Frame;
 import dev.knotwork.worker.core.Lane;
 import dev.knotwork.worker.core.Request;

@@ -1,10 +1,10 @@
-package dev.knotwork.sim;
+package dev.knotwork.sim.program;
 
 import dev.knotwork.values.Key;
 import java.nio.ByteBuffer;
 
 /** One function of a number. A call's callees have higher numbers than its own, unless a cycle is meant. */
-interface Program {
+public interface Program {
     Key FUNCTION = new Key(1, 1);
 
     Script script(long id);

@@ -1,10 +1,14 @@
-package dev.knotwork.sim;
+package dev.knotwork.sim.cluster;
 
-import static dev.knotwork.sim.Clock.MILLIS;
-import static dev.knotwork.sim.Clock.SECONDS;
+import static dev.knotwork.sim.net.Clock.MILLIS;
+import static dev.knotwork.sim.net.Clock.SECONDS;
 
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.sim.net.Machine;
+import dev.knotwork.sim.net.Network;
+import dev.knotwork.sim.net.SimLink;
+import dev.knotwork.sim.net.Violation;
 import dev.knotwork.values.Key;
 import dev.knotwork.worker.core.Frame;
 import java.util.HashMap;
@@ -19,7 +23,7 @@ import java.util.stream.Collectors;
  * <p>The time starts over at each fault of a server. It does not count while the servers are too broken to be held to a
  * limit.
  */
-final class Orphans implements Network.Tap {
+public final class Orphans implements Network.Tap {
     private static final long SAMPLE_NANOS = 500 * MILLIS;
     private static final long LIMIT_NANOS = 10 * SECONDS;
 
@@ -37,7 +41,7 @@ final class Orphans implements Network.Tap {
     }
 
     /** The longest such time so far, to the half second. */
-    long longest() {
+    public long longest() {
         return longest;
     }
 

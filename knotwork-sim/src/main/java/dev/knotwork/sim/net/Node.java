@@ -1,6 +1,7 @@
-package dev.knotwork.sim;
+package dev.knotwork.sim.net;
 
 import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.Hello;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,16 +9,16 @@ import java.util.Map;
 import java.util.function.Function;
 
 /** One life of a process. */
-final class Node {
-    final Network network;
-    final Machine machine;
-    final String name;
+public final class Node {
+    public final Network network;
+    public final Machine machine;
+    public final String name;
 
     /** Its loops, by the service that each gives. */
-    final Map<Integer, SimLoop> loops = new LinkedHashMap<>();
+    public final Map<Integer, SimLoop> loops = new LinkedHashMap<>();
 
     /** What its loop and its reserves have taken of its only core, and its slot has yet to make up. */
-    long owedNanos;
+    public long owedNanos;
 
     private final Clock clock;
     private final List<Runnable> held = new ArrayList<>();
@@ -26,7 +27,7 @@ final class Node {
     private long pausedAt;
     private long pausedNanos;
 
-    Node(Network network, Machine machine, String name) {
+    public Node(Network network, Machine machine, String name) {
         this.network = network;
         this.machine = machine;
         this.name = name;
@@ -34,7 +35,7 @@ final class Node {
         machine.nodes.add(this);
     }
 
-    <E extends Endpoint> E start(int service, Function<SimLoop, E> factory) {
+    public <E extends Endpoint> E start(int service, Function<SimLoop, E> factory) {
         SimLoop loop = new SimLoop(this);
         E endpoint = factory.apply(loop);
         loops.put(service, loop);
@@ -42,11 +43,11 @@ final class Node {
         return endpoint;
     }
 
-    boolean isAlive() {
+    public boolean isAlive() {
         return alive;
     }
 
-    boolean isPaused() {
+    public boolean isPaused() {
         return pauses > 0;
     }
 
@@ -56,7 +57,7 @@ final class Node {
     }
 
     /** Runs an action in this process: later if it is paused, and never if it has died. */
-    void after(long nanos, Runnable action) {
+    public void after(long nanos, Runnable action) {
         clock.after(nanos, () -> {
             if (alive && isPaused()) {
                 held.add(action);
@@ -66,13 +67,13 @@ final class Node {
         });
     }
 
-    void pause() {
+    public void pause() {
         if (pauses++ == 0) {
             pausedAt = clock.now();
         }
     }
 
-    void resume() {
+    public void resume() {
         if (--pauses == 0) {
             pausedNanos += clock.now() - pausedAt;
             held.forEach(action -> after(0, action));
@@ -80,18 +81,22 @@ final class Node {
         }
     }
 
-    void kill() {
+    public void kill() {
         alive = false;
         machine.nodes.remove(this);
         links().forEach(SimLink::orphan);
     }
 
-    List<SimLink> links() {
+    public List<SimLink> links() {
         return loops.values().stream().flatMap(loop -> loop.links.stream()).toList();
     }
 
     @Override
     public String toString() {
         return name;
+    }
+
+    public static String nameOf(int service) {
+        return service == Hello.HUB ? "hub" : service == Hello.CONTROL ? "control" : "shard-" + service;
     }
 }

@@ -1,4 +1,4 @@
-package dev.knotwork.sim;
+package dev.knotwork.sim.cluster;
 
 import dev.knotwork.coordinator.shard.Results;
 import dev.knotwork.store.Batch;

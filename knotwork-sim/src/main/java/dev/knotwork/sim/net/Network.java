@@ -1,6 +1,6 @@
-package dev.knotwork.sim;
+package dev.knotwork.sim.net;
 
-import static dev.knotwork.sim.Clock.MICROS;
+import static dev.knotwork.sim.net.Clock.MICROS;
 
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Message;
@@ -12,9 +12,9 @@ import java.util.Objects;
 import java.util.zip.CRC32C;
 
 /** The machines, the time that packets take between them, and a record of all that was said. */
-final class Network {
-    final Clock clock;
-    final List<Tap> taps = new ArrayList<>();
+public final class Network {
+    public final Clock clock;
+    public final List<Tap> taps = new ArrayList<>();
 
     private final long roundTrip;
     private final Map<Address, Machine> machines = new HashMap<>();
@@ -22,18 +22,18 @@ final class Network {
     private long digest;
 
     /** Sees every message as it is queued, and again as it is handed to its endpoint. */
-    interface Tap {
+    public interface Tap {
         default void sent(SimLink link, Message message) {}
 
         default void received(SimLink link, Message message) {}
     }
 
-    Network(Clock clock, long roundTrip) {
+    public Network(Clock clock, long roundTrip) {
         this.clock = clock;
         this.roundTrip = roundTrip;
     }
 
-    Machine add(String name) {
+    public Machine add(String name) {
         Machine machine = new Machine(name);
         machines.put(machine.address, machine);
         return machine;
@@ -44,7 +44,7 @@ final class Network {
     }
 
     /** How long the next packet takes. */
-    long latency(Machine from, Machine to) {
+    public long latency(Machine from, Machine to) {
         long usual = from == to ? 20 * MICROS : roundTrip / 2;
         return usual * 9 / 10 + clock.random.nextLong(1 + usual / 5 + from.delay + to.delay);
     }
@@ -56,7 +56,7 @@ final class Network {
     }
 
     /** Stands for the bytes and the time of every frame so far. */
-    long digest() {
+    public long digest() {
         return digest;
     }
 }

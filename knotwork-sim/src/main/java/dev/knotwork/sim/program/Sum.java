@@ -1,4 +1,4 @@
-package dev.knotwork.sim;
+package dev.knotwork.sim.program;
 
 import dev.knotwork.values.Outcomes;
 import java.nio.ByteBuffer;
@@ -7,8 +7,8 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A call's result in the making: a hash of every outcome that it has taken, so that any mix of answers shows. */
-final class Sum {
-    static final byte[] FLAKE = Outcomes.failure("A flaky call failed.");
+public final class Sum {
+    public static final byte[] FLAKE = Outcomes.failure("A flaky call failed.");
 
     /** The first bytes of an encoded value and of an encoded exception. */
     private static final byte VALUE = 0x20;
@@ -21,21 +21,21 @@ final class Sum {
     private boolean threw;
     private byte @Nullable [] failure;
 
-    Sum(long id, Script script) {
+    public Sum(long id, Script script) {
         this.id = id;
         this.script = script;
     }
 
-    static long idOf(byte[] outcome) {
+    public static long idOf(byte[] outcome) {
         return ByteBuffer.wrap(outcome).getLong(1);
     }
 
-    static long nonceOf(byte[] outcome) {
+    public static long nonceOf(byte[] outcome) {
         return ByteBuffer.wrap(outcome).getLong(1 + Long.BYTES);
     }
 
     /** Takes outcomes in order, as far as the first that was thrown. */
-    void take(int count, IntFunction<byte[]> outcomes) {
+    public void take(int count, IntFunction<byte[]> outcomes) {
         for (int i = 0; i < count; i++) {
             byte[] outcome = outcomes.apply(i);
             hash = (hash + Arrays.hashCode(outcome)) * 0x9E3779B97F4A7C15L;
@@ -48,12 +48,12 @@ final class Sum {
     }
 
     /** Whether an exception has ended the body early. */
-    boolean hasThrown() {
+    public boolean hasThrown() {
         return threw;
     }
 
     /** @param nonce the body's own share of chance */
-    byte[] outcome(long nonce) {
+    public byte[] outcome(long nonce) {
         if (failure != null) {
             return failure;
         }

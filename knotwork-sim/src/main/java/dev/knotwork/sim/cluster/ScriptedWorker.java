@@ -1,7 +1,7 @@
-package dev.knotwork.sim;
+package dev.knotwork.sim.cluster;
 
-import static dev.knotwork.sim.Clock.MILLIS;
-import static dev.knotwork.sim.Clock.SECONDS;
+import static dev.knotwork.sim.net.Clock.MILLIS;
+import static dev.knotwork.sim.net.Clock.SECONDS;
 
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.KeyMessage;
@@ -10,6 +10,10 @@ import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.Uplink;
 import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.sim.net.Machine;
+import dev.knotwork.sim.net.Node;
+import dev.knotwork.sim.net.SimLoop;
+import dev.knotwork.sim.program.Program;
 import dev.knotwork.values.Key;
 import dev.knotwork.worker.core.Callee;
 import dev.knotwork.worker.core.Engine;
@@ -33,25 +37,25 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A worker process: the real {@link Scheduler}, over an engine that runs scripts in simulated time. */
-final class ScriptedWorker implements Engine, Callee, Quarantine {
+public final class ScriptedWorker implements Engine, Callee, Quarantine {
     private static final long CHILD_START_NANOS = 700 * MILLIS;
     private static final long CHILD_RETIRE_NANOS = 10 * SECONDS;
 
     final World world;
-    final Node node;
+    public final Node node;
     final Scheduler scheduler;
-    final Slots slots;
+    public final Slots slots;
 
     /** The frames that it has been handed, and has not finished or given back. */
-    final Set<Frame> frames = new LinkedHashSet<>();
+    public final Set<Frame> frames = new LinkedHashSet<>();
 
     /** How many requests for each key have been made and not answered. */
-    final Map<Key, Integer> awaited = new HashMap<>();
+    public final Map<Key, Integer> awaited = new HashMap<>();
 
-    long executions;
+    public long executions;
 
     private final SimLoop loop;
-    final boolean isChild;
+    public final boolean isChild;
     private final long incarnation;
     private final ArrayDeque<Runnable> news = new ArrayDeque<>();
     private final SequencedMap<Key, Outcome> cache = new LinkedHashMap<>();
@@ -100,7 +104,7 @@ final class ScriptedWorker implements Engine, Callee, Quarantine {
         loop.execute(() -> scheduler.drain(limitNanos, () -> node.after(MILLIS, node.machine::kill)));
     }
 
-    long usedBytes() {
+    public long usedBytes() {
         return usedBytes;
     }
 

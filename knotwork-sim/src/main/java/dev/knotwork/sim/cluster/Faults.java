@@ -1,8 +1,12 @@
-package dev.knotwork.sim;
+package dev.knotwork.sim.cluster;
 
-import static dev.knotwork.sim.Clock.MILLIS;
-import static dev.knotwork.sim.Clock.SECONDS;
+import static dev.knotwork.sim.net.Clock.MILLIS;
+import static dev.knotwork.sim.net.Clock.SECONDS;
 
+import dev.knotwork.sim.net.Clock;
+import dev.knotwork.sim.net.Machine;
+import dev.knotwork.sim.net.Node;
+import dev.knotwork.sim.net.SimLink;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -10,8 +14,8 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Breaks things, and mends each after a while. */
-final class Faults {
-    enum Kind {
+public final class Faults {
+    public enum Kind {
         /** The process dies and its connections close. */
         KILL,
         /** The process dies and nobody is told. */
@@ -41,23 +45,23 @@ final class Faults {
     private long mendedAt;
     private int count;
 
-    Faults(World world, Consumer<String> log) {
+    public Faults(World world, Consumer<String> log) {
         this.world = world;
         this.log = log;
         clock = world.clock;
     }
 
     /** When the last fault so far ends. */
-    long mendedAt() {
+    public long mendedAt() {
         return mendedAt;
     }
 
-    int count() {
+    public int count() {
         return count;
     }
 
     /** Strikes one machine or several, of any role. */
-    void strikeAtRandom(List<Kind> kinds) {
+    public void strikeAtRandom(List<Kind> kinds) {
         List<Machine> all = Stream.concat(world.servers().stream(), world.workerMachines.stream())
                 .toList();
         List<Machine> role = switch (clock.random.nextInt(8)) {
@@ -75,7 +79,7 @@ final class Faults {
     }
 
     /** Takes away as much as the cluster must be able to do without. Returns what mends it. */
-    Runnable strikeForGood() {
+    public Runnable strikeForGood() {
         Kind kind = clock.pick(LASTING);
         Set<Machine> victims = new LinkedHashSet<>();
         clock.random.ints(2, 0, world.coordinators.size()).forEach(i -> victims.add(world.coordinators.get(i)));
@@ -84,7 +88,7 @@ final class Faults {
         return strike(kind, List.copyOf(victims));
     }
 
-    void strike(Kind kind, List<Machine> victims, long nanos) {
+    public void strike(Kind kind, List<Machine> victims, long nanos) {
         mendedAt = Math.max(mendedAt, clock.now() + nanos);
         clock.after(nanos, strike(kind, victims));
     }

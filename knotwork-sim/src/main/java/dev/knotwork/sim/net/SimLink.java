@@ -1,7 +1,7 @@
-package dev.knotwork.sim;
+package dev.knotwork.sim.net;
 
-import static dev.knotwork.sim.Clock.MILLIS;
-import static dev.knotwork.sim.Clock.SECONDS;
+import static dev.knotwork.sim.net.Clock.MILLIS;
+import static dev.knotwork.sim.net.Clock.SECONDS;
 
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
@@ -15,15 +15,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One end of a link. Messages go through the real encoding, in frames that keep to the rules of {@link Link}. */
-final class SimLink implements Link {
+public final class SimLink implements Link {
     private static final int FULL_FRAME = 256 * 1024;
     private static final long HEARTBEAT_NANOS = 450 * MILLIS;
     private static final long SILENCE_NANOS = 4 * SECONDS;
     private static final long CONNECT_NANOS = 2 * SECONDS;
     private static final long NEVER = Long.MAX_VALUE;
 
-    final Node node;
-    final Machine remote;
+    public final Node node;
+    public final Machine remote;
 
     private final SimLoop loop;
     private final Hello hello;
@@ -79,7 +79,7 @@ final class SimLink implements Link {
         loop.endpoint().opened(this);
     }
 
-    boolean isOpen() {
+    public boolean isOpen() {
         return open;
     }
 
@@ -204,7 +204,7 @@ final class SimLink implements Link {
     }
 
     /** Closes, and loses whatever is on its way. */
-    void abort(String reason) {
+    public void abort(String reason) {
         end(reason);
         reset();
     }
@@ -240,6 +240,6 @@ final class SimLink implements Link {
 
     @Override
     public String toString() {
-        return node + "/" + remote + "/" + Raft.nameOf(hello.service());
+        return node + "/" + remote + "/" + Node.nameOf(hello.service());
     }
 }

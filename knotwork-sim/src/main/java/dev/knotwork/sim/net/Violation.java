@@ -1,16 +1,16 @@
-package dev.knotwork.sim;
+package dev.knotwork.sim.net;
 
 import java.util.function.Supplier;
 
 /** A promise was broken. */
-final class Violation extends AssertionError {
+public final class Violation extends AssertionError {
     private static final long serialVersionUID = 1;
 
-    Violation(String message) {
+    public Violation(String message) {
         super(message, null);
     }
 
-    static void unless(boolean kept, Supplier<String> broken) {
+    public static void unless(boolean kept, Supplier<String> broken) {
         if (!kept) {
             throw new Violation(broken.get());
         }

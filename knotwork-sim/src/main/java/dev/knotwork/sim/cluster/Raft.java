@@ -1,13 +1,18 @@
-package dev.knotwork.sim;
+package dev.knotwork.sim.cluster;
 
-import static dev.knotwork.sim.Clock.MICROS;
-import static dev.knotwork.sim.Clock.MILLIS;
-import static dev.knotwork.sim.Clock.SECONDS;
+import static dev.knotwork.sim.net.Clock.MICROS;
+import static dev.knotwork.sim.net.Clock.MILLIS;
+import static dev.knotwork.sim.net.Clock.SECONDS;
 
 import dev.knotwork.protocol.Address;
-import dev.knotwork.protocol.Hello;
 import dev.knotwork.replication.Group;
 import dev.knotwork.replication.GroupStatus;
+import dev.knotwork.sim.net.Clock;
+import dev.knotwork.sim.net.Machine;
+import dev.knotwork.sim.net.Network;
+import dev.knotwork.sim.net.Node;
+import dev.knotwork.sim.net.SimLoop;
+import dev.knotwork.sim.net.Violation;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,10 +28,10 @@ import org.jspecify.annotations.Nullable;
  * What {@link Group} promises, without its messages: one committed log that survives everything, and leaders that come
  * and go. A deposed leader goes on believing for a while, and any prefix of its last entries may turn out committed.
  */
-final class Raft {
+public final class Raft {
     private static final long CHECK_NANOS = 20 * MILLIS;
 
-    final List<byte[]> log = new ArrayList<>();
+    public final List<byte[]> log = new ArrayList<>();
 
     private final Network network;
     private final Clock clock;
@@ -60,16 +65,12 @@ final class Raft {
         clock.every(CHECK_NANOS, this::check);
     }
 
-    static String nameOf(int service) {
-        return service == Hello.HUB ? "hub" : service == Hello.CONTROL ? "control" : "shard-" + service;
-    }
-
     /** Adds the member on a loop's machine, in place of its last life. Both actions are run on that loop. */
     void join(SimLoop loop, Consumer<Term> lead, Runnable follow) {
         seats.put(loop.node.machine, new Seat(loop, lead, follow, new ArrayList<>()));
     }
 
-    Optional<Machine> leader() {
+    public Optional<Machine> leader() {
         return Optional.ofNullable(current).map(term -> term.seat.machine());
     }
 
@@ -176,14 +177,14 @@ final class Raft {
 
         @Override
         public void rebuild(String why) {
-            throw new Violation(nameOf(service) + " asked to be rebuilt: " + why);
+            throw new Violation(Node.nameOf(service) + " asked to be rebuilt: " + why);
         }
 
         @Override
         public GroupStatus status() {
             List<Address> members =
                     machines.stream().map(machine -> machine.address).toList();
-            return new GroupStatus(nameOf(service), seat.machine().address, number, applied, members, false);
+            return new GroupStatus(Node.nameOf(service), seat.machine().address, number, applied, members, false);
         }
     }
 }

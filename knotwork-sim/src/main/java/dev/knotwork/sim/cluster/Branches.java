@@ -1,5 +1,6 @@
-package dev.knotwork.sim;
+package dev.knotwork.sim.cluster;
 
+import dev.knotwork.sim.program.Program;
 import dev.knotwork.values.Outcomes;
 import dev.knotwork.worker.core.Frame;
 import dev.knotwork.worker.core.Group;

@@ -1,7 +1,7 @@
-package dev.knotwork.sim;
+package dev.knotwork.sim.cluster;
 
-import static dev.knotwork.sim.Clock.MILLIS;
-import static dev.knotwork.sim.Clock.SECONDS;
+import static dev.knotwork.sim.net.Clock.MILLIS;
+import static dev.knotwork.sim.net.Clock.SECONDS;
 
 import dev.knotwork.coordinator.control.Control;
 import dev.knotwork.coordinator.control.ControlConfig;
@@ -14,6 +14,13 @@ import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.sim.net.Clock;
+import dev.knotwork.sim.net.Machine;
+import dev.knotwork.sim.net.Network;
+import dev.knotwork.sim.net.Node;
+import dev.knotwork.sim.net.SimLink;
+import dev.knotwork.sim.net.Violation;
+import dev.knotwork.sim.program.Program;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -33,24 +40,24 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A simulated cluster that runs one program. */
-final class World {
+public final class World {
     private static final int COORDINATORS = 5;
-    static final int SHARDS = 5;
+    public static final int SHARDS = 5;
 
-    final Clock clock;
-    final Shape shape;
+    public final Clock clock;
+    public final Shape shape;
     final Program program;
-    final Network network;
-    final Oracle oracle;
-    final Orphans orphans;
-    final List<Machine> coordinators;
-    final List<Machine> hubs;
-    final List<Machine> workerMachines;
-    final List<Client> clients = new ArrayList<>();
+    public final Network network;
+    public final Oracle oracle;
+    public final Orphans orphans;
+    public final List<Machine> coordinators;
+    public final List<Machine> hubs;
+    public final List<Machine> workerMachines;
+    public final List<Client> clients = new ArrayList<>();
     final Map<Node, ScriptedWorker> workers = new LinkedHashMap<>();
 
     /** The shards' groups by number, and then the control group. */
-    final List<Raft> groups = new ArrayList<>();
+    public final List<Raft> groups = new ArrayList<>();
 
     private final List<ShardLog> shardLogs = new ArrayList<>();
     private final Map<Machine, Hub> hubLogic = new LinkedHashMap<>();
@@ -58,7 +65,7 @@ final class World {
     /** How many keys each member of each shard last said that it had pending. */
     private final Map<String, Integer> shardClaims = new TreeMap<>();
 
-    World(Clock clock, Shape shape, Program program) {
+    public World(Clock clock, Shape shape, Program program) {
         this.clock = clock;
         this.shape = shape;
         this.program = program;
@@ -77,18 +84,18 @@ final class World {
     }
 
     /** Starts every machine, and lets the workers spread over the hubs. */
-    void boot() {
+    public void boot() {
         Stream.concat(servers().stream(), workerMachines.stream())
                 .forEach(machine -> clock.after(clock.random.nextLong(200 * MILLIS), machine::restart));
         clock.pass(5 * SECONDS);
     }
 
-    Client submit(List<Long> ids) {
+    public Client submit(List<Long> ids) {
         return add(new Client(this, ids, false));
     }
 
     /** Submits calls no faster than the cluster allows, as {@code Cluster.map} does. */
-    Client submitPaced(List<Long> ids) {
+    public Client submitPaced(List<Long> ids) {
         return add(new Client(this, ids, true));
     }
 
@@ -102,17 +109,17 @@ final class World {
         return coordinators.stream().map(machine -> machine.address).toList();
     }
 
-    List<Machine> servers() {
+    public List<Machine> servers() {
         return Stream.concat(coordinators.stream(), hubs.stream()).toList();
     }
 
-    Collection<ScriptedWorker> liveWorkers() {
+    public Collection<ScriptedWorker> liveWorkers() {
         workers.keySet().removeIf(node -> !node.isAlive());
         return workers.values();
     }
 
     /** Lets time pass until something is so, and returns how long that took. */
-    long await(long limit, String what, BooleanSupplier happened) {
+    public long await(long limit, String what, BooleanSupplier happened) {
         long start = clock.now();
         while (!happened.getAsBoolean()) {
             Violation.unless(clock.now() - start < limit, () -> what + " within " + limit / SECONDS + " s");
@@ -122,13 +129,13 @@ final class World {
     }
 
     /** Waits for every client's answers, and returns how long that took. */
-    long finish(long limit) {
+    public long finish(long limit) {
         return await(
                 limit, "P4: not every call finished", () -> clients.stream().allMatch(Client::isDone));
     }
 
     /** Checks that accepted calls are saved and that nothing is left behind, while runs are open and once they end. */
-    void drain(long limit) {
+    public void drain(long limit) {
         awaitNone(
                 limit,
                 () -> Stream.of(

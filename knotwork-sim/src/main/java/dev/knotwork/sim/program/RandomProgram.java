@@ -1,23 +1,24 @@
-package dev.knotwork.sim;
+package dev.knotwork.sim.program;
 
-import static dev.knotwork.sim.Clock.MICROS;
-import static dev.knotwork.sim.Clock.MILLIS;
-import static dev.knotwork.sim.Clock.SECONDS;
+import static dev.knotwork.sim.net.Clock.MICROS;
+import static dev.knotwork.sim.net.Clock.MILLIS;
+import static dev.knotwork.sim.net.Clock.SECONDS;
 
-import dev.knotwork.sim.Script.Call;
-import dev.knotwork.sim.Script.Each;
-import dev.knotwork.sim.Script.Ending;
-import dev.knotwork.sim.Script.Fork;
-import dev.knotwork.sim.Script.Join;
-import dev.knotwork.sim.Script.Step;
-import dev.knotwork.sim.Script.Work;
+import dev.knotwork.sim.net.Clock;
+import dev.knotwork.sim.program.Script.Call;
+import dev.knotwork.sim.program.Script.Each;
+import dev.knotwork.sim.program.Script.Ending;
+import dev.knotwork.sim.program.Script.Fork;
+import dev.knotwork.sim.program.Script.Join;
+import dev.knotwork.sim.program.Script.Step;
+import dev.knotwork.sim.program.Script.Work;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 
 /** A graph in layers, with a random mix of every kind of step and ending. Each seed leaves some kinds out. */
-final class RandomProgram implements Program {
+public final class RandomProgram implements Program {
     private static final int NEVER = Integer.MAX_VALUE;
 
     private final Clock clock;
@@ -37,7 +38,7 @@ final class RandomProgram implements Program {
     private final int blocking;
 
     /** @param nanos about how much work it has in all */
-    RandomProgram(Clock clock, int calls, long nanos) {
+    public RandomProgram(Clock clock, int calls, long nanos) {
         this.clock = clock;
         width = Math.max(1, calls / (int) clock.spread(2, 40));
         size = calls;
@@ -60,7 +61,7 @@ final class RandomProgram implements Program {
     }
 
     /** Some calls to start from, mostly near the top. */
-    List<Long> roots() {
+    public List<Long> roots() {
         return LongStream.generate(() -> clock.random.nextInt(clock.oneIn(5) ? size : width))
                 .limit(clock.spread(1, 2L * width))
                 .boxed()

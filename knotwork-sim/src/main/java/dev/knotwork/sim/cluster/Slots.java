@@ -1,14 +1,15 @@
-package dev.knotwork.sim;
+package dev.knotwork.sim.cluster;
 
-import static dev.knotwork.sim.Clock.MILLIS;
+import static dev.knotwork.sim.net.Clock.MILLIS;
 
+import dev.knotwork.sim.net.Node;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's slots, and the reserves that keep started work moving while all of those are stuck. */
-final class Slots {
+public final class Slots {
     private static final long STUCK_NANOS = 30 * MILLIS;
     private static final int RESERVES = 2;
 
@@ -23,7 +24,7 @@ final class Slots {
     private final long[] since;
 
     /** How long the regular slots have carried steps that have ended. */
-    long busyNanos;
+    public long busyNanos;
 
     private long floor;
     private long lastEnded;
@@ -47,7 +48,7 @@ final class Slots {
         sequel = then;
     }
 
-    int idle() {
+    public int idle() {
         int idle = 0;
         for (int slot = 0; slot < regular; slot++) {
             idle += since[slot] < 0 ? 1 : 0;

@@ -1,7 +1,7 @@
-package dev.knotwork.sim;
+package dev.knotwork.sim.cluster;
 
-import static dev.knotwork.sim.Clock.MILLIS;
-import static dev.knotwork.sim.Clock.SECONDS;
+import static dev.knotwork.sim.net.Clock.MILLIS;
+import static dev.knotwork.sim.net.Clock.SECONDS;
 
 import dev.knotwork.BusyException;
 import dev.knotwork.KnotworkException;
@@ -12,6 +12,12 @@ import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.sim.net.Machine;
+import dev.knotwork.sim.net.Network;
+import dev.knotwork.sim.net.Node;
+import dev.knotwork.sim.net.SimLink;
+import dev.knotwork.sim.net.Violation;
+import dev.knotwork.sim.program.Program;
 import dev.knotwork.values.Arguments;
 import dev.knotwork.values.Outcomes;
 import dev.knotwork.values.Received;
@@ -28,14 +34,14 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** An analyst: makes some top-level calls through the real {@link RunEndpoint}, and repeats any that is turned away. */
-final class Client implements Network.Tap {
+public final class Client implements Network.Tap {
     private static final long LOOK_NANOS = 5 * MILLIS;
 
     final Machine machine;
-    final long startedAt;
+    public final long startedAt;
 
     /** The outcomes so far, in the order of the calls. */
-    final List<byte[]> outcomes = new ArrayList<>();
+    public final List<byte[]> outcomes = new ArrayList<>();
 
     private final World world;
     private final Node node;
@@ -78,7 +84,7 @@ final class Client implements Network.Tap {
     }
 
     /** Asks for the run to be cancelled, again and again until it is. */
-    void cancel() {
+    public void cancel() {
         world.oracle.allowReruns();
         cancelling = true;
         node.links().stream().filter(SimLink::isOpen).forEach(link -> link.send(new RunMessage.Cancel(run), 0));

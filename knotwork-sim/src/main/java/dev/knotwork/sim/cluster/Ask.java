@@ -1,5 +1,7 @@
-package dev.knotwork.sim;
+package dev.knotwork.sim.cluster;
 
+import dev.knotwork.sim.net.Violation;
+import dev.knotwork.sim.program.Program;
 import dev.knotwork.values.Outcomes;
 import dev.knotwork.worker.core.Frame;
 import dev.knotwork.worker.core.Outcome;
