@@ -1,6 +1,5 @@
 package dev.knotwork.hub;
 
-import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Hello.Role;
@@ -54,12 +53,6 @@ public final class Hub implements Endpoint {
     /** How long an election may take before clients are told of it. */
     private static final long OUTAGE_NANOS = 5_000_000_000L;
 
-    /**
-     * After this long without a leader it may be the hub that is cut off, so those below it try another. A cut takes 4
-     * seconds to notice, and their calls must move within 10.
-     */
-    private static final long STRANDED_NANOS = 3_000_000_000L;
-
     /** The most keys that may be pending before clients get to add no more. Workers bound their own. */
     private static final int MAX_KEYS = 2_000_000;
 
@@ -75,10 +68,10 @@ public final class Hub implements Endpoint {
     private final Outages outages;
     private final Relays relays;
     private final EpochGate gate;
+    private final Referrals referrals;
     private @Nullable Directory directory;
     private long nextReport;
     private boolean stranded;
-    private int moves;
 
     public Hub(Loop loop, HubConfig config) {
         this.loop = loop;
@@ -88,7 +81,7 @@ public final class Hub implements Endpoint {
         this.outages = new Outages(control);
         this.relays = new Relays(control, workers);
         this.gate = new EpochGate(control);
-        this.moves = config.name().hashCode();
+        this.referrals = new Referrals(config, control, workers, clients);
     }
 
     /** How many keys are waited for here. */
@@ -98,14 +91,7 @@ public final class Hub implements Endpoint {
 
     /** Sends its workers to the other hubs, before it stops. They keep their calls. Call it on the loop's thread. */
     public void leave() {
-        List<Address> others = new ArrayList<>(directory == null ? List.of() : directory.hubs());
-        others.remove(config.address());
-        for (Link worker : workers.staying()) {
-            workers.leaving(worker);
-            if (!others.isEmpty()) {
-                workers.dismiss(worker, nextOf(others));
-            }
-        }
+        referrals.leave(directory);
     }
 
     @Override
@@ -123,7 +109,7 @@ public final class Hub implements Endpoint {
             case CLIENT -> clients.opened(link, loop.now());
             case WORKER -> {
                 workers.opened(link, loop.now());
-                if (!redirect(link)) {
+                if (!referrals.redirect(link, directory, loop.now())) {
                     relays.opened(link);
                 }
                 reportSoon();
@@ -193,9 +179,9 @@ public final class Hub implements Endpoint {
             next = Math.min(next, shard.dialer.tick(now));
             outage = Math.max(outage, shard.outage(now));
         }
-        stranded = outage >= STRANDED_NANOS;
+        stranded = outage >= Referrals.STRANDED_NANOS;
         if (stranded) {
-            evacuate(now, outage < 2 * STRANDED_NANOS);
+            referrals.evacuate(directory, outage, now);
         }
         if (now >= nextReport) {
             nextReport = now + REPORT_NANOS;
@@ -323,35 +309,6 @@ public final class Hub implements Endpoint {
         shards.forEach(shard -> shard.dialer.redial());
         claims.clear();
         relays.fromControl(new WorkMessage.Runs(List.of()));
-    }
-
-    /** Sends a new worker straight on if this hub is not one for workers. Returns whether it did. */
-    private boolean redirect(Link worker) {
-        if (config.separate() || directory == null || directory.hubs().contains(config.address())) {
-            return false;
-        }
-        return !directory.hubs().isEmpty() && workers.move(worker, nextOf(directory.hubs()), loop.now());
-    }
-
-    /** @param firstTry later tries go round all the coordinators, as those below may not reach the likeliest either */
-    private void evacuate(long now, boolean firstTry) {
-        List<Address> others = new ArrayList<>(directory == null ? config.coordinators() : directory.coordinators());
-        others.remove(config.address());
-        // A coordinator that this hub reaches is on its side of any cut, and so is probably stranded too.
-        if (firstTry && !others.stream().allMatch(control::reaches)) {
-            others.removeIf(control::reaches);
-        }
-        if (!others.isEmpty()) {
-            workers.stayingSince(now - STRANDED_NANOS).forEach(worker -> workers.dismiss(worker, nextOf(others)));
-            for (Link client : clients.presentSince(now - STRANDED_NANOS)) {
-                client.send(new Move(nextOf(others)), 0);
-                client.close();
-            }
-        }
-    }
-
-    private Address nextOf(List<Address> hubs) {
-        return hubs.get(Math.floorMod(moves++, hubs.size()));
     }
 
     private void reportSoon() {

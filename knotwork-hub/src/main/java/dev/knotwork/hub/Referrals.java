@@ -1,0 +1,80 @@
+package dev.knotwork.hub;
+
+import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.NodeMessage.Directory;
+import dev.knotwork.protocol.NodeMessage.Move;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Sends those below a hub to other hubs, in turn, when this one cannot or should not serve them. */
+final class Referrals {
+    /**
+     * After this long without a leader it may be the hub that is cut off, so those below it try another. A cut takes 4
+     * seconds to notice, and their calls must move within 10.
+     */
+    static final long STRANDED_NANOS = 3_000_000_000L;
+
+    private final HubConfig config;
+    private final Upstream control;
+    private final Workers workers;
+    private final Clients clients;
+    private int moves;
+
+    Referrals(HubConfig config, Upstream control, Workers workers, Clients clients) {
+        this.config = config;
+        this.control = control;
+        this.workers = workers;
+        this.clients = clients;
+        this.moves = config.name().hashCode();
+    }
+
+    /** Sends a new worker straight on if this hub is not one for workers. Returns whether it did. */
+    boolean redirect(Link worker, @Nullable Directory directory, long now) {
+        if (config.separate() || directory == null || directory.hubs().contains(config.address())) {
+            return false;
+        }
+        return !directory.hubs().isEmpty() && workers.move(worker, nextOf(directory.hubs()), now);
+    }
+
+    /** This hub is about to stop. */
+    void leave(@Nullable Directory directory) {
+        List<Address> others = othersAmong(directory == null ? List.of() : directory.hubs());
+        for (Link worker : workers.staying()) {
+            workers.leaving(worker);
+            if (!others.isEmpty()) {
+                workers.dismiss(worker, nextOf(others));
+            }
+        }
+    }
+
+    /** This hub has been without a leader for too long. */
+    void evacuate(@Nullable Directory directory, long outage, long now) {
+        List<Address> others = othersAmong(directory == null ? config.coordinators() : directory.coordinators());
+        // A coordinator that this hub reaches is on its side of any cut, and so is probably stranded too. Later tries
+        // go
+        // round them all, as those below may not reach the likeliest either.
+        boolean firstTry = outage < 2 * STRANDED_NANOS;
+        if (firstTry && !others.stream().allMatch(control::reaches)) {
+            others.removeIf(control::reaches);
+        }
+        if (!others.isEmpty()) {
+            workers.stayingSince(now - STRANDED_NANOS).forEach(worker -> workers.dismiss(worker, nextOf(others)));
+            for (Link client : clients.presentSince(now - STRANDED_NANOS)) {
+                client.send(new Move(nextOf(others)), 0);
+                client.close();
+            }
+        }
+    }
+
+    private List<Address> othersAmong(List<Address> hubs) {
+        List<Address> others = new ArrayList<>(hubs);
+        others.remove(config.address());
+        return others;
+    }
+
+    private Address nextOf(List<Address> hubs) {
+        return hubs.get(Math.floorMod(moves++, hubs.size()));
+    }
+}
