@@ -1,0 +1,26 @@
+# shellcheck shell=bash
+# Sourced by the benchmarks: a local cluster in a temporary folder, which goes when the script ends.
+
+knotwork=${KNOTWORK:-$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/knotwork}
+
+# Passes its arguments and UP_OPTIONS to `up`. Exports the cluster's address and credentials, and CLUSTER_DIR.
+# shellcheck disable=SC2120
+start_cluster() {
+  local exports options
+  read -ra options <<<"${UP_OPTIONS:-}"
+  folder=$(mktemp -d)
+  export CLUSTER_DIR=$folder/cluster
+  trap remove_cluster EXIT
+  exports=$("$knotwork" up --dir "$CLUSTER_DIR" "$@" "${options[@]}")
+  eval "$exports"
+}
+
+remove_cluster() {
+  "$knotwork" down --dir "$CLUSTER_DIR"
+  rm -rf "$folder"
+}
+
+# Prints the process ids of the nodes whose role matches a pattern.
+pids_of() {
+  tr -d ' \n' <"$CLUSTER_DIR/cluster.json" | grep -oP "\"role\":\"$1\",\"pid\":\K[0-9]+" || true
+}
