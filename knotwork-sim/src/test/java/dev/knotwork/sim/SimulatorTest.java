@@ -77,6 +77,13 @@ class SimulatorTest {
         assertThat(off.intValue()).isLessThanOrEqualTo(15);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"FEW_LONG", "LATE", "ROUNDS"})
+    void aShortMapUsesAllTheSlots(Scenario scenario) {
+        Number used = play(scenario, 1, 0).figures.get("percent of the slots' time used");
+        assertThat(used.intValue()).isGreaterThanOrEqualTo(80);
+    }
+
     @Test
     void aCycleEndsInAnErrorWhereverItIsEntered() {
         assertThat(play(Scenario.CYCLE, 1, 0).figures).containsEntry("calls", 50);
