@@ -73,9 +73,19 @@ final class Function implements Callee {
     }
 
     @Override
+    public long claimNanos(long now) {
+        Tally tally = lastTally;
+        return tally == null ? Tally.UNKNOWN_NANOS : tally.claimNanos(now);
+    }
+
+    @Override
     public void sawDuplicate() {
         if (!worthCaching) {
             worthCaching = true;
+        }
+        Tally tally = lastTally;
+        if (tally != null) {
+            tally.duplicates++;
         }
         credit.results = Math.min(MOST_CREDIT, credit.results + CREDIT_PER_DUPLICATE);
     }

@@ -11,8 +11,19 @@ final class Tally {
         RESULT_BYTES
     }
 
+    /** The guess at a call's time until one has ended. */
+    static final long UNKNOWN_NANOS = 100_000_000;
+
+    private static final long ESTIMATE_NANOS = 1_000_000;
+
     final RunRecord run;
     private final SlotCounters counters;
+
+    /** Requests that brought no work. This and what follows belong to the scheduler's thread. */
+    long duplicates;
+
+    private long claimNanos = UNKNOWN_NANOS;
+    private long estimateUntil;
 
     Tally(RunRecord run, int slots) {
         this.run = run;
@@ -21,6 +32,17 @@ final class Tally {
 
     void add(int slot, Figure figure, long amount) {
         counters.add(slot, figure.ordinal(), amount);
+    }
+
+    /** The slots' counters are dear to read, so the figure is kept for a moment. */
+    long claimNanos(long now) {
+        if (now >= estimateUntil) {
+            estimateUntil = now + ESTIMATE_NANOS;
+            long begun = Math.max(1, total(Figure.EXECUTIONS));
+            long nanos = total(Figure.RESULT_BYTES) > 0 ? total(Figure.NANOS) : begun * UNKNOWN_NANOS;
+            claimNanos = nanos / (begun + duplicates);
+        }
+        return claimNanos;
     }
 
     Usage usage(long runId, String function) {

@@ -98,6 +98,7 @@ final class ScriptedLane implements Lane {
         running--;
         steps++;
         nanos += took;
+        worker.stepNanos += took;
         share += took;
     }
 

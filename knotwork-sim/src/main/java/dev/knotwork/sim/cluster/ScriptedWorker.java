@@ -53,6 +53,7 @@ public final class ScriptedWorker implements Engine, Callee, Quarantine {
     public final Map<Key, Integer> awaited = new HashMap<>();
 
     public long executions;
+    long stepNanos;
 
     private final SimLoop loop;
     public final boolean isChild;
@@ -230,6 +231,11 @@ public final class ScriptedWorker implements Engine, Callee, Quarantine {
     @Override
     public String label() {
         return name();
+    }
+
+    @Override
+    public long claimNanos(long now) {
+        return stepNanos / Math.max(1, executions);
     }
 
     @Override

@@ -13,6 +13,9 @@ public interface Callee {
     /** Its name for people. */
     String label();
 
+    /** About how much of a slot's time each claim for it brings. Until one of its calls has ended, it guesses high. */
+    long claimNanos(long now);
+
     /** Notes that some call of it was asked for twice, so that its results are worth caching. */
     void sawDuplicate();
 

@@ -23,6 +23,8 @@ final class Run {
     /** While calls are dealt, at least this many parents for each slot may park at once, even in a new, narrow window. */
     private static final int DEALT_PARENTS = 64;
 
+    private static final int CLAIM_BURST = 4;
+
     final long id;
     final Lane lane;
     final Window window;
@@ -170,8 +172,10 @@ final class Run {
             if (scattered != null && scattered.hasRoom()) {
                 scattered.add(calls.lend(backlog.takeFirst(group)));
                 expected++;
-            } else {
+            } else if (mayClaim(group.queued.element().callee)) {
                 calls.open(backlog.takeFirst(group));
+            } else {
+                return false;
             }
         }
         int room = room(depth);
@@ -179,6 +183,16 @@ final class Run {
             queueTurns(group, room);
         }
         return room(depth) > 0;
+    }
+
+    /**
+     * The window goes by the run's usual step, and one function may take far longer. If it waits before it works, all
+     * the calls of it that a worker begins are that worker's for good, so they are claimed a few round trips' worth at
+     * a time. That gives {@link Surge} time to notice.
+     */
+    private boolean mayClaim(Callee callee) {
+        long burst = (long) CLAIM_BURST * engine.slots();
+        return asking < burst || asking < burst + burst * outbox.roundTrip / Math.max(1, callee.claimNanos(outbox.now));
     }
 
     /** Queues enough turns of a group's lambda to make about this many requests, or to use the idle slots. */
