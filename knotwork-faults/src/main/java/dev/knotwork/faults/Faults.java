@@ -131,9 +131,16 @@ public final class Faults implements Callable<Integer> {
             Load.saveUnwanted(nodes.target());
         }
         Load load = Load.start(nodes.target(), record, seed);
+        Instant began = Instant.now();
+        Random random = new Random(seed);
+        Injector injector = new Injector(nodes, load, random, (type, text) -> {
+            new Recorder(record).note(type, text);
+            System.out.printf(
+                    "%4d s  %-6s  %s%n", Duration.between(began, Instant.now()).toSeconds(), type, text);
+        });
         try {
             try (load) {
-                inject(nodes, load, new Recorder(record));
+                inject(injector, random);
             }
             nodes.requireRunning();
             System.out.println("Reading everything again, and once more after a restart of all nodes.");
@@ -141,6 +148,12 @@ public final class Faults implements Callable<Integer> {
             nodes.killAll();
             nodes.restart();
             Reread.all(nodes.target(), record);
+            if (faults.contains(Fault.FORGET)) {
+                injector.forgetWhileIdle();
+                nodes.killAll();
+                nodes.restart();
+                Reread.large(nodes.target(), record);
+            }
             return true;
         } catch (KnotworkException e) {
             System.out.println("The run cannot go on. " + e.getMessage());
@@ -158,15 +171,8 @@ public final class Faults implements Callable<Integer> {
         return ClusterShape.of(options.toArray(String[]::new));
     }
 
-    private void inject(Nodes nodes, Load load, Recorder recorder) throws IOException, InterruptedException {
-        Instant began = Instant.now();
-        Random random = new Random(seed);
-        Injector injector = new Injector(nodes, load, random, (type, text) -> {
-            recorder.note(type, text);
-            System.out.printf(
-                    "%4d s  %-6s  %s%n", Duration.between(began, Instant.now()).toSeconds(), type, text);
-        });
-        Instant end = began.plusSeconds(requireNonNullElse(seconds, 0));
+    private void inject(Injector injector, Random random) throws IOException, InterruptedException {
+        Instant end = Instant.now().plusSeconds(requireNonNullElse(seconds, 0));
         List<Fault> round = new ArrayList<>(faults);
         for (int i = 0; seconds == null ? i < round.size() : Instant.now().isBefore(end); i++) {
             if (i % round.size() == 0) {

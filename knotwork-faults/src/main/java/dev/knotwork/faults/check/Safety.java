@@ -24,16 +24,19 @@ final class Safety {
     private final History history;
     private final Timeline timeline;
 
-    /** The latest time before which results were forgotten. */
-    private final long cut;
+    private final List<Forgetting> forgettings;
+
+    private record Forgetting(long cut, long began) {}
 
     Safety(History history) {
         this.history = history;
         this.timeline = new Timeline(history);
-        this.cut = history.of(FORGOT).stream()
-                .mapToLong(event -> Instant.parse(event.text()).toEpochMilli())
-                .max()
-                .orElse(Long.MIN_VALUE);
+        this.forgettings = history.of(FORGOT).stream()
+                .map(event -> event.text().split(" "))
+                .map(times -> new Forgetting(
+                        Instant.parse(times[0]).toEpochMilli(),
+                        Instant.parse(times[1]).toEpochMilli()))
+                .toList();
     }
 
     /** P1: a pure call gives what plain Java gives, and any other gives all of what one execution of it made. */
@@ -76,8 +79,8 @@ final class Safety {
         long results = 0;
         long later = 0;
         for (List<Event> call : history.calls()) {
-            List<Event> receipts = receipts(call);
-            if (receipts.isEmpty() || mayBeForgotten(call)) {
+            List<Event> receipts = untilForgotten(call);
+            if (receipts.isEmpty()) {
                 continue;
             }
             results++;
@@ -86,7 +89,7 @@ final class Safety {
                     receipts.stream().filter(it -> it.since() > first.at()).toList();
             later += after.size();
             addFirstChange(first, after, violations);
-            if (receipts.stream().noneMatch(receipt -> receipt.type() == REREAD)) {
+            if (call.stream().noneMatch(event -> event.type() == REREAD)) {
                 violations.add(first.call() + " gave " + describe(first) + ", and was not read again at the end");
             }
         }
@@ -102,8 +105,8 @@ final class Safety {
         long rerun = 0;
         for (List<Event> call : history.calls()) {
             rerun += call.stream().filter(event -> event.type() == STARTED).count() > 1 ? 1 : 0;
-            List<Event> receipts = receipts(call);
-            if (!receipts.isEmpty() && !mayBeForgotten(call)) {
+            List<Event> receipts = untilForgotten(call);
+            if (!receipts.isEmpty()) {
                 Event first = receipts.getFirst();
                 List<Event> together =
                         receipts.stream().filter(it -> it.since() <= first.at()).toList();
@@ -115,9 +118,14 @@ final class Safety {
         return new Verdict("P3", shared > 0, evidence, violations);
     }
 
-    /** A result is saved after it is made, so one made since the cut must stay. */
-    private boolean mayBeForgotten(List<Event> call) {
-        return call.stream().anyMatch(event -> event.type() == MADE && event.at() <= cut);
+    /** The receipts that must agree. A result is saved after it is made, so one made since a cut must stay. */
+    private List<Event> untilForgotten(List<Event> call) {
+        long end = forgettings.stream()
+                .filter(it -> call.stream().anyMatch(event -> event.type() == MADE && event.at() <= it.cut()))
+                .mapToLong(Forgetting::began)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        return receipts(call).stream().filter(receipt -> receipt.at() < end).toList();
     }
 
     private void addFirstChange(Event first, List<Event> others, List<String> violations) {

@@ -35,7 +35,7 @@ public enum Fault {
     KILL_ALL,
     /** Three coordinators are frozen or killed. */
     NO_MAJORITY,
-    /** Results from before the load, and from its first seconds, are forgotten, and a leader is killed meanwhile. */
+    /** What was saved before the load, or before the last time, is forgotten, and a leader is killed meanwhile. */
     FORGET,
 
     // The rest need each coordinator on a drive of its own.

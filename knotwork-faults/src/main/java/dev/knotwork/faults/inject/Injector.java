@@ -34,7 +34,9 @@ public final class Injector {
     private static final Pattern CUT = Pattern.compile("saved before (\\S+Z)");
     private static final long MOST_BALLAST = 4L << 30;
 
-    private final Instant created = Instant.now();
+    /** What the next {@code forget} is asked to spare. */
+    private Instant sparedSince = Instant.now();
+
     private final Nodes nodes;
     private final Load load;
     private final Random random;
@@ -86,7 +88,7 @@ public final class Injector {
                 note(HEALED, fault, List.of());
             }
             case NO_MAJORITY -> removeMajority(fault, coordinators.subList(0, 3));
-            case FORGET -> forget(fault, leader);
+            case FORGET -> forget(leader, "0s");
             default -> new DriveFaults(nodes, load, random, notes).inject(fault, coordinators, status);
         }
         nodes.restart();
@@ -155,26 +157,33 @@ public final class Injector {
         note(HEALED, fault, List.of());
     }
 
-    /** The kill comes after its first step. The cut is later than asked by the time that it takes to start. */
-    private void forget(Fault fault, LocalNode leader) throws IOException, InterruptedException {
-        long age = Duration.between(created, Instant.now()).toSeconds();
-        Process forget = nodes.command("forget", "--older-than=" + age + "s");
+    /** Only with no run open does {@code forget} free content too. */
+    public void forgetWhileIdle() throws IOException, InterruptedException {
+        forget(leaderFirst(nodes.target().status()).getFirst(), "2m");
+        nodes.restart();
+    }
+
+    /** The kill comes once it has printed a line. The cut is later than asked by the time that it takes to start. */
+    private void forget(LocalNode leader, String wait) throws IOException, InterruptedException {
+        Instant began = Instant.now();
+        long age = Duration.between(sparedSince, began).toSeconds();
+        Process forget = nodes.command("forget", "--older-than=" + age + "s", "--wait=" + wait);
         List<String> output =
                 new ArrayList<>(forget.inputReader().lines().limit(1).toList());
-        kill(fault, List.of(leader), BRIEF);
+        kill(Fault.FORGET, List.of(leader), BRIEF);
         forget.inputReader().lines().forEach(output::add);
         Matcher cut = CUT.matcher(output.toString());
         if (forget.waitFor() != 0 || !cut.find()) {
             throw new KnotworkException("forget failed: " + output);
         }
-        notes.accept(FORGOT, cut.group(1));
+        notes.accept(FORGOT, cut.group(1) + " " + began);
+        // Content that was kept counts as newly saved, so the next cut must be later to free any.
+        sparedSince = Instant.now();
         notes.accept(
                 FAULT,
                 String.join(
                         " ",
-                        output.stream()
-                                .filter(line -> !line.startsWith("Shard"))
-                                .toList()));
+                        output.stream().filter(line -> line.startsWith("F")).toList()));
     }
 
     /** The coordinators in a random order, but for the first, which leads control or a shard. */

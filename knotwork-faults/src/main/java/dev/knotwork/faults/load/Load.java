@@ -58,7 +58,7 @@ public final class Load implements AutoCloseable {
 
     private static final List<Kind> MIX =
             List.of(Kind.PARENT, Kind.PARENT, Kind.PARENT, Kind.PARENT, Kind.DRAW, Kind.DRAW, Kind.THROW, Kind.TREE);
-    private static final List<Kind> LARGE = List.of(Kind.BLOB, Kind.REF, Kind.INPUT);
+    static final List<Kind> LARGE = List.of(Kind.BLOB, Kind.REF, Kind.ECHO, Kind.INPUT);
 
     private final Target target;
     private final Recorder recorder;
@@ -246,10 +246,11 @@ public final class Load implements AutoCloseable {
         }
     }
 
-    /** Saves results that no load asks for, small and large, for {@code forget} to free. */
+    /** Saves results that no load asks for, small and large, for {@code forget} to free. Later ones name some of their content. */
     public static void saveUnwanted(Target target) {
         try (Cluster cluster = target.connect(_ -> {})) {
             warmUp(cluster, new World(new SecureRandom().nextLong(), 0, ""), 50);
+            cluster.map(IntStream.range(0, Call.ECHOES).boxed().toList(), it -> Functions.echo(it));
             cluster.map(new SecureRandom().longs(8).boxed().toList(), it -> Functions.ballast(it).length);
         }
     }

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Asks again for every value that a client or a parent may have received. */
 public final class Reread {
@@ -29,6 +30,15 @@ public final class Reread {
 
     /** If the cluster fails or stalls, the record lacks the rest, which the check then reports. */
     public static void all(Target target, Path dir) throws IOException {
+        some(target, dir, _ -> true);
+    }
+
+    /** Only the calls that have content, which is stored apart from their results. */
+    public static void large(Target target, Path dir) throws IOException {
+        some(target, dir, call -> Load.LARGE.contains(call.kind()));
+    }
+
+    private static void some(Target target, Path dir, Predicate<Call> wanted) throws IOException {
         History history = History.read(dir);
         World world = World.parse(history.beginning().text());
         Set<Call> calls = new LinkedHashSet<>();
@@ -44,7 +54,7 @@ public final class Reread {
             Thread watchdog = Thread.ofVirtual().start(() -> cancelIfStalled(cluster));
             try {
                 cluster.map(
-                        calls,
+                        calls.stream().filter(wanted).toList(),
                         call -> Functions.outcome(world, call),
                         (call, outcome) -> recorder.add(REREAD, since, "", call.name(), outcome));
             } finally {

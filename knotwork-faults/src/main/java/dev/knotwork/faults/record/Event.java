@@ -46,7 +46,7 @@ public record Event(long at, Type type, long since, String request, String call,
         FAULT,
         /** A coordinator's disk has less room than its reserve, and will for some seconds. */
         LOW_DISK,
-        /** Results saved before the time in the text were forgotten. */
+        /** Results were forgotten. The text has the time of the cut, and the time when the command began. */
         FORGOT,
         /** From now on, a majority of coordinators with a worker may be lacking. */
         OUTAGE,

@@ -14,7 +14,9 @@ public record Call(Kind kind, long id) {
         BLOB,
         /** A {@code Ref} to such an array. */
         REF,
-        /** Calls all of the above, sharing them with its neighbours, and records what it gets. */
+        /** A {@code Ref} to one of a few arrays that the cluster may have had long before. */
+        ECHO,
+        /** Calls the first four, sharing them with its neighbours, and records what it gets. */
         PARENT,
         /** A pure function, with shared subcalls six deep. */
         TREE,
@@ -41,6 +43,9 @@ public record Call(Kind kind, long id) {
     }
 
     public static final int RING = 3;
+
+    /** How many arrays there are for {@link Kind#ECHO}. */
+    public static final int ECHOES = 64;
 
     /** Large values are rare, to keep the disks small. */
     public static final int IDS_PER_LARGE_VALUE = 256;

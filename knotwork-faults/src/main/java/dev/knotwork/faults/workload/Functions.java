@@ -82,6 +82,10 @@ public final class Functions {
         };
     }
 
+    public static Ref<long[]> echo(long id) {
+        return Ref.of(longs(id % Call.ECHOES, LARGE_LONGS));
+    }
+
     public static Ref<long[]> input(World world, Call call) {
         return Ref.of(longs(world.salt() + call.id(), LARGE_LONGS));
     }
@@ -133,6 +137,7 @@ public final class Functions {
             case THROW -> new Planned(Long.toString(random));
             case BLOB -> longs(random, LARGE_LONGS);
             case REF -> Ref.of(longs(random, LARGE_LONGS));
+            case ECHO -> echo(call.id());
             case PARENT, RELAY, FLOOD, GUARD, CYCLE -> gather(world, call, random);
             default -> random;
         };

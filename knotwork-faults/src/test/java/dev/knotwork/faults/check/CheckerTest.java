@@ -213,15 +213,18 @@ class CheckerTest {
     }
 
     @Test
-    void letsForgetTakeOnlyWhatWasMadeBeforeItsCut() {
+    void letsForgetTakeOnlyWhatWasMadeBeforeItsCutAndOnlyOnceItRuns() {
         run(15, "DRAW:1", "a");
         parentGets(10, "DRAW:1", 30, "a");
         run(END, "DRAW:1", "b");
         reread("DRAW:1", "b");
-        add(5000, FORGOT, "", "1970-01-01T00:00:00.014Z");
+        add(5000, FORGOT, "", "1970-01-01T00:00:00.014Z 1970-01-01T00:00:04Z");
         assertThat(broken()).containsExactly("P2");
 
-        add(6000, FORGOT, "", "1970-01-01T00:00:00.015Z");
+        add(200_000, FORGOT, "", "1970-01-01T00:00:00.015Z 1970-01-01T00:03:00Z");
+        assertThat(broken()).containsExactly("P2");
+
+        add(6000, FORGOT, "", "1970-01-01T00:00:00.015Z 1970-01-01T00:00:05Z");
         assertThat(broken()).isEmpty();
     }
 
