@@ -34,8 +34,8 @@ Each plant is a patch, applied to a scratch copy. One run each, at seed 1, on a 
 | `second-commit-wins` | `freeze-worker,freeze-chain` | P2: 62 of 18,890 results changed. P3: 6 calls gave two answers. |
 
 The first is caught narrowly, because a leader has only a few commits queued at the moment that it dies. More kills raise the
-odds. And a kill leaves the page cache intact, so no run on one machine can catch a missing `fsync`. The third plant,
-`ack-before-sync`, is for that: it needs real power loss.
+odds. And a kill leaves the page cache intact, so it cannot show a missing `fsync`. That takes
+[power loss](power-loss.md).
 
 ## Wrong guesses
 

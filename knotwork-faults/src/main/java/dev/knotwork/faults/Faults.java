@@ -30,10 +30,9 @@ import picocli.CommandLine.Option;
 @Command(
         name = "faults",
         header = "Checks the promises on a cluster of real processes, while its nodes fail under load.",
-        description =
-                "Starts five coordinators, two hubs and three workers, records a load while it injects faults,"
-                        + " reads everything again before and after a restart of all nodes, and gives a verdict on each promise."
-                        + " It exits 0 only if all five held. The subcommands do the same for a cluster that is already running.",
+        description = "Starts five coordinators, two hubs and three workers, records a load while it injects faults,"
+                + " reads everything again before and after a restart of all nodes, and gives a verdict on each promise."
+                + " It exits 0 only if all held. The subcommands do the same for a cluster that is already running.",
         subcommands = {LoadCommand.class, RereadCommand.class, NoteCommand.class, CheckCommand.class})
 public final class Faults implements Callable<Integer> {
     @Option(

@@ -76,6 +76,10 @@ final class Safety {
     /** P2: whoever asks after a value has been received gets that value, to the very end. */
     Verdict savedForGood() {
         List<String> violations = new ArrayList<>();
+        history.of(FAILED).stream()
+                .filter(event -> event.request().isEmpty())
+                .forEach(
+                        event -> violations.add("a re-read failed " + timeline.when(event.at()) + ": " + event.text()));
         long results = 0;
         long later = 0;
         for (List<Event> call : history.calls()) {

@@ -28,7 +28,7 @@ public final class Reread {
 
     private Reread() {}
 
-    /** If the cluster fails or stalls, the record lacks the rest, which the check then reports. */
+    /** If the cluster fails or stalls, the record says so, which the check then reports. */
     public static void all(Target target, Path dir) throws IOException {
         some(target, dir, _ -> true);
     }
@@ -57,12 +57,11 @@ public final class Reread {
                         calls.stream().filter(wanted).toList(),
                         call -> Functions.outcome(world, call),
                         (call, outcome) -> recorder.add(REREAD, since, "", call.name(), outcome));
+            } catch (KnotworkException | UncheckedIOException e) {
+                recorder.note(FAILED, e.toString());
             } finally {
                 watchdog.interrupt();
             }
-        } catch (KnotworkException | UncheckedIOException e) {
-            System.out.println("The re-read failed: " + e);
-            recorder.note(FAILED, e.toString());
         }
     }
 

@@ -20,7 +20,7 @@ public record Event(long at, Type type, long since, String request, String call,
         ACCEPTED,
         /** A request ended in a busy error. */
         REFUSED,
-        /** A request ended in another error of the system's own. */
+        /** A request, or with no request a re-read, ended in another error of the system's own. */
         FAILED,
         /** A request ended in the error that its function is meant to end in, and that must not be saved. */
         ERRED,

@@ -229,6 +229,13 @@ class CheckerTest {
     }
 
     @Test
+    void rejectsAFailedRereadAlthoughAnEarlierOneSucceeded() {
+        add(2 * END, FAILED, "", "no answer");
+
+        assertThat(broken()).containsExactly("P2");
+    }
+
+    @Test
     void asksNothingOfACancelledCall() {
         request(10, "RELAY:9", SENT, ACCEPTED, CANCELLED);
 

@@ -1,0 +1,37 @@
+# A wider load, and one for 800 workers
+
+## The problem
+
+The harness's load had no cancellations, cycles, failures of circumstance or `forget`, so those were tested only without faults. It
+was also sized for 12 slots. On 800, four probes would seldom be on a lost worker, and one client's flood would be refused nothing.
+
+## What we chose
+
+**Recorded calls stay few, and pure calls fill the fleet.** Every impure call writes several lines. Trees twelve deep write none on
+the workers, and only their roots are compared with plain Java. The callers in a crowd return what they saw, and the client writes it down.
+With 800 slots, 200 s made 74 MB, or 15.5 MB gzipped.
+
+**The crowd's call prints where it runs.** Workers' files are out of the client's reach during a run, so it reads the run's log, and
+takes the number of callers from the run's table. The call also writes a line four times a second, so the time to its rerun needs
+no note of when the kill came.
+
+**`forget` is judged by the cut that it prints.** At first we asked for a cut 12 s before the load and expected nothing of the load's
+to go. At a machine load of 160 the command took 17 s to start, the cut fell 5 s into the load, and 1,861 results changed, all made
+before it. The fault was the harness's. A result is now excused only if it was made before the printed cut, and only from the moment the command began.
+
+Changes of code are left out. They need a second bundle, and no fault bears on how an identity is computed.
+
+## Rehearsals
+
+Forty worker processes of 20 slots, four hubs and five coordinators, on 12 cores shared with other work, at a machine load near 100.
+
+| Run | P4's longest wait | Refused | Attached at the kill | Rerun after |
+| --- | --- | --- | --- | --- |
+| Nodes limited to the first-tier compiler; 1,024 flooders; 60,000 callers | **10.66 s, broken** | None | 50,828 | 0.39 s |
+| Default compilers; 6,400 flooders; 70,000 callers | 6.59 s | 12,124 | 68,662 | 0.49 s |
+
+In the first, six calls on one worker were answered 10 s after they had ended, over a minute after the only fault. Acceptance took 1 to 2 s on average
+while the crowd waited, and 0.15 s once it and the flood had gone. We suspected the control leader's search among 60,000 stalled waits. In the second run its
+thread used 0.5 s of CPU in 15 s of that phase, so we put the delay down to starved nodes, but did not prove it. Watch for it on separate machines.
+
+Callers that were on the killed worker ask again afterwards, and do not count as attached. That cost 9,172 in the first run, so the crowd is now larger.
