@@ -21,7 +21,7 @@ import java.util.jar.Attributes;
  * key, so one that has not changed is uploaded once and shared by every version that uses it.
  */
 public final class Bundle {
-    private static final int VERSION = 3;
+    private static final int VERSION = 4;
 
     /** The libraries of the programs that this process has loaded, which the next version mostly has too. */
     private static final Cache<Key, Library> IN_USE =

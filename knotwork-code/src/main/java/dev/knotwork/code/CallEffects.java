@@ -3,6 +3,7 @@ package dev.knotwork.code;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.constant.ClassDesc;
 import java.lang.invoke.MethodHandleInfo;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,13 +20,20 @@ final class CallEffects {
     /** Locales that format as a server's usual one does. Programs set them to get the same output everywhere. */
     private static final Set<String> NEUTRAL_LOCALES = Set.of("ROOT", "US", "ENGLISH");
 
+    /** Stands for the field in which an iterator keeps its collection. */
+    private static final Symbol ITERATED = new Symbol("java/util/Iterator", "source", "I");
+
     private final Summaries summaries;
     private final Classes classes;
     private final Symbol caller;
     private final Effects effects;
+    private final @Nullable Trace trace;
+    private final boolean thorough;
     private boolean changedLater;
 
-    CallEffects(Summaries summaries, Classes classes, Symbol caller, Effects effects) {
+    CallEffects(Summaries summaries, Classes classes, Symbol caller, Effects effects, @Nullable Trace trace) {
+        this.trace = trace;
+        this.thorough = summaries.scope == Summaries.Scope.EVERY_CHANGE;
         this.summaries = summaries;
         this.classes = classes;
         this.caller = caller;
@@ -36,9 +44,45 @@ final class CallEffects {
         for (Origin origin : value) {
             if (origin instanceof Origin.Part part) {
                 effects.reads.add(part.root());
+                if (trace != null) {
+                    trace.step().reads().add(part);
+                }
+            } else if (origin instanceof Origin.Holder holder && trace != null) {
+                trace.step().reads().add(new Origin.Part(holder.root(), null));
             }
         }
         return value;
+    }
+
+    /** A field of this object is looked at, which to a trace is no reading of the whole. */
+    Set<Origin> enter(Set<Origin> object) {
+        return trace == null ? read(object) : object;
+    }
+
+    /** A reference is taken out of a field. */
+    void load(Set<Origin> value) {
+        for (Origin origin : value) {
+            if (origin instanceof Origin.Part part && trace != null) {
+                trace.step().loads().add(part);
+            }
+        }
+    }
+
+    void write(Effects.Write write) {
+        effects.writes.add(write);
+        if (trace != null) {
+            trace.step().writes().add(write);
+        }
+    }
+
+    /** The origins of a new object, or of a call's result, which a trace tells apart from all others. */
+    Set<Origin> made(Set<Origin> known) {
+        if (trace == null) {
+            return known;
+        }
+        Set<Origin> origins = new LinkedHashSet<>(known);
+        origins.add(new Origin.Part(new Origin.Local(trace.at), null));
+        return origins;
     }
 
     /** Something in this object changes: a field is assigned, or what is in it changes, if the field is known. */
@@ -56,8 +100,11 @@ final class CallEffects {
             }
             if (target != null && target.root().equals(LATER.root())) {
                 changedLater = true;
+                if (trace != null) {
+                    trace.step().writes().add(new Effects.Write(target, false, null));
+                }
             } else if (target != null) {
-                effects.writes.add(new Effects.Write(target, assigned && target.via() != null, filler));
+                write(new Effects.Write(target, assigned && target.via() != null, filler));
             }
         }
     }
@@ -70,7 +117,9 @@ final class CallEffects {
     private boolean isWithin(Symbol field, @Nullable Symbol kept) {
         return kept != null
                 && Classes.namedIn(kept.descriptor()).stream()
-                        .anyMatch(type -> classes.ancestors(type).contains(field.owner()));
+                        .anyMatch(type -> Generators.isState(field)
+                                ? Generators.isOne(classes, type)
+                                : classes.ancestors(type).contains(field.owner()));
     }
 
     /** The origins of what is in a field of an object. */
@@ -131,21 +180,40 @@ final class CallEffects {
     Set<Origin> call(Symbol method, Opcode opcode, List<Set<Origin>> arguments, boolean discarded) {
         MethodModel declared = classes.isBundled(method.owner()) ? classes.resolve(method) : null;
         Symbol target = declared == null ? method : Symbol.of(declared);
+        Symbol state = opcode == Opcode.INVOKESTATIC ? null : Generators.changedBy(classes, target);
+        if (state != null) {
+            arguments.stream().skip(state.equals(Generators.SEEDED) ? 1 : 0).forEach(this::read);
+            change(argument(arguments, 0), state, false, null);
+            change(argument(arguments, target.name().equals("nextBytes") ? 1 : -1));
+            return Set.of();
+        }
         if (!classes.isBundled(target.owner())) {
             return callJdk(target, opcode == Opcode.INVOKESTATIC, arguments, discarded);
         }
         arguments.forEach(this::read);
         // A library's interface can have too many implementations to follow, but its names are like the JDK's.
-        if (declared != null && declared.code().isEmpty() && discarded && summaries.entersLibrary(caller, target)) {
-            change(argument(arguments, JdkCalls.changed(target, false)));
+        if (declared != null
+                && declared.code().isEmpty()
+                && (thorough || (discarded && summaries.entersLibrary(caller, target)))) {
+            boolean command = thorough && target.descriptor().endsWith(")V");
+            change(argument(arguments, command ? 0 : JdkCalls.changed(target, false)));
         }
         Set<Origin> result = new LinkedHashSet<>();
-        for (Effects callee : summaries.ofCall(caller, method, opcode)) {
-            for (Effects.Write write : callee.writes) {
+        boolean counts = summaries.counts(caller, method, opcode, discarded);
+        if (!counts && !method.descriptor().startsWith("()L")) {
+            return result;
+        }
+        for (Effects callee : summaries.ofCall(method, opcode)) {
+            if (thorough) {
+                callee.reads.stream()
+                        .filter(Origin.Field.class::isInstance)
+                        .forEach(root -> read(Set.of(new Origin.Part(root, null))));
+            }
+            for (Effects.Write write : counts ? callee.writes : Set.<Effects.Write>of()) {
                 if (write.target().root() instanceof Origin.Parameter(int index)) {
                     change(argument(arguments, index), write.target().via(), write.assigns(), write.filler());
                 } else {
-                    effects.writes.add(write);
+                    write(write);
                 }
             }
             for (Origin returned : callee.returned) {
@@ -173,6 +241,16 @@ final class CallEffects {
             }
         }
         change(argument(arguments, changed));
+        List<ClassDesc> types = method.type().parameterList();
+        for (int i = 0; i < types.size(); i++) {
+            Set<Origin> passed = argument(arguments, isStatic ? i : i + 1);
+            if (types.get(i).descriptorString().matches("Ljava/util/(Random|random/.*);")) {
+                change(passed, Generators.DRAWN, false, null);
+            }
+        }
+        if (thorough && !isStatic && JdkCalls.mayChangeReceiver(method)) {
+            change(argument(arguments, 0));
+        }
         for (Origin supplier : argument(arguments, JdkCalls.filledSupplier(method, isStatic))) {
             if (supplier instanceof Origin.Holder holder) {
                 change(Set.of(new Origin.Part(holder.root(), null)));
@@ -181,7 +259,7 @@ final class CallEffects {
         if (JdkCalls.binds(method)) {
             for (Origin variable : argument(arguments, changed)) {
                 if (variable instanceof Origin.Part part) {
-                    effects.writes.add(new Effects.Write(part, true, null));
+                    write(new Effects.Write(part, true, null));
                 }
             }
         }
@@ -189,18 +267,33 @@ final class CallEffects {
         if (method.name().startsWith("forEach") && argument(arguments, 1).contains(new Origin.Changer())) {
             change(first);
         }
-        String key = first.size() == 1 && first.iterator().next() instanceof Origin.Text(String text) ? text : null;
-        Origin.Root read = JdkCalls.settingRead(method, key);
+        // A constructor or a writer is given its pattern after itself.
+        Set<Origin> given = isStatic || method.owner().equals("java/lang/String") ? first : argument(arguments, 1);
+        String key = given.size() == 1 && given.iterator().next() instanceof Origin.Text(String text) ? text : null;
+        effects.reads.addAll(Setting.readBy(classes, method, key));
+        Origin.Root read = JdkCalls.namedRead(method, key);
         if (read != null) {
             effects.reads.add(read);
         }
         for (Origin.Root written : JdkCalls.settingsWritten(method, key)) {
             if (!(written instanceof Setting && key != null && NEUTRAL_LOCALES.contains(key))) {
-                effects.writes.add(new Effects.Write(new Origin.Part(written, null), true, null));
+                write(new Effects.Write(new Origin.Part(written, null), true, null));
             }
         }
         if (method.owner().equals("java/lang/System") && method.name().equals("getProperties")) {
             return Set.of(new Origin.Part(new Origin.Property(null), null));
+        }
+        if (method.equals(JdkCalls.REF_GET)) {
+            return thorough ? Set.of() : Set.of(new Origin.Part(new Origin.Content(), null));
+        }
+        // Moving an iterator changes it, and not its collection.
+        if (thorough && method.name().endsWith("terator")) {
+            return holding(List.of(first), ITERATED);
+        }
+        if (thorough && method.owner().endsWith("Iterator")) {
+            Set<Origin> source = read(follow(first, ITERATED));
+            change(changed == 0 ? source : Set.of());
+            return source;
         }
         return JdkCalls.returnsAPart(method) ? first : Set.of();
     }

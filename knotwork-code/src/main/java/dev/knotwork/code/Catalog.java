@@ -1,6 +1,8 @@
 package dev.knotwork.code;
 
+import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
+import java.lang.reflect.AccessFlag;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,8 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** What the analyses of one bundle's functions have in common. One thread uses it at a time. */
+/** What the analyses of one bundle's functions have in common. Any thread may use it. */
 final class Catalog {
     final Classes classes;
 
@@ -20,7 +23,7 @@ final class Catalog {
     final List<String> codecs = new ArrayList<>();
 
     private final Map<String, List<String>> children = new HashMap<>();
-    private final Map<Symbol, Facts> facts = new HashMap<>();
+    private final Map<Symbol, Facts> facts = new ConcurrentHashMap<>();
 
     Catalog(Bundle bundle, Classes classes) {
         this.classes = classes;
@@ -44,6 +47,26 @@ final class Catalog {
 
     Facts facts(MethodModel method) {
         return facts.computeIfAbsent(Symbol.of(method), _ -> new Facts(classes, method));
+    }
+
+    /** The authors' functions, in order of class. */
+    List<MethodModel> functions() {
+        return authored.stream()
+                .flatMap(type -> classes.methods(type).stream())
+                .filter(Classes::isKnot)
+                .toList();
+    }
+
+    /** Whether a field that code names is a static one, or an enum's, that can change or hold what can. */
+    boolean mayBeState(Symbol reference) {
+        FieldModel field = classes.isBundled(reference.owner()) ? classes.resolveField(reference) : null;
+        return field != null
+                && !field.flags().has(AccessFlag.SYNTHETIC)
+                && !field.flags().has(AccessFlag.ENUM)
+                && (field.flags().has(AccessFlag.STATIC)
+                        || classes.ancestors(reference.owner()).contains("java/lang/Enum"))
+                && !(field.flags().has(AccessFlag.FINAL)
+                        && reference.descriptor().matches(".|Ljava/lang/String;"));
     }
 
     /** A type of the bundle and all that extend it. */

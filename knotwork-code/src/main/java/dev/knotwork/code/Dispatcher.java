@@ -36,6 +36,11 @@ public interface Dispatcher {
     /** This thread has met a failure of circumstance that no call threw, and the program may catch it. */
     default void mishap(Throwable failure) {}
 
+    /** Runs a wait of this thread for other items of its {@code map}. */
+    default void waiting(Runnable wait) {
+        wait.run();
+    }
+
     /** Stands for {@code System.exit}, {@code Runtime.exit} and {@code Runtime.halt}. It does not return. */
     void exit(int status, boolean halt);
 
@@ -49,9 +54,23 @@ public interface Dispatcher {
         return Knotwork.<@Nullable Object>fork(() -> complete(branch.get()));
     }
 
+    /** Encodes the arguments of the call that a lambda left to be made, if it did, so that no later change shows. */
+    default @Nullable Object settle(@Nullable Object result) {
+        if (!(result instanceof TailCall call)) {
+            return result;
+        }
+        try {
+            return new TailCall(
+                    call.function(), new Object[] {call.function().signature().pass(call.arguments())});
+        } catch (RuntimeException | Error failure) {
+            mishap(failure);
+            throw failure;
+        }
+    }
+
     /** Makes the call that a lambda left to be made, if it did. What that throws comes out as it is. */
     @SuppressWarnings("unchecked")
-    private <T extends Throwable> @Nullable Object complete(@Nullable Object result) throws T {
+    default <T extends Throwable> @Nullable Object complete(@Nullable Object result) throws T {
         try {
             return result instanceof TailCall call ? call(call.function(), call.arguments()) : result;
         } catch (Throwable thrown) {

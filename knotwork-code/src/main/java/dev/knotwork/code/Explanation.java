@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 public record Explanation(String function, @Nullable Key identity, String text) {
     /** Explains each function of a bundle, without running any of its code. */
     public static List<Explanation> of(Bundle bundle) {
-        Identities identities = new Identities(bundle, new Classes(bundle));
+        Catalog catalog = new Catalog(bundle, new Classes(bundle));
+        Identities identities = new Identities(bundle, catalog, new SideEffects(catalog));
         return identities.functions().stream()
                 .map(function -> of(function, identities))
                 .toList();

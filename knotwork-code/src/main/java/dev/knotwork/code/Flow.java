@@ -50,15 +50,18 @@ final class Flow {
     private final Effects effects = new Effects();
     private final CallEffects calls;
     private final @Nullable OriginFrame[] frames;
+    private final @Nullable Trace trace;
     private final BitSet open = new BitSet();
 
-    Flow(Summaries summaries, Classes classes, MethodModel method) {
+    /** @param trace is filled in with what each instruction does */
+    Flow(Summaries summaries, Classes classes, MethodModel method, @Nullable Trace trace) {
+        this.trace = trace;
         this.classes = classes;
         this.method = method;
         CodeAttribute attribute = (CodeAttribute) method.code().orElseThrow();
         this.code = new Listing(attribute);
         this.locals = attribute.maxLocals();
-        this.calls = new CallEffects(summaries, classes, Symbol.of(method), effects);
+        this.calls = new CallEffects(summaries, classes, Symbol.of(method), effects, trace);
         this.frames = new OriginFrame[code.instructions.size()];
     }
 
@@ -103,6 +106,9 @@ final class Flow {
             }
         }
         Instruction instruction = code.instructions.get(at);
+        if (trace != null) {
+            trace.at = at;
+        }
         if (execute(at, instruction, frame)) {
             flowTo(at + 1, frame);
         }
@@ -150,15 +156,15 @@ final class Flow {
                 List<Set<Origin>> captured = arguments(site.typeSymbol().parameterList(), frame);
                 frame.push(calls.link(site, captured), size(site.typeSymbol().returnType()));
             }
-            case NewObjectInstruction _ -> frame.push(NONE, 1);
+            case NewObjectInstruction _ -> frame.push(calls.made(NONE), 1);
             case NewMultiArrayInstruction array -> {
                 frame.pop(array.dimensions());
-                frame.push(NONE, 1);
+                frame.push(calls.made(NONE), 1);
             }
             case NewPrimitiveArrayInstruction _, NewReferenceArrayInstruction _, TypeCheckInstruction _ -> {
                 if (opcode != Opcode.CHECKCAST) {
                     calls.read(frame.pop(1));
-                    frame.push(NONE, 1);
+                    frame.push(opcode == Opcode.INSTANCEOF ? NONE : calls.made(NONE), 1);
                 }
             }
             case MonitorInstruction _ -> frame.pop(1);
@@ -193,7 +199,7 @@ final class Flow {
         Origin.Part root = new Origin.Part(new Origin.Field(field), null);
         int size = size(instruction.typeSymbol());
         if (opcode == Opcode.GETSTATIC || opcode == Opcode.GETFIELD) {
-            Set<Origin> object = calls.read(frame.pop(isStatic ? 0 : 1));
+            Set<Origin> object = calls.enter(frame.pop(isStatic ? 0 : 1));
             Set<Origin> value = Summaries.isLogging(field) ? NONE : CallEffects.follow(object, field);
             if (isRoot) {
                 value = Set.of(root);
@@ -205,13 +211,14 @@ final class Flow {
             if (plain && !isCounting(at, named)) {
                 calls.read(value);
             }
+            calls.load(value);
             frame.push(plain ? NONE : value, size);
             return;
         }
         Set<Origin> value = calls.read(frame.pop(size));
         Set<Origin> object = frame.pop(isStatic ? 0 : 1);
         if (isRoot && (isStatic || !method.methodName().equalsString(ConstantDescs.INIT_NAME))) {
-            effects.writes.add(new Effects.Write(root, true, null));
+            calls.write(new Effects.Write(root, true, null));
             value.forEach(origin -> effects.aliases.add(new Effects.Alias(root.root(), origin)));
         } else {
             calls.change(object, field, true, null);
@@ -246,12 +253,12 @@ final class Flow {
         boolean discarded = size == 0 || next == Opcode.POP || next == Opcode.POP2;
         Symbol target = Symbol.of(call.method());
         Set<Origin> result = calls.call(target, call.opcode(), arguments, discarded);
-        frame.push(call.typeSymbol().returnType().isPrimitive() ? NONE : result, size);
+        frame.push(call.typeSymbol().returnType().isPrimitive() ? NONE : calls.made(result), size);
         if (target.name().equals(ConstantDescs.INIT_NAME)
                 && classes.isBundled(target.owner())
                 && frame.size() > locals) {
-            frame.pop(1); // The copy of the new object that `new` left.
-            Set<Origin> made = CallEffects.holding(arguments, null);
+            Set<Origin> made = CallEffects.holding(arguments.subList(1, arguments.size()), null);
+            made.addAll(frame.pop(1)); // The copy of the new object that `new` left.
             made.addAll(result);
             frame.push(made, 1);
         }

@@ -1,18 +1,22 @@
 package dev.knotwork.code;
 
 import dev.knotwork.Fork;
+import dev.knotwork.Knotwork;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.values.LostFields;
 import java.lang.invoke.CallSite;
 import java.lang.invoke.ConstantCallSite;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.time.ZoneId;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TimeZone;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.function.BiFunction;
@@ -30,6 +34,15 @@ public final class Hooks {
         Dispatcher dispatcher();
 
         Routine routine(String name);
+
+        /** These four throw if a library must not read it here. */
+        void readingSetting(String name);
+
+        void readingProperty(String name);
+
+        Locale locale();
+
+        ZoneId zone();
     }
 
     /** Runs a routine's own code. */
@@ -75,11 +88,48 @@ public final class Hooks {
     }
 
     public static Fork<?> fork(Supplier<?> branch) {
-        return fork(branch, false);
+        return branch instanceof Turns.InOrder ? forkInOrder(branch) : fork(branch, false);
     }
 
     public static Fork<?> forkDeferring(Supplier<?> branch) {
         return fork(branch, true);
+    }
+
+    /** For a lambda that calls {@link #turn} before it touches what the items share. It may be deferring. */
+    public static List<@Nullable Object> mapInTurns(Collection<?> items, Function<@Nullable Object, ?> function) {
+        return Turns.map(DISPATCHER, Hooks::map, items, function);
+    }
+
+    /** For a method that changes what the items share, and has no such calls. It may be deferring. */
+    public static List<@Nullable Object> mapInOrder(Collection<?> items, Function<@Nullable Object, ?> function) {
+        return mapInTurns(items, inOrder(function));
+    }
+
+    public static Function<@Nullable Object, ?> inOrder(Function<@Nullable Object, ?> function) {
+        Function<@Nullable Object, @Nullable Object> waiting = item -> {
+            turn();
+            return function.apply(item);
+        };
+        return waiting;
+    }
+
+    public static Supplier<?> inOrder(Supplier<?> branch) {
+        return new Turns.InOrder(branch);
+    }
+
+    /** For a lambda that reads a thread-local in which this thread may have left something. It may be deferring. */
+    public static List<@Nullable Object> mapHere(Collection<?> items, Function<@Nullable Object, ?> function) {
+        return Turns.map(DISPATCHER, DISPATCHER::mapHere, items, function);
+    }
+
+    public static void turn() {
+        Turns.await();
+    }
+
+    /** For a lambda that shares a change with its parent. It runs here and now, but for a call that it ends with. */
+    public static Fork<?> forkInOrder(Supplier<?> branch) {
+        Fork<@Nullable Object> ran = Knotwork.<@Nullable Object>fork(() -> DISPATCHER.settle(branch.get()));
+        return fork(ran::join, true);
     }
 
     private static List<@Nullable Object> map(
@@ -147,6 +197,46 @@ public final class Hooks {
             DISPATCHER.mishap(refusal);
             throw refusal;
         }
+    }
+
+    /** Comes before a library's call that reads a part of the default locale, or the default time zone. */
+    public static void readingSetting(String name) {
+        HOST.readingSetting(name);
+    }
+
+    public static void readingProperty(@Nullable String name) {
+        if (name != null) {
+            HOST.readingProperty(name);
+        }
+    }
+
+    public static @Nullable String getProperty(String name) {
+        return switch (name) {
+            case "user.timezone" -> HOST.zone().getId();
+            case "user.language" -> HOST.locale().getLanguage();
+            case "user.country" ->
+                HOST.locale().getCountry().isEmpty() ? null : HOST.locale().getCountry();
+            default -> {
+                readingProperty(name);
+                yield System.getProperty(name);
+            }
+        };
+    }
+
+    public static Locale defaultLocale() {
+        return HOST.locale();
+    }
+
+    public static Locale defaultLocale(Locale.Category category) {
+        return HOST.locale();
+    }
+
+    public static ZoneId defaultZoneId() {
+        return HOST.zone();
+    }
+
+    public static TimeZone defaultTimeZone() {
+        return TimeZone.getTimeZone(HOST.zone());
     }
 
     @SuppressWarnings("LockNotBeforeTry")

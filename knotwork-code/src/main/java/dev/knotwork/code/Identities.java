@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Gives each function of a bundle its identity, or refuses it. docs/reruns.md states the rules. */
 final class Identities {
@@ -23,16 +24,23 @@ final class Identities {
             ClassFile.LineNumbersOption.DROP_LINE_NUMBERS,
             ClassFile.StackMapsOption.DROP_STACK_MAPS);
 
+    final SettingGuard guard;
+
     private final Bundle bundle;
     private final Catalog catalog;
     private final SharedState state;
+    private final Races races;
+    private final Set<Symbol> guarded = ConcurrentHashMap.newKeySet();
+    private final Set<Symbol> racy = ConcurrentHashMap.newKeySet();
     private final Map<Doubt, Key> beyond = new EnumMap<>(Doubt.class);
     private final Map<Symbol, String> refusals = new HashMap<>();
 
-    Identities(Bundle bundle, Classes classes) {
+    Identities(Bundle bundle, Catalog catalog, SideEffects effects) {
         this.bundle = bundle;
-        this.catalog = new Catalog(bundle, classes);
+        this.catalog = catalog;
         this.state = new SharedState(catalog);
+        this.races = new Races(catalog, effects);
+        this.guard = new SettingGuard(catalog, bundle.surroundings(), state);
     }
 
     synchronized Key of(Symbol function) {
@@ -45,11 +53,19 @@ final class Identities {
         try {
             state.check(method, reach);
             Set<Origin.Root> reads = state.readByAuthors(reach);
+            if (races.involve(method, reach)) {
+                racy.add(function);
+            }
+            Set<String> seenByLibraries = guard.seenByLibraries(reach);
+            if (!seenByLibraries.isEmpty()) {
+                guarded.add(function);
+            }
             return new Digest()
                     .add(VERSION, Runtime.version().feature(), function, Shapes.genericType(method))
                     .add(catalog.facts(method).digest, reach.digest())
                     .add(bundle.surroundings().seenBy(function, reads))
                     .add(bundle.surroundings().settingsSeenBy(function, reads))
+                    .add(seenByLibraries)
                     .add(beyond.computeIfAbsent(reach.doubt(), this::digestBeyond))
                     .finish();
         } catch (KnotworkException refused) {
@@ -59,13 +75,19 @@ final class Identities {
         }
     }
 
+    /** What {@link Races} says of a function whose identity is known. */
+    boolean isRacy(Symbol function) {
+        return racy.contains(function);
+    }
+
+    /** Whether the libraries of a function whose identity is known may ask the {@link #guard}. */
+    boolean isGuarded(Symbol function) {
+        return guarded.contains(function);
+    }
+
     /** The authors' functions, in order of class. */
     synchronized List<Symbol> functions() {
-        return catalog.authored.stream()
-                .flatMap(type -> catalog.classes.methods(type).stream())
-                .filter(Classes::isKnot)
-                .map(Symbol::of)
-                .toList();
+        return catalog.functions().stream().map(Symbol::of).toList();
     }
 
     /** What a function's identity covers, in words. */

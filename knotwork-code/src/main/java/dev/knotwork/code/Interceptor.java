@@ -5,6 +5,7 @@ import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_Throwable;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
+import static java.lang.constant.ConstantDescs.MTD_void;
 
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
@@ -86,10 +87,13 @@ final class Interceptor implements CodeTransform {
     /** The hook that counts the whole method, if it is an initializer or synchronized. */
     private final @Nullable String bracket;
 
+    /** How each branch must run, going by the lambdas that are made right at it. */
+    private final Map<Integer, Branching.Style> branches = new HashMap<>();
+
     private @Nullable Label start;
     private int position;
 
-    Interceptor(Classes classes, Deferring deferring, MethodModel method) {
+    Interceptor(Classes classes, Deferring deferring, Branching branching, MethodModel method, boolean guarded) {
         this.classes = classes;
         authored = classes.authored().contains(Symbol.of(method).owner());
         if (method.methodName().equalsString(CLASS_INIT_NAME)) {
@@ -102,12 +106,22 @@ final class Interceptor implements CodeTransform {
             Instruction instruction = code.instructions.get(at);
             Lambda lambda = Lambda.of(instruction);
             if (lambda != null) {
-                planLambda(code, at, lambda, deferring);
+                if (!planBranch(method, code, at, lambda, deferring, branching)) {
+                    planLambda(at, lambda);
+                    if (branching.needsMark(method, code, at, lambda)) {
+                        ClassDesc type = lambda.site().typeSymbol().returnType();
+                        Edit make = edits.getOrDefault(at, out -> out.with(instruction));
+                        edits.put(at, out -> {
+                            make.write(out);
+                            out.invokestatic(Emit.HOOKS, "inOrder", MethodTypeDesc.of(type, type));
+                        });
+                    }
+                }
             } else if (instruction instanceof InvokeInstruction call && call.opcode() != Opcode.INVOKESPECIAL) {
                 MethodTypeDesc hook = hookFor(Symbol.of(call.method()), call.opcode() == Opcode.INVOKESTATIC);
                 if (hook != null) {
-                    edits.putIfAbsent(
-                            at, out -> out.invokestatic(Emit.HOOKS, call.name().stringValue(), hook));
+                    String name = call.name() + styleAt(at, call).suffix;
+                    edits.put(at, out -> out.invokestatic(Emit.HOOKS, name, hook));
                 }
             } else if (instruction instanceof FieldInstruction read && readsException(read)) {
                 edits.put(
@@ -125,7 +139,13 @@ final class Interceptor implements CodeTransform {
                                 .monitorenter());
             }
         }
+        if (guarded && SettingGuard.covers(classes, Symbol.of(method))) {
+            edits.putAll(Guarding.edits(classes, code));
+        }
         planMonitorExits(code);
+        for (int at : branching.turnsIn(method)) {
+            insertBefore(code, at, out -> out.invokestatic(Emit.HOOKS, "turn", MTD_void));
+        }
         code.handlers.stream()
                 .filter(handler -> handler.catchType()
                         .filter(type -> CATCH_ALLS.contains(type.asInternalName()))
@@ -136,6 +156,12 @@ final class Interceptor implements CodeTransform {
                         code,
                         at,
                         out -> out.dup().invokestatic(Emit.HOOKS, "caught", MethodTypeDesc.of(CD_void, CD_Throwable))));
+    }
+
+    /** A function that is made elsewhere may be one that waits its turn. */
+    private Branching.Style styleAt(int at, InvokeInstruction call) {
+        return branches.getOrDefault(
+                at, call.name().equalsString("map") ? Branching.Style.IN_TURNS : Branching.Style.PLAIN);
     }
 
     private boolean readsException(FieldInstruction access) {
@@ -153,16 +179,25 @@ final class Interceptor implements CodeTransform {
         });
     }
 
-    private void planLambda(Listing code, int at, Lambda lambda, Deferring deferring) {
+    /** Returns whether the lambda is that of a branch. */
+    private boolean planBranch(
+            MethodModel method, Listing code, int at, Lambda lambda, Deferring deferring, Branching branching) {
         int next = code.after(at);
-        if (code.instructions.get(next) instanceof InvokeInstruction call && isBranch(Symbol.of(call.method()))) {
-            DynamicCallSiteDesc variant = deferring.variantOf(lambda);
-            if (variant != null) {
-                edits.put(at, out -> out.invokedynamic(variant));
-                edits.put(next, out -> out.invokestatic(Emit.HOOKS, call.name() + "Deferring", call.typeSymbol()));
-                return;
-            }
+        if (!(code.instructions.get(next) instanceof InvokeInstruction call) || !isBranch(Symbol.of(call.method()))) {
+            return false;
         }
+        DynamicCallSiteDesc variant = deferring.variantOf(lambda);
+        if (variant != null) {
+            edits.put(at, out -> out.invokedynamic(variant));
+        }
+        branches.merge(
+                next,
+                branching.styleOf(call.name().stringValue(), method, at, lambda, variant != null),
+                Branching.Style::or);
+        return true;
+    }
+
+    private void planLambda(int at, Lambda lambda) {
         boolean replaceable = lambda.isPlain() && lambda.kind() != MethodHandleInfo.REF_invokeSpecial;
         MethodTypeDesc hook = replaceable ? hookFor(lambda.target(), lambda.isStatic()) : null;
         if (hook != null) {

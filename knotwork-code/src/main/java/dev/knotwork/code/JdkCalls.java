@@ -53,7 +53,25 @@ final class JdkCalls {
 
     private static final Pattern BINDS = Pattern.compile("java/lang/(\\w*ThreadLocal\\.set|ScopedValue.*\\.where)");
 
+    /** Types whose objects never change, or only by a method with a name that says so. */
+    private static final Pattern PLAIN_TYPE =
+            Pattern.compile("java/(math|time|nio/file|nio/charset)/.*|java/io/(File|PrintStream)"
+                    + "|java/lang/(?!StringBu|Appendable|Runnable).*|java/util/(function/(?!.*Consumer)|stream/|logging/|concurrent/locks/).*"
+                    + "|java/util/.*(List|Set|Map|Collection|Queue|Deque|Entry|Optional\\w*|Pattern|Comparator|Future)"
+                    + "|java/util/(UUID|Currency|Locale|Properties|Vector|Stack|Date)|dev/knotwork/.*|\\[.*");
+
+    private static final Pattern LOOKS = Pattern.compile(
+            "(get|is|has|to|contains|peek)([A-Z].*)?|length|size|charAt|equals|hashCode|sum|\\w+Value|<init>");
+
+    static final Symbol REF_GET = new Symbol("dev/knotwork/Ref", "get", "()Ljava/lang/Object;");
+
     private JdkCalls() {}
+
+    /** Whether it is not known to leave its receiver alone. A format, a digest or a matcher changes as it works. */
+    static boolean mayChangeReceiver(Symbol method) {
+        return !PLAIN_TYPE.matcher(method.owner()).matches()
+                && !LOOKS.matcher(method.name()).matches();
+    }
 
     /** The position of the argument that it changes, counting a receiver as 0; or -1. */
     static int changed(Symbol method, boolean isStatic) {
@@ -111,20 +129,18 @@ final class JdkCalls {
     }
 
     static boolean readsSurroundings(Symbol method) {
-        Origin.Root read = settingRead(method, null);
-        return read instanceof Origin.Property
-                || read instanceof Origin.Variable
-                || method.toString().startsWith("java/lang/System.getProperties(");
+        return namedRead(method, null) != null || method.toString().startsWith("java/lang/System.getProperties(");
     }
 
-    static Origin.@Nullable Root settingRead(Symbol method, @Nullable String key) {
+    /** The system property or environment variable that it reads. */
+    static Origin.@Nullable Root namedRead(Symbol method, @Nullable String key) {
         return switch (method.owner() + "." + method.name()) {
             case "java/lang/System.getenv" -> new Origin.Variable(key);
             case "java/lang/System.getProperty",
                     "java/lang/Integer.getInteger",
                     "java/lang/Long.getLong",
                     "java/lang/Boolean.getBoolean" -> new Origin.Property(key);
-            default -> Setting.readBy(method, key);
+            default -> null;
         };
     }
 }

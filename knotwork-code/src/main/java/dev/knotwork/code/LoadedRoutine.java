@@ -28,6 +28,7 @@ final class LoadedRoutine implements Routine {
 
     // Made on first use. Threads that race make equal values, except for the attachment, which is made under a lock.
     private volatile @Nullable Key identity;
+    private volatile @Nullable Boolean racy;
     private volatile @Nullable Signature signature;
     private volatile Hooks.@Nullable Body body;
     private volatile @Nullable Object attachment;
@@ -64,7 +65,17 @@ final class LoadedRoutine implements Routine {
     public Key identity() {
         Key known = identity;
         if (known == null) {
-            identity = known = program.identity(method);
+            identity = known = program.identities().of(method);
+        }
+        return known;
+    }
+
+    @Override
+    public boolean isRacy() {
+        Boolean known = racy;
+        if (known == null) {
+            identity();
+            racy = known = program.identities().isRacy(method);
         }
         return known;
     }
@@ -82,7 +93,7 @@ final class LoadedRoutine implements Routine {
     public @Nullable Object runBody(@Nullable Object[] arguments) throws Throwable {
         Hooks.Body known = body;
         if (known == null) {
-            body = known = generateBody();
+            body = known = guard(generateBody());
         }
         return known.run(arguments);
     }
@@ -99,6 +110,19 @@ final class LoadedRoutine implements Routine {
             attachment = known = program.programLoader().dispatcher().attach(this);
         }
         return known;
+    }
+
+    private Hooks.Body guard(Hooks.Body plain) {
+        if (!program.identities().isGuarded(method)) {
+            return plain;
+        }
+        return arguments -> {
+            try {
+                return plain.run(arguments);
+            } finally {
+                program.identities().guard.checkUntripped();
+            }
+        };
     }
 
     private Method reflect() {

@@ -16,10 +16,16 @@ sealed interface Origin {
     /** A lambda that changes what it is given. */
     record Changer() implements Origin {}
 
-    sealed interface Root permits Parameter, Field, Property, Variable, Setting {}
+    sealed interface Root permits Parameter, Field, Property, Variable, Setting, Local, Content {}
 
     /** A method's receiver is its parameter 0. */
     record Parameter(int index) implements Root {}
+
+    /** What an instruction of the method itself made or was given. Only a {@link Trace} has these. */
+    record Local(int at) implements Root {}
+
+    /** The content of any {@code Ref}. */
+    record Content() implements Root {}
 
     /** A static field, or a field of an enum's constants. */
     record Field(Symbol field) implements Root {}

@@ -21,21 +21,25 @@ public final class Program {
     private final Identities identities;
     private final Map<String, Routine> routines = new ConcurrentHashMap<>();
 
-    private Program(Bundle bundle, ChunkStore chunks, Dispatcher dispatcher) {
+    private Program(Bundle bundle, ChunkStore chunks, Dispatcher dispatcher, boolean fetched) {
         this.bundle = bundle;
         this.classes = new Classes(bundle);
-        this.identities = new Identities(bundle, classes);
-        this.loader = new ProgramLoader(bundle, classes, dispatcher, this::routine);
+        Catalog catalog = new Catalog(bundle, classes);
+        SideEffects effects = new SideEffects(catalog);
+        this.identities = new Identities(bundle, catalog, effects);
+        this.loader = new ProgramLoader(
+                bundle, new Weaver(classes, effects, fetched), identities.guard, dispatcher, this::routine);
         this.values = new Values(loader, chunks, true);
     }
 
     /** Fetches a published bundle. This blocks until all of it is here, so that loading a class never has to. */
     public static Program load(Key bundle, ChunkStore chunks, Dispatcher dispatcher) {
-        return load(Bundle.fetch(bundle, chunks), chunks, dispatcher);
+        return new Program(Bundle.fetch(bundle, chunks), chunks, dispatcher, true);
     }
 
+    /** Loads a bundle in the process that made it. */
     public static Program load(Bundle bundle, ChunkStore chunks, Dispatcher dispatcher) {
-        return new Program(bundle, chunks, dispatcher);
+        return new Program(bundle, chunks, dispatcher, false);
     }
 
     public Key bundle() {
@@ -102,7 +106,7 @@ public final class Program {
         return loader;
     }
 
-    Key identity(Symbol method) {
-        return identities.of(method);
+    Identities identities() {
+        return identities;
     }
 }

@@ -13,10 +13,12 @@ import java.net.URISyntaxException;
 import java.net.URL;
 import java.net.URLConnection;
 import java.net.URLStreamHandler;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.jar.Attributes;
@@ -34,14 +36,21 @@ final class ProgramLoader extends ClassLoader implements Hooks.Host {
 
     private final Bundle bundle;
     private final Weaver weaver;
+    private final SettingGuard guard;
     private final Dispatcher dispatcher;
     private final Function<String, Routine> routines;
     private final MethodHandles.Lookup lookup;
 
-    ProgramLoader(Bundle bundle, Classes classes, Dispatcher dispatcher, Function<String, Routine> routines) {
+    ProgramLoader(
+            Bundle bundle,
+            Weaver weaver,
+            SettingGuard guard,
+            Dispatcher dispatcher,
+            Function<String, Routine> routines) {
         super(getPlatformClassLoader()); // It has no name, which stack traces would print.
         this.bundle = bundle;
-        this.weaver = new Weaver(classes);
+        this.weaver = weaver;
+        this.guard = guard;
         this.dispatcher = dispatcher;
         this.routines = routines;
         clearAssertionStatus(); // Results must not depend on the flags of the worker that happens to compute them.
@@ -76,6 +85,36 @@ final class ProgramLoader extends ClassLoader implements Hooks.Host {
     @Override
     public Routine routine(String name) {
         return routines.apply(name);
+    }
+
+    @Override
+    public void readingSetting(String name) {
+        refuse(guard.refusalOf(Setting.valueOf(name)));
+    }
+
+    @Override
+    public void readingProperty(String name) {
+        refuse(guard.refusalOf(new Origin.Property(name)));
+    }
+
+    @Override
+    public Locale locale() {
+        refuse(guard.refusalIfChanged(Setting.LOCALE));
+        return bundle.surroundings().locale();
+    }
+
+    @Override
+    public ZoneId zone() {
+        refuse(guard.refusalIfChanged(Setting.ZONE));
+        return bundle.surroundings().zone();
+    }
+
+    /** The library may catch it, and the call must still fail. */
+    private void refuse(@Nullable KnotworkException refusal) {
+        if (refusal != null) {
+            dispatcher.mishap(refusal);
+            throw refusal;
+        }
     }
 
     @Override

@@ -29,6 +29,9 @@ public interface Routine {
      */
     Key identity();
 
+    /** Whether its code uses static state that is safe only while one such body runs at a time. */
+    boolean isRacy();
+
     Signature signature();
 
     /** Runs the method's own code on this thread. */

@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -35,38 +36,48 @@ final class SharedState {
     private final Map<Origin.Root, List<Change>> changes = new LinkedHashMap<>();
     private final Map<Origin.Root, Symbol> setByFunctions = new LinkedHashMap<>();
     private final List<Effects.Alias> aliases = new ArrayList<>();
-    private final List<MethodModel> functions = new ArrayList<>();
+    private final Map<Boolean, Map<Origin.Root, Symbol>> settings = new ConcurrentHashMap<>();
     private boolean surveyed;
     private @Nullable Reach onWorkers;
 
     SharedState(Catalog catalog) {
         this.catalog = catalog;
         this.classes = catalog.classes;
-        this.summaries = new Summaries(catalog);
+        this.summaries = new Summaries(catalog, Summaries.Scope.SETTINGS);
     }
 
     /** Throws if the function cannot run on a worker. */
-    void check(MethodModel function, Reach reach) {
+    synchronized void check(MethodModel function, Reach reach) {
+        checkRefs(function, reach);
+        if (!Classes.isKnot(function)) {
+            checkClientsLambda(function);
+        }
         List<MethodModel> readers =
                 reach.methods.values().stream().filter(this::mayReadState).toList();
         if (readers.isEmpty()) {
             return;
         }
         survey();
-        if (changes.isEmpty() && setByFunctions.isEmpty()) {
-            return;
-        }
         Set<Symbol> late = reach.afterInitialization();
+        checkDraws(
+                function,
+                readers.stream()
+                        .filter(reader -> late.contains(Symbol.of(reader)))
+                        .toList());
         for (MethodModel reader : readers) {
             Symbol member = Symbol.of(reader);
             for (Origin.Root root : summaries.of(reader).reads) {
+                // A library is stopped only if it really gets that far: see SettingGuard.
+                if (!(root instanceof Origin.Field) && !catalog.authored.contains(member.owner())) {
+                    continue;
+                }
                 // Nothing else can get at a class's fields before its initializer is done.
                 if (!late.contains(member)
                         && root instanceof Origin.Field(Symbol field)
                         && field.owner().equals(member.owner())) {
                     continue;
                 }
-                for (Change change : changesTo(root, catalog.authored.contains(member.owner()))) {
+                for (Change change : changesTo(root)) {
                     if (isMissedBy(reach, late, change)) {
                         throw new KnotworkException(explain(Symbol.of(function), member, root, change));
                     }
@@ -79,6 +90,66 @@ final class SharedState {
                 }
             }
         }
+    }
+
+    /** The calls on a worker share a {@code Ref}'s content, so even a change that is undone can show in another. */
+    private void checkRefs(MethodModel function, Reach reach) {
+        if (reach.methods.values().stream()
+                .noneMatch(method -> catalog.facts(method).virtual.contains(JdkCalls.REF_GET))) {
+            return;
+        }
+        reach.methods.forEach((member, method) -> {
+            if (catalog.authored.contains(member.owner())
+                    && summaries.of(method).writes.stream()
+                            .anyMatch(write -> write.target().root() instanceof Origin.Content
+                                    && (write.target().via() == null
+                                            || !classes.isBundled(
+                                                    write.target().via().owner())))) {
+                throw new KnotworkException(sourceName(Symbol.of(function)) + " can change the content of a Ref"
+                        + within(Symbol.of(function), member)
+                        + ". All the calls on a worker share it, so change a copy.");
+            }
+        });
+    }
+
+    /** Unlike a function, it is written among code that expects to see what it does. Counters and caches pass. */
+    private void checkClientsLambda(MethodModel lambda) {
+        Symbol member = Symbol.of(lambda);
+        for (Symbol named : catalog.facts(lambda).fields) {
+            if (catalog.authored.contains(named.owner())
+                    && !named.descriptor().contains("/atomic/")
+                    && summaries.of(lambda).writes.stream()
+                            .anyMatch(write -> write.target().root().equals(new Origin.Field(named))
+                                    && (write.filler() == null || write.filler().equals(member)))) {
+                throw new KnotworkException(sourceName(member) + " changes the field " + named.label()
+                        + ". It runs on a" + " worker, so your process would not see that. Return the value instead.");
+            }
+        }
+    }
+
+    /** What a generator with a fixed seed gives a call depends on all the calls before it. */
+    private void checkDraws(MethodModel function, List<MethodModel> readers) {
+        Map<Origin.Root, Symbol> drawn = new LinkedHashMap<>();
+        Set<Origin.Root> reset = new LinkedHashSet<>();
+        for (MethodModel reader : readers) {
+            for (Effects.Write write : summaries.of(reader).writes) {
+                if (Generators.DRAWN.equals(write.target().via())) {
+                    drawn.putIfAbsent(write.target().root(), Symbol.of(reader));
+                } else if (write.replacesRoot()
+                        || Generators.SEEDED.equals(write.target().via())) {
+                    reset.add(write.target().root());
+                }
+            }
+        }
+        drawn.forEach((root, reader) -> {
+            if (!reset.contains(root)
+                    && root instanceof Origin.Field(Symbol field)
+                    && Generators.hasFixedSeed(catalog, field.owner())) {
+                throw new KnotworkException(reading(Symbol.of(function), reader, root) + ", a random generator whose"
+                        + " numbers depend on the calls that came before. Pass a seed as an argument, and make a"
+                        + " generator from it.");
+            }
+        });
     }
 
     /** Whether a function may give the variable its value by itself, as with a lazy cache or a scratch buffer. */
@@ -98,7 +169,7 @@ final class SharedState {
     }
 
     /** The state that the authors' own code reads. */
-    Set<Origin.Root> readByAuthors(Reach reach) {
+    synchronized Set<Origin.Root> readByAuthors(Reach reach) {
         Set<Origin.Root> reads = new LinkedHashSet<>();
         reach.methods.forEach((member, method) -> {
             if (catalog.authored.contains(member.owner()) && mayReadState(method)) {
@@ -111,21 +182,11 @@ final class SharedState {
     /** A quick test, which spares most programs the survey. */
     private boolean mayReadState(MethodModel method) {
         Facts facts = catalog.facts(method);
-        return facts.fields.stream().anyMatch(this::mayBeState)
+        return facts.fields.stream().anyMatch(catalog::mayBeState)
                 || List.of(facts.direct, facts.virtual, facts.handles).stream()
                         .flatMap(Set::stream)
-                        .anyMatch(call -> JdkCalls.settingRead(call, null) != null || JdkCalls.readsSurroundings(call));
-    }
-
-    private boolean mayBeState(Symbol reference) {
-        FieldModel field = classes.isBundled(reference.owner()) ? classes.resolveField(reference) : null;
-        return field != null
-                && !field.flags().has(AccessFlag.SYNTHETIC)
-                && !field.flags().has(AccessFlag.ENUM)
-                && (field.flags().has(AccessFlag.STATIC)
-                        || classes.ancestors(reference.owner()).contains("java/lang/Enum"))
-                && !(field.flags().has(AccessFlag.FINAL)
-                        && reference.descriptor().matches(".|Ljava/lang/String;"));
+                        .anyMatch(call ->
+                                !Setting.readBy(classes, call, null).isEmpty() || JdkCalls.readsSurroundings(call));
     }
 
     private void survey() {
@@ -137,7 +198,6 @@ final class SharedState {
                 Symbol by = Symbol.of(method);
                 Effects effects = summaries.of(method);
                 if (Classes.isKnot(method)) {
-                    functions.add(method);
                     effects.writes.stream()
                             .filter(this::setsVariable)
                             .forEach(write ->
@@ -202,13 +262,12 @@ final class SharedState {
     }
 
     /** The changes to this state, under its own name or another. */
-    private List<Change> changesTo(Origin.Root root, boolean authored) {
+    private List<Change> changesTo(Origin.Root root) {
         List<Change> found = new ArrayList<>(changes.getOrDefault(root, List.of()));
         if (root instanceof Origin.Property read) {
-            // Where a name is computed it may be any, but libraries read many properties that change no answer.
-            found.removeIf(_ -> !authored && read.name() == null);
+            // Where a name is computed it may be any.
             changes.forEach((other, made) -> {
-                if (authored && other instanceof Origin.Property set && (set.name() == null) != (read.name() == null)) {
+                if (other instanceof Origin.Property set && (set.name() == null) != (read.name() == null)) {
                     found.addAll(made);
                 }
             });
@@ -247,16 +306,35 @@ final class SharedState {
         Symbol filler = change.write().filler();
         if (reach.methods.containsKey(change.by())
                 || (via != null && classes.isBundled(via.owner()) && !reach.fields.contains(via))
-                || (filler != null && late.contains(filler))) {
+                || (filler != null && late.contains(filler) && !Generators.SEEDED.equals(via))) {
             return false;
         }
         if (change.by().name().equals(CLASS_INIT_NAME)) {
             return true; // On a worker it would have run or not, depending on the calls that came before.
         }
+        return !runsOnWorkers(change.by());
+    }
+
+    private boolean runsOnWorkers(Symbol method) {
         if (onWorkers == null) {
-            onWorkers = new Reach(catalog, functions);
+            onWorkers = new Reach(catalog, catalog.functions());
         }
-        return !onWorkers.methods.containsKey(change.by());
+        return onWorkers.methods.containsKey(method);
+    }
+
+    /** The JVM's settings and properties that the authors change, in code that workers run or not, and by what. */
+    Map<Origin.Root, Symbol> settingsChanged(boolean onWorkersToo) {
+        return settings.computeIfAbsent(onWorkersToo, this::findSettings);
+    }
+
+    private synchronized Map<Origin.Root, Symbol> findSettings(boolean onWorkersToo) {
+        survey();
+        Map<Origin.Root, Symbol> found = new LinkedHashMap<>();
+        changes.forEach((root, made) -> made.stream()
+                .filter(change -> (root instanceof Setting || root instanceof Origin.Property)
+                        && runsOnWorkers(change.by()) == onWorkersToo)
+                .forEach(change -> found.putIfAbsent(root, change.by())));
+        return found;
     }
 
     private static String explain(Symbol function, Symbol reader, Origin.Root root, Change change) {
@@ -269,11 +347,14 @@ final class SharedState {
     }
 
     private static String reading(Symbol function, Symbol reader, Origin.Root root) {
-        return sourceName(function) + " reads " + describe(root)
-                + (sourceName(reader).equals(sourceName(function)) ? "" : " in " + sourceName(reader));
+        return sourceName(function) + " reads " + describe(root) + within(function, reader);
     }
 
-    private static String sourceName(Symbol method) {
+    private static String within(Symbol function, Symbol method) {
+        return sourceName(method).equals(sourceName(function)) ? "" : " in " + sourceName(method);
+    }
+
+    static String sourceName(Symbol method) {
         String label = method.label();
         return method.name().startsWith("lambda$")
                 ? "a lambda in " + label.replaceFirst("lambda\\$([^$]*).*", "$1")
@@ -281,12 +362,13 @@ final class SharedState {
                         .replaceFirst("(.*)\\.$", "@$1");
     }
 
-    private static String describe(Origin.Root root) {
+    static String describe(Origin.Root root) {
         return switch (root) {
             case Origin.Field(Symbol field) -> "the field " + field.label();
             case Setting setting -> setting.label();
             case Origin.Property(String name) -> name == null ? "a system property" : "the system property " + name;
-            case Origin.Parameter _, Origin.Variable _ -> throw new IllegalArgumentException();
+            case Origin.Parameter _, Origin.Variable _, Origin.Local _, Origin.Content _ ->
+                throw new IllegalArgumentException();
         };
     }
 }

@@ -2,6 +2,7 @@ package dev.knotwork.code;
 
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
+import java.lang.constant.ConstantDescs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -9,16 +10,29 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The {@link Effects} of a bundle's methods. The authors' calls are all followed. A library's own calls are followed
- * only to static methods of the same class and where their names speak of settings, since its other
- * writes are caches and pools that change no answer.
- */
+/** The {@link Effects} of a bundle's methods. The authors' calls are all followed, and a library's as the scope says. */
 final class Summaries {
+    enum Scope {
+        /**
+         * The changes that can alter an answer. A library sets things by commands, which are calls whose result is
+         * unused, and fills its caches and pools in answering questions. So a question is followed only to see what it
+         * returns, unless it is a static helper of the same class or its name speaks of settings.
+         */
+        SETTINGS,
+
+        /** All that may change an object or one of the authors' static fields, caches included. */
+        EVERY_CHANGE
+    }
+
     private static final Pattern ABOUT_SETTINGS = Pattern.compile(
             "(get|instance|set|put|add|register|configure|enable|disable|init|install|load|use|define|remove|clear|access\\$)"
                     + "([A-Z0-9].*|ialize)?");
+
+    private static final Pattern COMMAND =
+            Pattern.compile("(clear|reset|add|increment|put|set|remove|accept|update|append)([A-Z].*)?");
 
     private static final Pattern LOGGING =
             Pattern.compile("slf4j|logback|log4j|/logging/|/tinylog/|/flogger/|Logger;$");
@@ -28,12 +42,15 @@ final class Summaries {
 
     private static final int MOST_LIBRARY_SUBTYPES = 16;
 
+    final Scope scope;
     private final Catalog catalog;
     private final Classes classes;
     private final Map<Symbol, Effects> known = new HashMap<>();
+    private @Nullable Set<String> commanded;
     private int depth;
 
-    Summaries(Catalog catalog) {
+    Summaries(Catalog catalog, Scope scope) {
+        this.scope = scope;
         this.catalog = catalog;
         this.classes = catalog.classes;
     }
@@ -57,14 +74,66 @@ final class Summaries {
         known.put(member, new Effects()); // A recursive call adds nothing.
         depth++;
         try {
-            effects = new Flow(this, classes, method).run();
+            effects = new Flow(this, classes, method, null).run();
         } finally {
             known.remove(member);
             depth--;
         }
-        markFills(member, effects);
+        if (scope == Scope.SETTINGS) {
+            markFills(member, effects);
+        } else {
+            effects.writes.removeIf(write -> isUpkeep(write.target())
+                    && !(write.replacesRoot() && !isLibrarys(write.target().root())));
+            effects.reads.removeIf(root -> isLibrarys(root) && !isThreadLocal(root));
+        }
         known.put(member, effects);
         return effects;
+    }
+
+    /** A library guards the static caches that it fills by itself, but seldom an object that is told what to do. */
+    private boolean isUpkeep(Origin.Part target) {
+        if (Generators.isState(target.via()) || !(target.root() instanceof Origin.Field(Symbol field))) {
+            return false;
+        }
+        Symbol last =
+                target.via() != null && catalog.authored.contains(target.via().owner()) ? target.via() : field;
+        boolean inLibraryObject = target.via() != null
+                && !last.equals(target.via())
+                && isLibrarys(target.via().owner());
+        return isLibrarys(target.root())
+                || ((inLibraryObject
+                                || Classes.namedIn(last.descriptor()).stream().anyMatch(this::isLibrarys))
+                        && !isCommanded(last));
+    }
+
+    private boolean isLibrarys(String type) {
+        return classes.isBundled(type) && !catalog.authored.contains(type);
+    }
+
+    private boolean isCommanded(Symbol field) {
+        if (commanded == null) {
+            commanded = catalog.authored.stream()
+                    .flatMap(type -> classes.methods(type).stream())
+                    .flatMap(method -> catalog.facts(method).virtual.stream())
+                    .filter(call -> isLibrarys(call.owner())
+                            && COMMAND.matcher(call.name()).matches())
+                    .map(Symbol::owner)
+                    .collect(Collectors.toSet());
+        }
+        List<String> types = Classes.namedIn(field.descriptor());
+        // What kind of library object a holder or a collection leads to is not known.
+        return types.stream().anyMatch(this::isLibrarys)
+                ? types.stream().anyMatch(commanded::contains)
+                : !commanded.isEmpty();
+    }
+
+    static boolean isThreadLocal(Origin.Root root) {
+        return root instanceof Origin.Field(Symbol field)
+                && field.descriptor().matches("Ljava/lang/(\\w*ThreadLocal|ScopedValue);");
+    }
+
+    boolean isLibrarys(Origin.Root root) {
+        return root instanceof Origin.Field(Symbol field) && !catalog.authored.contains(field.owner());
     }
 
     private void markFills(Symbol method, Effects effects) {
@@ -88,13 +157,17 @@ final class Summaries {
         return catalog.authored.contains(caller.owner()) && !catalog.authored.contains(callee.owner());
     }
 
+    /** Whether the changes that a call makes count as its caller's. */
+    boolean counts(Symbol caller, Symbol method, Opcode opcode, boolean discarded) {
+        return scope == Scope.EVERY_CHANGE
+                || catalog.authored.contains(caller.owner())
+                || (discarded && !method.name().equals(ConstantDescs.INIT_NAME))
+                || (opcode == Opcode.INVOKESTATIC && method.owner().equals(caller.owner()))
+                || ABOUT_SETTINGS.matcher(method.name()).matches();
+    }
+
     /** The effects of all that a call can run on the caller's machine. */
-    List<Effects> ofCall(Symbol caller, Symbol method, Opcode opcode) {
-        if (!catalog.authored.contains(caller.owner())
-                && !(opcode == Opcode.INVOKESTATIC && method.owner().equals(caller.owner()))
-                && !ABOUT_SETTINGS.matcher(method.name()).matches()) {
-            return List.of();
-        }
+    List<Effects> ofCall(Symbol method, Opcode opcode) {
         boolean dispatched = (opcode == Opcode.INVOKEVIRTUAL || opcode == Opcode.INVOKEINTERFACE)
                 && !method.name().startsWith("<");
         Set<String> receivers = dispatched ? catalog.subtypes(method.owner()) : Set.of(method.owner());

@@ -23,8 +23,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The system properties and environment variables that a program's own code names, as they were in the user's process.
  * Only digests of their values travel, since they may be secrets. Also that process's default locale and time zone.
+ *
+ * @param properties the names of all the properties that it was given
  */
-record Surroundings(List<Value> values, Locale locale, ZoneId zone) {
+record Surroundings(List<Value> values, List<String> properties, Locale locale, ZoneId zone) {
     record Value(boolean variable, String name, Key digest) {
         static @Nullable Value here(boolean variable, String name) {
             String value = variable ? System.getenv(name) : System.getProperty(name);
@@ -64,8 +66,18 @@ record Surroundings(List<Value> values, Locale locale, ZoneId zone) {
                 }
             }
         }
+        List<String> properties = System.getProperties().stringPropertyNames().stream()
+                .filter(name -> !isTheJvms(name))
+                .sorted()
+                .toList();
         // Main has yet to run, and SharedState lets it set only a locale that formats like this one.
-        return new Surroundings(values, setsLocale ? Locale.US : localeHere(), ZoneId.systemDefault());
+        return new Surroundings(values, properties, setsLocale ? Locale.US : localeHere(), ZoneId.systemDefault());
+    }
+
+    /** Whether every JVM has a property, or Knotwork's own libraries do. */
+    static boolean isTheJvms(String property) {
+        return property.matches(
+                "(java|jdk|sun|os|user|file|line|path|native|std(in|out|err)|io\\.netty|knotwork)\\..*");
     }
 
     static Surroundings read(DataInput in) throws IOException {
@@ -73,7 +85,11 @@ record Surroundings(List<Value> values, Locale locale, ZoneId zone) {
         for (int left = in.readInt(); left > 0; left--) {
             values.add(new Value(in.readBoolean(), in.readUTF(), new Key(in.readLong(), in.readLong())));
         }
-        return new Surroundings(values, Locale.forLanguageTag(in.readUTF()), ZoneId.of(in.readUTF()));
+        List<String> properties = new ArrayList<>();
+        for (int left = in.readInt(); left > 0; left--) {
+            properties.add(in.readUTF());
+        }
+        return new Surroundings(values, properties, Locale.forLanguageTag(in.readUTF()), ZoneId.of(in.readUTF()));
     }
 
     void write(DataOutput out) throws IOException {
@@ -83,6 +99,10 @@ record Surroundings(List<Value> values, Locale locale, ZoneId zone) {
             out.writeUTF(value.name);
             out.writeLong(value.digest.high());
             out.writeLong(value.digest.low());
+        }
+        out.writeInt(properties.size());
+        for (String name : properties) {
+            out.writeUTF(name);
         }
         out.writeUTF(locale.toLanguageTag());
         out.writeUTF(zone.getId());
@@ -107,20 +127,29 @@ record Surroundings(List<Value> values, Locale locale, ZoneId zone) {
         List<String> seen = new ArrayList<>();
         for (Setting setting : Setting.values()) {
             if (reads.contains(setting)) {
-                String value = setting.under(locale, zone);
-                if (!value.equals(setting.under(localeHere(), ZoneId.systemDefault()))) {
-                    throw new KnotworkException(function.label() + " uses " + setting.label() + ", which is "
-                            + (setting == Setting.ZONE
-                                    ? zone + " in your process and " + ZoneId.systemDefault()
-                                            + " on the worker. Name the zone, or pass it as an argument."
-                                    : locale + " in your process and " + localeHere()
-                                            + " on the worker. Name one, as in String.format(Locale.ROOT, ...), or"
-                                            + " start main with Locale.setDefault(Locale.US)."));
+                String difference = differenceIn(setting);
+                if (difference != null) {
+                    throw new KnotworkException(
+                            function.label() + " uses " + setting.label() + ", which " + difference);
                 }
-                seen.add(value);
+                seen.add(setting.under(locale, zone));
             }
         }
         return seen;
+    }
+
+    /** How a setting differs here and what to do about that, or null if it does not. */
+    @Nullable
+    String differenceIn(Setting setting) {
+        if (setting.under(locale, zone).equals(setting.under(localeHere(), ZoneId.systemDefault()))) {
+            return null;
+        }
+        return setting == Setting.ZONE
+                ? "is " + zone + " in your process and " + ZoneId.systemDefault()
+                        + " on the worker. Name the zone, or pass it as an argument."
+                : "is " + locale + " in your process and " + localeHere()
+                        + " on the worker. Name one, as in String.format(Locale.ROOT, ...), or start main with"
+                        + " Locale.setDefault(Locale.US).";
     }
 
     private static Locale localeHere() {

@@ -35,9 +35,14 @@ final class Weaver {
     private static final ClassDesc ERROR = Emit.desc(KnotworkException.class);
 
     private final Classes classes;
+    private final SideEffects effects;
+    private final boolean guarded;
     private final ClassFile classFile;
 
-    Weaver(Classes classes) {
+    /** @param guarded whether libraries must ask the {@link SettingGuard}, as on a worker */
+    Weaver(Classes classes, SideEffects effects, boolean guarded) {
+        this.guarded = guarded;
+        this.effects = effects;
         this.classes = classes;
         this.classFile = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(this::hierarchy));
     }
@@ -65,9 +70,10 @@ final class Weaver {
     byte[] weave(byte[] bytes) {
         ClassModel model = classFile.parse(bytes);
         Deferring deferring = new Deferring(classes, model);
+        Branching branching = new Branching(classes, effects, model);
         ClassTransform methods = (out, element) -> {
             if (element instanceof MethodModel method && method.code().isPresent()) {
-                weave(out, method, new Interceptor(classes, deferring, method));
+                weave(out, method, new Interceptor(classes, deferring, branching, method, guarded));
             } else if (element instanceof MethodModel method && Classes.isKnot(method)) {
                 throw new KnotworkException("@Knot is on " + Symbol.of(method).label()
                         + ", which has no body. Put it on a static method that has one.");
@@ -75,8 +81,8 @@ final class Weaver {
                 out.with(element);
             }
         };
-        ClassTransform variants = ClassTransform.endHandler(
-                out -> deferring.writeTo(out, method -> new Interceptor(classes, deferring, method)));
+        ClassTransform variants = ClassTransform.endHandler(out ->
+                deferring.writeTo(out, method -> new Interceptor(classes, deferring, branching, method, guarded)));
         return classFile.transformClass(model, methods.andThen(variants));
     }
 

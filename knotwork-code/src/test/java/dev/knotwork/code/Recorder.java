@@ -2,6 +2,7 @@ package dev.knotwork.code;
 
 import dev.knotwork.Fork;
 import dev.knotwork.Knotwork;
+import dev.knotwork.values.Arguments;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -26,7 +27,9 @@ class Recorder implements Dispatcher {
 
     Object run(String how, Routine function, Object[] arguments) throws Throwable {
         events.add(how + " " + function.label() + " locked".repeat(locks) + " initializing".repeat(initializers));
-        return function.runBody(arguments);
+        boolean settled = arguments.length == 1 && arguments[0] instanceof Arguments;
+        return function.runBody(
+                settled ? function.signature().decodeArguments(((Arguments) arguments[0]).bytes()) : arguments);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.knotwork.code;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.knotwork.KnotworkException;
 import java.util.Locale;
@@ -55,6 +56,9 @@ class SharedStateTest {
             which Model.g() sets | static double rate; @Knot static Object g() { rate = 2; return f(); } | g(); | return rate;
             which Model.g() sets | static double rate; static void set(double r) { rate = r; } static { set(1); } @Knot static Object g() { set(2); return f(); } | g(); | return rate;
             which Model.g() sets | static final ThreadLocal<Double> X = new ThreadLocal<>(); @Knot static Object g() { X.set(2.0); return f(); } | g(); | return X.get();
+            a random generator | static final Random R = new Random(1); | '' | return R.nextInt();
+            a random generator | static final Random R = new Random(1); | '' | var l = Arrays.asList(1, 2); Collections.shuffle(l, R); return l;
+            Model.R | static final Random R = new Random(); | R.setSeed(1); | return R.nextInt();
             default locale | '' | Locale.setDefault(Locale.GERMANY); | return String.format("%f", 1.5);
             """)
     void stateThatMainChangesIsRefused(String named, String members, String main, String body) throws Exception {
@@ -67,6 +71,8 @@ class SharedStateTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             static double rate = 2; | System.out.println(rate); | return rate;
+            static final Random R = new Random(); | '' | return R.nextInt();
+            static final Random R = new Random(1); | '' | R.setSeed(2); return R.nextInt();
             static double other, rate = 2; | other = 3; | return rate;
             static int[] table; static int[] table() { if (table == null) table = new int[3]; return table; } | '' | return table()[0];
             static int[] table; static int[] table() { if (table == null) table = new int[3]; return table; } | table(); | return table()[0];
@@ -98,6 +104,11 @@ class SharedStateTest {
     @CsvSource(delimiter = '|', textBlock = """
             de-DE | UTC        | default locale    | '' | return String.format("%.2f", 1.5);
             de-DE | UTC        | default locale    | '' | return java.time.format.DateTimeFormatter.ofPattern("MMMM");
+            tr-TR | UTC        | default locale    | '' | return "i".toUpperCase();
+            de-DE | UTC        | default locale    | '' | return new java.text.SimpleDateFormat("MMMM").format(0L);
+            de-DE | UTC        | default locale    | '' | return java.text.Collator.getInstance().compare("a", "b");
+            de-DE | UTC        |                   | '' | return new java.text.SimpleDateFormat("yyyy").format(0L).toUpperCase();
+            en-US | Asia/Tokyo | default time zone | '' | return new java.sql.Date(0).toLocalDate();
             ar-EG | UTC        | default locale    | '' | return "%d".formatted(1);
             en-US | Asia/Tokyo | default time zone | '' | return java.time.ZoneId.systemDefault();
             en-US | Asia/Tokyo | default time zone | '' | return new java.text.SimpleDateFormat("d", Locale.ROOT).format(0L);
@@ -139,6 +150,64 @@ class SharedStateTest {
                         static void main() { rate = 2; IntSupplier sent = () -> f(rate); }""").load(new Recorder()).routine("Model.lambda$main$0()I");
         assertThatThrownBy(() -> lambda.runBody(new Object[0]))
                 .hasMessageStartingWith("a lambda in Model.main reads the field Model.rate, and Model.main() can");
+    }
+
+    @Test
+    void soIsOneThatLeavesItsResultInAStaticField() {
+        Routine lambda = Sample.of("""
+                        static final List<Integer> SEEN = new ArrayList<>();
+                        static void main() { BooleanSupplier sent = () -> SEEN.add(1); }""").load(new Recorder()).routine("Model.lambda$main$0()Z");
+        assertThatThrownBy(() -> lambda.runBody(new Object[0])).hasMessageContaining("changes the field Model.SEEN");
+    }
+
+    private static final Sample LIBRARY = Sample.compile("""
+            package org.other; public class Model {
+                static class Options { int scale = 1; void tune(int to) { rescale(to); } void rescale(int to) { scale = to; } }
+                static class Home { static final Options ONE = new Options(); static Options shared() { return ONE; } }
+                public static void tune(int to) { Home.shared().tune(to); }
+                public static int round(int n) { return n / Home.shared().scale; }
+                public static String show(double x) { return x < 0 ? String.format("%f", x) : "" + Stream.generate(Locale::getDefault).findAny().get(); }
+                static String kept;
+                public static String flag(String name) {
+                    if (kept == null) {
+                        try { kept = "" + Long.getLong("other." + name, 1L); } catch (RuntimeException e) { kept = "none"; }
+                    }
+                    return kept;
+                }
+            }""");
+
+    private static Routine onWorker(Bundle bundle) {
+        MemoryChunks chunks = new MemoryChunks();
+        return Program.load(bundle.publish(chunks), chunks, new Recorder()).routine("Model.f(D)Ljava/lang/Object;");
+    }
+
+    @Test
+    void aLibrarysCommandIsFollowedWhateverItsName() throws Exception {
+        Sample program = LIBRARY.linkedTo(
+                "@Knot static int f() { return org.other.Model.round(5); } static void main() { org.other.Model.tune(2); }");
+        assertThatThrownBy(program.routine("f")::identity).hasMessageContaining("Home.ONE");
+    }
+
+    @Test
+    void aLibraryGetsTheUsersLocaleOrIsStoppedWhereItWouldUseAnother() throws Throwable {
+        Sample program = LIBRARY.linkedTo("@Knot static Object f(double x) { return org.other.Model.show(x); }");
+        Routine german = onWorker(under("de-DE", "UTC", program::bundle));
+        assertThat(german.identity())
+                .isNotEqualTo(onWorker(under("en-US", "UTC", program::bundle)).identity());
+        assertThat(german.runBody(new Object[] {1.0})).isEqualTo("de_DE");
+        assertThat(under("en-US", "UTC", () -> catchThrowable(() -> german.runBody(new Object[] {-1.0}))))
+                .hasMessageContaining("A library that a @Knot function calls uses the default locale");
+    }
+
+    @Test
+    void aLibraryThatSwallowsItsRefusalIsNotTrustedAgain() throws Exception {
+        Routine function = onWorker(LIBRARY.linkedTo("""
+                        @Knot static Object f(double x) { return org.other.Model.flag("rate"); }
+                        static void main() { System.setProperty("other.rate", "2"); }""").bundle());
+        for (int call = 0; call < 2; call++) {
+            assertThatThrownBy(() -> function.runBody(new Object[] {1.0}))
+                    .hasMessageContaining("the system property other.rate, which Model.main() can change");
+        }
     }
 
     @Test

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -180,6 +181,21 @@ class ClientTest {
                 cluster.knotwork("run", "--verify", habits.jar(), "impure").await();
         assertThat(result.status()).isEqualTo(3);
         assertThat(result.err()).contains("Habits.process(int) is impure", "1 proved impure");
+    }
+
+    @Test
+    void sharedMutableObjectsBehaveAsInPlainJavaOrFail() throws Exception {
+        UserProgram sharing = UserProgram.named("Sharing");
+        assertThat(cluster.run(sharing)).isEqualTo(sharing.plainOutput());
+        for (var refusal : Map.of(
+                        "bump", "Sharing.bump(Ref) can change the content of a Ref",
+                        "hidden", "The content of a Ref was changed while Sharing.hidden(Ref) ran")
+                .entrySet()) {
+            assertThat(cluster.knotwork("run", sharing.jar(), refusal.getKey())
+                            .await()
+                            .err())
+                    .contains(refusal.getValue());
+        }
     }
 
     @Test

@@ -7,6 +7,7 @@ import dev.knotwork.values.Seal;
 import dev.knotwork.values.Signature;
 import dev.knotwork.worker.core.Frame;
 import dev.knotwork.worker.core.Outcome;
+import org.jspecify.annotations.Nullable;
 
 /** The strand of a granted call: runs the function's own code, and hands in the outcome without waiting for it. */
 final class Body extends Strand {
@@ -24,6 +25,9 @@ final class Body extends Strand {
             super("A Fork was joined under a lock. Join it before taking the lock.");
         }
     }
+
+    @SuppressWarnings("ArrayRecordComponent") // It is only carried.
+    private record Encoded(byte[] outcome) {}
 
     Body(RunLane lane, Frame frame) {
         super(lane, frame);
@@ -54,6 +58,16 @@ final class Body extends Strand {
         }
     }
 
+    private static @Nullable Object runAlone(Strand strand, Function function, Received received) throws Throwable {
+        function.dispatcher.exclusion.enter(strand);
+        try {
+            // Its result may be a scratch buffer, which the next body will fill again.
+            return new Encoded(received.encodeResult(function.routine.runBody(received.values())));
+        } finally {
+            function.dispatcher.exclusion.leave();
+        }
+    }
+
     /**
      * Runs a routine's code and encodes how it ended.
      *
@@ -71,7 +85,9 @@ final class Body extends Strand {
                 Throwable thrown = null;
                 Received received = signature.receive(arguments);
                 try {
-                    result = function.routine.runBody(received.values());
+                    result = function.routine.isRacy()
+                            ? runAlone(strand, function, received)
+                            : function.routine.runBody(received.values());
                 } catch (Throwable own) {
                     thrown = own;
                 }
@@ -98,7 +114,7 @@ final class Body extends Strand {
                 if (thrown != null || strand.taint != null) {
                     throw thrown != null ? thrown : strand.taint;
                 }
-                return received.encodeResult(result);
+                return result instanceof Encoded early ? early.outcome : received.encodeResult(result);
             }
         } catch (Throwable thrown) {
             if (thrown instanceof OutOfMemoryError && strand.taint == null) {

@@ -11,6 +11,7 @@ import dev.knotwork.values.Outcomes;
 import dev.knotwork.worker.core.Outcome;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,8 @@ final class CallDispatcher implements Dispatcher {
 
     /** The program's, which its code sees as the context class loader. */
     volatile @Nullable ClassLoader loader;
+
+    final Exclusion exclusion = new Exclusion();
 
     private final KeyCache<Outcome> cache;
 
@@ -47,7 +50,12 @@ final class CallDispatcher implements Dispatcher {
             Key key = function.keyOf(passed.bytes());
             outcome = function.recall(key);
             if (outcome == null) {
-                outcome = Wait.forCall(strand, function, key, passed.bytes());
+                boolean aside = exclusion.stepAside(strand);
+                try {
+                    outcome = Wait.forCall(strand, function, key, passed.bytes());
+                } finally {
+                    comeBack(strand, aside);
+                }
             }
             outcome = outcome.answering(passed);
         } catch (RuntimeException | Error failure) {
@@ -83,7 +91,51 @@ final class CallDispatcher implements Dispatcher {
         if (strand == null || !mayBranch(strand) || items.size() < 2) {
             return mapHere(items, function);
         }
+        if (exclusion.isHeld()) {
+            return join(strand, new Branches(strand, items.toArray(), alone(function), deferring));
+        }
         return new Branches(strand, items.toArray(), function, deferring).run(strand);
+    }
+
+    /** Has a lambda of a racy body run as that body does. */
+    private java.util.function.Function<@Nullable Object, @Nullable Object> alone(
+            java.util.function.Function<@Nullable Object, ?> lambda) {
+        return item -> {
+            exclusion.enter(Objects.requireNonNull(Strand.current()));
+            try {
+                return settle(lambda.apply(item));
+            } finally {
+                exclusion.leave();
+            }
+        };
+    }
+
+    private List<@Nullable Object> join(Strand strand, Branches branches) {
+        boolean aside = exclusion.stepAside(strand);
+        try {
+            return branches.run(strand);
+        } finally {
+            comeBack(strand, aside);
+        }
+    }
+
+    @Override
+    public void waiting(Runnable wait) {
+        Strand strand = Strand.current();
+        boolean aside = strand != null && exclusion.stepAside(strand);
+        try {
+            wait.run();
+        } finally {
+            if (strand != null) {
+                comeBack(strand, aside);
+            }
+        }
+    }
+
+    private void comeBack(Strand strand, boolean aside) {
+        if (aside) {
+            exclusion.enter(strand);
+        }
     }
 
     @Override
@@ -93,7 +145,8 @@ final class CallDispatcher implements Dispatcher {
         if (strand == null || forker == null || forker.joinsUnderLock || !mayBranch(strand)) {
             return forkHere(branch);
         }
-        Branches branches = new Branches(strand, new Object[1], _ -> branch.get(), deferring);
+        java.util.function.Function<@Nullable Object, ?> lambda = _ -> branch.get();
+        Branches branches = new Branches(strand, new Object[1], exclusion.isHeld() ? alone(lambda) : lambda, deferring);
         branches.announce(strand);
         return new Fork<@Nullable Object>() {
             private volatile @Nullable List<@Nullable Object> result;
@@ -110,7 +163,7 @@ final class CallDispatcher implements Dispatcher {
                         forker.joinsUnderLock = true;
                         throw joiner.tainted(new Body.StartOver());
                     }
-                    known = branches.run(joiner);
+                    known = CallDispatcher.this.join(joiner, branches);
                     result = known;
                 }
                 return known.getFirst();

@@ -1,0 +1,107 @@
+package dev.knotwork.code;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.knotwork.Fork;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which programs are made to keep plain Java's order, and which keep all their parallelism. */
+class OrderTest {
+    /** Notes, in order, each call and each wait for a turn, and whether a branch was handed over as deferring. */
+    private static final class Watcher extends Recorder {
+        final StringBuilder seen = new StringBuilder();
+
+        @Override
+        Object run(String how, Routine function, Object[] arguments) throws Throwable {
+            seen.append(how).append(' ');
+            return super.run(how, function, arguments);
+        }
+
+        @Override
+        public void waiting(Runnable wait) {
+            seen.append("turn ");
+            wait.run();
+        }
+
+        @Override
+        public List<Object> map(Collection<?> items, Function<Object, ?> function, boolean deferring) {
+            seen.append("map ");
+            return super.map(items, function, deferring);
+        }
+
+        @Override
+        public Fork<?> fork(Supplier<?> branch, boolean deferring) {
+            seen.append("fork ");
+            return super.fork(branch, deferring);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            map tail      | Knotwork.map(ONE, i -> f(cells[i] + list.size()));
+            map call      | Knotwork.map(ONE, i -> { var mine = new ArrayList<>(list); mine.add(f(i)); return mine; });
+            map call      | Knotwork.map(ONE, i -> { int sum = 0; for (int n : list) sum += n; return f(sum) + 1; });
+            map call      | Knotwork.map(ONE, i -> { count.incrementAndGet(); return f(i) + 1; });
+            map call      | Knotwork.map(ONE, i -> new Random(i).nextInt() + f(i));
+            map call turn | Knotwork.map(ONE, i -> f(i) + count.incrementAndGet());
+            map call turn | Knotwork.map(ONE, i -> cells[i] = f(i));
+            map call turn | Knotwork.map(ONE, i -> list.add(f(i)));
+            map call turn | Knotwork.map(ONE, i -> last = f(i));
+            map call turn | Knotwork.map(List.of(cells), row -> row[0] = f(1));
+            map call turn | var text = new java.text.DecimalFormat(); Knotwork.map(ONE, i -> text.format(f(i)));
+            map call turn | var other = ONE.iterator(); Knotwork.map(ONE, i -> f(i) + other.next());
+            map call turn | Consumer<Integer> sink = list::add; Knotwork.map(ONE, i -> { sink.accept(f(i)); return i; });
+            map call turn | Function<Integer, Boolean> kept = i -> list.add(f(i)); Knotwork.map(ONE, kept);
+            map call turn | Knotwork.map(ONE, i -> { int n = f(i); synchronized (list) { return list.add(n); } });
+            map call turn | Knotwork.map(ONE, i -> { System.out.print("".repeat(f(i))); return i; });
+            map tail      | Knotwork.map(ONE, i -> { System.out.print(""); return f(i); });
+            map turn      | Function<Integer, Boolean> kept = list::add; Knotwork.map(ONE, kept);
+            call fork     | Supplier<Boolean> kept = () -> list.add(f(1)); Knotwork.fork(kept).join();
+            map turn call | Knotwork.map(ONE, i -> cells[0] += f(i));
+            map turn call | Knotwork.map(ONE, i -> { int n = last; return last = n + f(i); });
+            map turn call | var random = new Random(1); Knotwork.map(ONE, i -> f(random.nextInt()));
+            map turn      | Knotwork.map(ONE, list::add);
+            call          | LOCAL.get()[0] = 1; Knotwork.map(ONE, i -> f(LOCAL.get()[0]));
+            fork call     | Knotwork.fork(() -> f(cells[0]) + 1).join();
+            fork call     | for (int i : ONE) { int[] mine = {0}; mine[0] = i; Knotwork.fork(() -> f(mine[0]) + 1); }
+            call fork     | var fork = Knotwork.fork(() -> f(cells[0]) + 1); cells[0] = 1; fork.join();
+            call fork     | Knotwork.fork(() -> list.add(f(1))).join();
+            fork tail     | Knotwork.fork(() -> f(cells[0]++)).join();
+            """)
+    void aLambdaWaitsOnlyWhereItMust(String expected, String statement) throws Throwable {
+        Watcher watcher = new Watcher();
+        Sample.test(Sample.of("""
+                        static final List<Integer> ONE = List.of(0);
+                        static final ThreadLocal<int[]> LOCAL = ThreadLocal.withInitial(() -> new int[1]);
+                        static int last;
+                        @Knot static int f(int n) { return n; }
+                        static void test() {
+                            int[] cells = new int[1]; List<Integer> list = new ArrayList<>(); var count = new AtomicInteger();
+                        """ + statement + "}").load(watcher).loader());
+        assertThat(watcher.seen.toString().strip()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            true  | static final double[] X = new double[2]; | X[0] = 1; return X[0];
+            true  | static double x; | x = 1; return x;
+            true  | static final java.text.Format X = new java.text.DecimalFormat(); | return X.format(1);
+            true  | static final Map<Integer, Integer> X = new HashMap<>(); | return X.computeIfAbsent(1, k -> k);
+            false | static final Map<Integer, Integer> X = new ConcurrentHashMap<>(); | return X.computeIfAbsent(1, k -> k);
+            false | static final double[] X = {1}; | return X[0];
+            false | static double[] x; | if (x == null) x = new double[2]; return x[0];
+            false | static int calls; | calls++; return 1;
+            false | static final double[] X = new double[2]; | synchronized (X) { X[0] = 1; return X[0]; }
+            false | static final ThreadLocal<int[]> X = ThreadLocal.withInitial(() -> new int[1]); | return ++X.get()[0];
+            false | static final java.util.regex.Pattern X = java.util.regex.Pattern.compile("a"); | return X.matcher("a").find();
+            """)
+    void bodiesThatShareScratchStateAreKnown(boolean racy, String members, String body) throws Exception {
+        Sample sample = Sample.of(members + " @Knot static Object f() { " + body + " }");
+        assertThat(sample.routine("f").isRacy()).isEqualTo(racy);
+    }
+}
