@@ -3,16 +3,13 @@ package dev.knotwork.net;
 import static java.lang.System.Logger.Level.ERROR;
 import static java.lang.System.Logger.Level.WARNING;
 
-import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
-import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.Wire;
 import dev.knotwork.protocol.WireException;
 import dev.knotwork.protocol.WireReader;
 import dev.knotwork.protocol.WireWriter;
-import dev.knotwork.values.Key;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -20,8 +17,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A link over one TLS socket: it gathers messages into frames, hands on those that arrive, and watches for silence. */
@@ -46,6 +41,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     private final Hello hello;
     private final String peer;
     private final Frames incoming = new Frames(this::receive);
+    private final Intake intake;
     private @Nullable Channel channel;
     private boolean open;
     private boolean closed;
@@ -69,6 +65,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
         this.loop = loop;
         this.hello = hello;
         this.peer = peer;
+        this.intake = new Intake(this, loop);
         incoming.limit(FULL_FRAME + MAX_MESSAGE);
     }
 
@@ -79,9 +76,9 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
 
     /** Opens the accepting end. */
     void welcome(Channel socket) {
-        if (hello.role() == Hello.Role.CLIENT) {
-            incoming.limit(MAX_CLIENT_FRAME);
-        }
+        int limit = hello.role() == Hello.Role.CLIENT ? MAX_CLIENT_FRAME : FULL_FRAME + MAX_MESSAGE;
+        incoming.limit(limit);
+        intake.holdUpTo(limit);
         attach(socket);
         beat(loop.now());
         open(socket);
@@ -102,6 +99,11 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
 
     boolean isClosed() {
         return closed;
+    }
+
+    /** Whether the peer keeps up with what it is sent. */
+    boolean isWritable() {
+        return channel != null && channel.isWritable();
     }
 
     @Override
@@ -264,26 +266,19 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
             hurry(loop.now() + Math.min(patience, FOREVER));
         }
         peerPatience = patience;
-        WireReader in = new WireReader(bytes, start, end);
-        var endpoint = loop.endpoint();
-        List<Message> messages = new ArrayList<>(Endpoint.LOOK_AHEAD);
-        List<Key> keys = new ArrayList<>(Endpoint.LOOK_AHEAD);
-        while (open && in.hasMore()) {
-            while (messages.size() < Endpoint.LOOK_AHEAD && in.hasMore()) {
-                messages.add(Wire.read(in));
-                if (messages.getLast() instanceof KeyMessage about) {
-                    keys.add(about.key());
-                }
+        intake.take(new WireReader(bytes, start, end));
+    }
+
+    /** Netty can say this in the middle of a send, when the endpoint must not be called. */
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        loop.execute(() -> {
+            try {
+                intake.handOn();
+            } catch (RuntimeException | Error e) {
+                failed(e);
             }
-            if (keys.size() > 1) {
-                endpoint.expect(keys);
-            }
-            for (int i = 0; open && i < messages.size(); i++) {
-                endpoint.received(this, messages.get(i));
-            }
-            messages.clear();
-            keys.clear();
-        }
+        });
     }
 
     @Override

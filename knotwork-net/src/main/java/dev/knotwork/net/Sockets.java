@@ -41,6 +41,9 @@ final class Sockets {
     /** The same, once all links together have most of the memory that the JVM allows for buffers. */
     private static final int CROWDED_BACKLOG_LIMIT = 1 << 20;
 
+    /** A link is not writable from when this much waits on it, until half of that has gone. */
+    private static final WriteBufferWaterMark WRITABLE = new WriteBufferWaterMark(4 << 20, 8 << 20);
+
     /** Does a server's signing and verifying, so that its listener is quick to answer and strangers get two cores. */
     private static final Executor HANDSHAKERS = pool("knotwork-handshake", 2);
 
@@ -76,16 +79,18 @@ final class Sockets {
                 .setTcpNoDelay(true)
                 .setAllocator(ALLOCATOR)
                 .setConnectTimeoutMillis(0)
-                .setWriteBufferWaterMark(new WriteBufferWaterMark(BACKLOG_LIMIT, BACKLOG_LIMIT))
+                .setWriteBufferWaterMark(WRITABLE)
                 // A few reads for each socket in a turn, so that one busy peer cannot hold up the others.
                 .setRecvByteBufAllocator(
                         new AdaptiveRecvByteBufAllocator(8192, 8192, 256 * 1024).maxMessagesPerRead(4));
     }
 
     static boolean isBackedUp(Channel channel) {
-        long room = channel.bytesBeforeUnwritable();
-        return BACKLOG_LIMIT - room > CROWDED_BACKLOG_LIMIT
-                && (room == 0 || ALLOCATOR.metric().usedDirectMemory() > MEMORY / 4 * 3);
+        long backlog = channel.isWritable()
+                ? WRITABLE.high() - channel.bytesBeforeUnwritable()
+                : WRITABLE.low() + channel.bytesBeforeWritable();
+        return backlog > CROWDED_BACKLOG_LIMIT
+                && (backlog > BACKLOG_LIMIT || ALLOCATOR.metric().usedDirectMemory() > MEMORY / 4 * 3);
     }
 
     /** Mutual TLS 1.3. Its time limits are left to the loop, whose clock allows for its own pauses. */

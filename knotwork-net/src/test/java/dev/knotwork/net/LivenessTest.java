@@ -6,7 +6,9 @@ import dev.knotwork.net.Probe.Closed;
 import dev.knotwork.net.Probe.Opened;
 import dev.knotwork.net.Probe.Received;
 import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.KeyMessage.Saved;
+import dev.knotwork.protocol.KeyMessage.Watch;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.NodeMessage.Poll;
 import dev.knotwork.values.Key;
@@ -15,6 +17,7 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,6 +85,22 @@ class LivenessTest {
         try (ServerSocket frozen = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             node.caller.dial(new Address("127.0.0.1", frozen.getLocalPort()), Node.WORKER);
             assertThat(node.caller.next(Closed.class).reason()).contains("does not answer");
+        }
+    }
+
+    @Test
+    void oneFrameMayAskForMoreThanALinkCanHaveWaiting() throws Exception {
+        byte[] value = new byte[256 * 1024];
+        int requests = Sockets.BACKLOG_LIMIT / value.length * 5 / 4;
+        node.shard.onMessage = (link, message) -> link.send(new Saved(((Watch) message).key(), value), 0);
+        Link link = node.caller.open(node.address, new Hello(Hello.Role.HUB, "hub-1", 0));
+
+        node.caller.loop.execute(() ->
+                IntStream.range(0, requests).forEach(number -> link.send(new Watch(new Key(0, number)), 0)));
+
+        for (int number = 0; number < requests; number++) {
+            assertThat(((Saved) node.caller.next(Received.class).message()).key())
+                    .isEqualTo(new Key(0, number));
         }
     }
 

@@ -29,11 +29,13 @@ public final class Chunks implements ChunkStore {
 
     private final Loop loop;
     private final Uplink uplink;
+    private final CommitGate gate;
     private final Map<Key, Transfer> transfers = new LinkedHashMap<>();
 
     public Chunks(Loop loop, Uplink uplink) {
         this.loop = loop;
         this.uplink = uplink;
+        this.gate = new CommitGate(commit -> uplink.send(commit, 0));
     }
 
     /**
@@ -80,7 +82,10 @@ public final class Chunks implements ChunkStore {
         transfer.asked = true;
         transfer.giveUpAt = Long.MAX_VALUE;
         byte[] upload = transfer.upload;
-        uplink.send(upload == null ? new KeyMessage.Watch(key) : new KeyMessage.Commit(key, upload), 0);
+        KeyMessage message = upload == null ? new KeyMessage.Watch(key) : new KeyMessage.Commit(key, upload);
+        if (!(message instanceof KeyMessage.Commit commit) || gate.admit(commit)) {
+            uplink.send(message, 0);
+        }
     }
 
     /** Takes a message from the hub. Returns whether it was about a chunk. */
@@ -92,6 +97,7 @@ public final class Chunks implements ChunkStore {
         }
         if (message instanceof KeyMessage.Saved saved) {
             transfers.remove(key);
+            gate.end(key);
             transfer.found.complete(true);
             transfer.saved.complete(saved.value());
         } else if (message instanceof KeyMessage.Wait && transfer.upload == null) {
@@ -106,6 +112,7 @@ public final class Chunks implements ChunkStore {
 
     /** Repeats every transfer on a new link. */
     public void repeat() {
+        gate.clear();
         transfers.forEach(this::ask);
     }
 
@@ -134,6 +141,7 @@ public final class Chunks implements ChunkStore {
 
     private void forget(Key key) {
         transfers.remove(key);
+        gate.end(key);
         uplink.send(new KeyMessage.Release(key, Suspicion.NONE), 0);
     }
 }

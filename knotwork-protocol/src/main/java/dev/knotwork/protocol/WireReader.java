@@ -21,6 +21,10 @@ public final class WireReader {
         return position < end;
     }
 
+    public int remaining() {
+        return end - position;
+    }
+
     int tag() {
         return array[take(1)] & 0xff;
     }

@@ -1,5 +1,6 @@
 package dev.knotwork.worker.core;
 
+import dev.knotwork.protocol.CommitGate;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.Task;
@@ -28,10 +29,12 @@ final class Calls {
     private final ArrayDeque<Frame> closing = new ArrayDeque<>();
     private final Outbox outbox;
     private final Quarantine quarantine;
+    private final CommitGate gate;
 
     Calls(Outbox outbox, Quarantine quarantine) {
         this.outbox = outbox;
         this.quarantine = quarantine;
+        this.gate = new CommitGate(commit -> outbox.send(commit, outbox.lastPatience));
     }
 
     void prefetch(List<Key> keys) {
@@ -157,6 +160,8 @@ final class Calls {
             case KeyMessage.Saved saved -> {
                 Outcome outcome = new Outcome(saved.key(), saved.value());
                 call.callee.remember(outcome);
+                call.run.window.valueCame(saved.value().length);
+                gate.end(call.key());
                 end(call, outcome);
             }
             case KeyMessage.Granted granted
@@ -240,7 +245,10 @@ final class Calls {
             if (!Outcomes.isFailure(outcome)) {
                 call.result = outcome;
                 call.become(State.COMMITTING, call.run);
-                outbox.send(new KeyMessage.Commit(call.key(), outcome), call.run);
+                KeyMessage.Commit commit = new KeyMessage.Commit(call.key(), outcome);
+                if (gate.admit(commit)) {
+                    outbox.send(commit, call.run);
+                }
             } else if (frame.deservesTrial()) {
                 call.suspicion = Suspicion.STRONG;
                 quarantine.run(hold(call, frame.run, frame.depth).retrying());
@@ -353,11 +361,15 @@ final class Calls {
 
     /** Tells a new hub all that this worker holds and wants. */
     void repeat() {
+        gate.clear();
         for (Call call : table.values()) {
             outbox.send(
                     switch (call.state) {
                         case HELD -> new KeyMessage.Hold(call.key());
-                        case COMMITTING -> new KeyMessage.Commit(call.key(), Objects.requireNonNull(call.result));
+                        case COMMITTING -> {
+                            var commit = new KeyMessage.Commit(call.key(), Objects.requireNonNull(call.result));
+                            yield gate.admit(commit) ? commit : new KeyMessage.Hold(call.key());
+                        }
                         case LENT -> new KeyMessage.Watch(call.key());
                         case ASKED, WAITING, GONE -> new KeyMessage.Claim(call.key());
                     },

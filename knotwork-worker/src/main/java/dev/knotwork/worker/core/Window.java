@@ -28,7 +28,11 @@ final class Window {
     /** The averages forget half of their past after this much work on each slot. */
     private static final long MEMORY_NANOS = 500_000_000;
 
+    /** Each step may be answered with a value, and those should add up to no more than this for each slot. */
+    private static final long MOST_VALUE_BYTES = 8 << 20;
+
     private final int slots;
+    private long valueBytes;
     private double nanos = 1_000_000;
     private double steps = 1;
     private double tasks = 1;
@@ -54,6 +58,10 @@ final class Window {
     void askedInVain() {
         steps++;
         proven++;
+    }
+
+    void valueCame(int bytes) {
+        valueBytes += (bytes - valueBytes) >> 4;
     }
 
     void taskStarted() {
@@ -99,6 +107,7 @@ final class Window {
         double ample = outbox.batching * slots * Math.min(AMPLE_NANOS / step, AMPLE_STEPS);
         double hidden = 2.0 * slots * outbox.roundTrip / step;
         long most = Math.min((long) MOST_STEPS * outbox.batching * slots, (long) FIRST_STEPS * slots + 2 * proven);
+        most = Math.min(most, MOST_VALUE_BYTES * slots / (1 + valueBytes));
         size = slots + (int) Math.min(Math.max(ample, hidden), (double) most);
         keep = (int) Math.min(4.0 * slots * outbox.bestRoundTrip / step, size);
         double inHand = idle ? 0 : plenty ? ample : Math.min(ample, load.ready());
