@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.Ref;
-import dev.knotwork.values.Arguments;
-import dev.knotwork.values.Outcomes;
-import dev.knotwork.values.Received;
-import dev.knotwork.values.Signature;
-import dev.knotwork.values.Values;
+import dev.knotwork.values.call.Arguments;
+import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.values.call.Received;
+import dev.knotwork.values.call.Signature;
+import dev.knotwork.values.form.Values;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.knotwork.Ref;
-import dev.knotwork.values.Content;
 import dev.knotwork.values.Key;
-import dev.knotwork.values.Manifest;
-import dev.knotwork.values.Outcomes;
+import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.values.content.Content;
+import dev.knotwork.values.content.Manifest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayDeque;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.Ref;
 import dev.knotwork.values.Key;
-import dev.knotwork.values.Signature;
+import dev.knotwork.values.call.Signature;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayList;

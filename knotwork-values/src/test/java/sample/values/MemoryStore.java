@@ -3,8 +3,8 @@ package sample.values;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.KnotworkException;
-import dev.knotwork.values.ChunkStore;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.content.ChunkStore;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

@@ -44,7 +44,7 @@ final class Observer {
     private static String kind(Object value) {
         return value.getClass()
                 .getName()
-                .replace("dev.knotwork.values.HashTables$Ordered", "java.util.Hash")
+                .replace("dev.knotwork.values.form.HashTables$Ordered", "java.util.Hash")
                 .concat(" ");
     }
 

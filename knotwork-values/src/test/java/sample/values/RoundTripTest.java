@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.knotwork.KnotworkException;
-import dev.knotwork.values.Outcomes;
+import dev.knotwork.values.call.Outcomes;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;

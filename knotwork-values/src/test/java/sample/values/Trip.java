@@ -3,9 +3,9 @@ package sample.values;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.knotwork.values.ChunkStore;
-import dev.knotwork.values.Signature;
-import dev.knotwork.values.Values;
+import dev.knotwork.values.call.Signature;
+import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.form.Values;
 import java.util.Arrays;
 
 /** Two machines that share a store, and a function of one value to send between them. */
@@ -21,10 +21,12 @@ final class Trip {
     }
 
     static Signature signature(Values values, Class<?> owner, String name) {
-        return values.signature(Arrays.stream(owner.getDeclaredMethods())
-                .filter(method -> method.getName().equals(name))
-                .findAny()
-                .orElseThrow());
+        return Signature.of(
+                values,
+                Arrays.stream(owner.getDeclaredMethods())
+                        .filter(method -> method.getName().equals(name))
+                        .findAny()
+                        .orElseThrow());
     }
 
     byte[] encode(Object value) {

@@ -2,7 +2,7 @@ package sample.values;
 
 import dev.knotwork.Ref;
 import dev.knotwork.values.Key;
-import dev.knotwork.values.Signature;
+import dev.knotwork.values.call.Signature;
 import java.util.Arrays;
 import java.util.Random;
 

@@ -3,9 +3,14 @@ package dev.knotwork.code;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.KnotworkException;
-import dev.knotwork.values.ChunkStore;
-import dev.knotwork.values.Content;
+import dev.knotwork.code.library.Authors;
+import dev.knotwork.code.library.ClassPath;
+import dev.knotwork.code.library.Classes;
+import dev.knotwork.code.library.Library;
+import dev.knotwork.code.state.Surroundings;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.content.Content;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -121,6 +126,11 @@ public final class Bundle {
     /** In the order in which they are searched. */
     List<Library> libraries() {
         return libraries;
+    }
+
+    /** Makes a new index of its classes. */
+    Classes classes() {
+        return new Classes(mainClass, libraries);
     }
 
     Surroundings surroundings() {

@@ -1,6 +1,9 @@
 package dev.knotwork.code;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.state.SideEffects;
 import dev.knotwork.values.Key;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record Explanation(String function, @Nullable Key identity, String text) {
     /** Explains each function of a bundle, without running any of its code. */
     public static List<Explanation> of(Bundle bundle) {
-        Catalog catalog = new Catalog(bundle, new Classes(bundle));
+        Catalog catalog = new Catalog(bundle.classes());
         Identities identities = new Identities(bundle, catalog, new SideEffects(catalog));
         return identities.functions().stream()
                 .map(function -> of(function, identities))

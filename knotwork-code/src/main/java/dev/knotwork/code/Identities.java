@@ -1,6 +1,18 @@
 package dev.knotwork.code;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.classfile.Digest;
+import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.flow.Origin;
+import dev.knotwork.code.library.Library;
+import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.reach.Doubt;
+import dev.knotwork.code.reach.Reach;
+import dev.knotwork.code.reach.Shapes;
+import dev.knotwork.code.state.Races;
+import dev.knotwork.code.state.SettingGuard;
+import dev.knotwork.code.state.SharedState;
+import dev.knotwork.code.state.SideEffects;
 import dev.knotwork.values.Key;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassTransform;

@@ -6,8 +6,13 @@ import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.hooks.Hooks;
+import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.weave.Emit;
+import dev.knotwork.code.weave.Weaver;
 import dev.knotwork.values.Key;
-import dev.knotwork.values.Signature;
+import dev.knotwork.values.call.Signature;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.constant.ClassDesc;
@@ -84,7 +89,7 @@ final class LoadedRoutine implements Routine {
     public Signature signature() {
         Signature known = signature;
         if (known == null) {
-            signature = known = program.values().signature(reflect());
+            signature = known = Signature.of(program.values(), reflect());
         }
         return known;
     }

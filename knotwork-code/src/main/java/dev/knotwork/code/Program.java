@@ -1,9 +1,16 @@
 package dev.knotwork.code;
 
 import dev.knotwork.KnotworkException;
-import dev.knotwork.values.ChunkStore;
+import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.hooks.Dispatcher;
+import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.library.Classes;
+import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.state.SideEffects;
+import dev.knotwork.code.weave.Weaver;
 import dev.knotwork.values.Key;
-import dev.knotwork.values.Values;
+import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.form.Values;
 import java.lang.classfile.MethodModel;
 import java.lang.reflect.AccessFlag;
 import java.util.Map;
@@ -23,8 +30,8 @@ public final class Program {
 
     private Program(Bundle bundle, ChunkStore chunks, Dispatcher dispatcher, boolean fetched) {
         this.bundle = bundle;
-        this.classes = new Classes(bundle);
-        Catalog catalog = new Catalog(bundle, classes);
+        this.classes = bundle.classes();
+        Catalog catalog = new Catalog(classes);
         SideEffects effects = new SideEffects(catalog);
         this.identities = new Identities(bundle, catalog, effects);
         this.loader = new ProgramLoader(

@@ -1,6 +1,15 @@
 package dev.knotwork.code;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.flow.Origin;
+import dev.knotwork.code.flow.Setting;
+import dev.knotwork.code.hooks.Dispatcher;
+import dev.knotwork.code.hooks.Hooks;
+import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.library.Classes;
+import dev.knotwork.code.library.Library;
+import dev.knotwork.code.state.SettingGuard;
+import dev.knotwork.code.weave.Weaver;
 import java.io.ByteArrayInputStream;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -28,8 +37,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Loads and weaves one bundle's classes, from memory. They see the JDK and Knotwork, but not Knotwork's libraries. */
 final class ProgramLoader extends ClassLoader implements Hooks.Host {
-    private static final ClassLoader KNOTWORK = Hooks.class.getClassLoader();
-
     static {
         registerAsParallelCapable();
     }
@@ -62,11 +69,6 @@ final class ProgramLoader extends ClassLoader implements Hooks.Host {
         } catch (IOException | ReflectiveOperationException e) {
             throw new IllegalStateException(e);
         }
-    }
-
-    /** Where a class that is not in the bundle comes from. */
-    static ClassLoader outside(String className) {
-        return className.startsWith("dev.knotwork.") ? KNOTWORK : getPlatformClassLoader();
     }
 
     Bundle bundle() {
@@ -129,7 +131,7 @@ final class ProgramLoader extends ClassLoader implements Hooks.Host {
                 return defineClass(name, bytes, 0, bytes.length);
             }
         }
-        return outside(name).loadClass(name);
+        return Classes.outside(name).loadClass(name);
     }
 
     private byte[] weave(String name, Library.Entry entry) {

@@ -1,7 +1,7 @@
 package dev.knotwork.code;
 
-import dev.knotwork.values.ChunkStore;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.content.ChunkStore;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

@@ -3,6 +3,7 @@ package dev.knotwork.code;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.Knot;
+import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.values.Key;
 import java.io.InputStream;
 import java.lang.reflect.Method;

@@ -3,6 +3,7 @@ package dev.knotwork.code;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.Fork;
+import dev.knotwork.code.hooks.Routine;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;

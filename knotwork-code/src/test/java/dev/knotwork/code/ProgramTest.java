@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.hooks.Routine;
 import java.lang.ref.WeakReference;
 import java.net.URL;
 import java.util.List;

@@ -2,7 +2,10 @@ package dev.knotwork.code;
 
 import dev.knotwork.Fork;
 import dev.knotwork.Knotwork;
-import dev.knotwork.values.Arguments;
+import dev.knotwork.code.hooks.Dispatcher;
+import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.hooks.TailCall;
+import dev.knotwork.values.call.Arguments;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

@@ -1,6 +1,8 @@
 package dev.knotwork.code;
 
 import dev.knotwork.Knot;
+import dev.knotwork.code.hooks.Dispatcher;
+import dev.knotwork.code.hooks.Routine;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;

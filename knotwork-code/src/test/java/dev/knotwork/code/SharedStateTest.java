@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.hooks.Routine;
 import java.util.Locale;
 import java.util.TimeZone;
 import java.util.function.Supplier;

@@ -1,8 +1,8 @@
 package dev.knotwork.protocol;
 
 import dev.knotwork.KnotworkException;
-import dev.knotwork.values.ChunkStore;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.content.ChunkStore;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,11 @@
 package dev.knotwork.client;
 
 import dev.knotwork.code.Bundle;
-import dev.knotwork.code.Routine;
+import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.values.Key;
-import dev.knotwork.values.Outcomes;
-import dev.knotwork.values.Signature;
-import dev.knotwork.values.Values;
+import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.values.call.Signature;
+import dev.knotwork.values.form.Values;
 import java.io.Serializable;
 import java.lang.reflect.Array;
 import java.lang.reflect.Method;
@@ -136,7 +136,7 @@ public final class Caller {
         }
         Shipped code = ship(method.getDeclaringClass().getClassLoader());
         return bodies.computeIfAbsent(
-                method, _ -> new Body(code, Routine.nameOf(method), code.values.signature(method)));
+                method, _ -> new Body(code, Routine.nameOf(method), Signature.of(code.values, method)));
     }
 
     private synchronized Shipped ship(ClassLoader loader) {

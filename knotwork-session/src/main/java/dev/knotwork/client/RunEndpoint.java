@@ -13,7 +13,7 @@ import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.Uplink;
 import dev.knotwork.protocol.WorkMessage;
-import dev.knotwork.values.ChunkStore;
+import dev.knotwork.values.content.ChunkStore;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;

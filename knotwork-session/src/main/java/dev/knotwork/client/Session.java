@@ -6,7 +6,7 @@ import dev.knotwork.net.SocketLoop;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.RunMessage;
-import dev.knotwork.values.ChunkStore;
+import dev.knotwork.values.content.ChunkStore;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;

@@ -2,8 +2,8 @@ package dev.knotwork.client;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.protocol.Loop;
-import dev.knotwork.values.ChunkStore;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.content.ChunkStore;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

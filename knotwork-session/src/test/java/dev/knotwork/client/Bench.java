@@ -9,8 +9,8 @@ import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.values.Key;
-import dev.knotwork.values.Signature;
-import dev.knotwork.values.Values;
+import dev.knotwork.values.call.Signature;
+import dev.knotwork.values.form.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -30,8 +30,9 @@ final class Bench implements Loop, Link {
         endpoint = new RunEndpoint(
                 this, List.of(new Address("hub", 1)), new RunMessage.Open(RUN, "test", "user"), notices::add);
         try {
-            signature = new Values(getClass().getClassLoader(), endpoint.chunks())
-                    .signature(Bench.class.getDeclaredMethod("echo", String.class));
+            signature = Signature.of(
+                    new Values(getClass().getClassLoader(), endpoint.chunks()),
+                    Bench.class.getDeclaredMethod("echo", String.class));
         } catch (NoSuchMethodException e) {
             throw new LinkageError("echo", e);
         }

@@ -22,7 +22,7 @@ import dev.knotwork.sim.program.Script.Call;
 import dev.knotwork.sim.program.Script.Each;
 import dev.knotwork.sim.program.Script.Work;
 import dev.knotwork.values.Key;
-import dev.knotwork.values.Outcomes;
+import dev.knotwork.values.call.Outcomes;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;

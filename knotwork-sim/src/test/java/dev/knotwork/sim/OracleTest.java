@@ -11,7 +11,7 @@ import dev.knotwork.sim.program.Program;
 import dev.knotwork.sim.program.Programs;
 import dev.knotwork.sim.program.Sum;
 import dev.knotwork.values.Key;
-import dev.knotwork.values.Outcomes;
+import dev.knotwork.values.call.Outcomes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,7 +1,7 @@
 package dev.knotwork.store;
 
-import dev.knotwork.values.Content;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Content;
 import java.nio.ByteBuffer;
 
 /** Gathers results into one entry for {@link ResultStore#apply}. It is reusable, and belongs to one thread. */

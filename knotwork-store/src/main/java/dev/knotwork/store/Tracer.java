@@ -2,8 +2,8 @@ package dev.knotwork.store;
 
 import dev.knotwork.store.ShardOrder.Page;
 import dev.knotwork.store.ShardOrder.Place;
-import dev.knotwork.values.Content;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Content;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;

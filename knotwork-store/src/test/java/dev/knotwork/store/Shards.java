@@ -4,8 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.knotwork.KnotworkException;
-import dev.knotwork.values.ChunkStore;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.content.ChunkStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

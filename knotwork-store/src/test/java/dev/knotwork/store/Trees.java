@@ -3,9 +3,9 @@ package dev.knotwork.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.Ref;
-import dev.knotwork.values.ChunkStore;
-import dev.knotwork.values.Signature;
-import dev.knotwork.values.Values;
+import dev.knotwork.values.call.Signature;
+import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.form.Values;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -17,8 +17,9 @@ final class Trees {
 
     Trees(ChunkStore chunks) {
         try {
-            signature = new Values(getClass().getClassLoader(), chunks)
-                    .signature(Trees.class.getDeclaredMethod("tree", int.class, List.class));
+            signature = Signature.of(
+                    new Values(getClass().getClassLoader(), chunks),
+                    Trees.class.getDeclaredMethod("tree", int.class, List.class));
         } catch (NoSuchMethodException e) {
             throw new LinkageError("tree", e);
         }

@@ -71,6 +71,11 @@ class ArchitectureTest {
     @Test
     void dependenciesRunOneWay() {
         slices().matching("dev.knotwork.(*)..").should().beFreeOfCycles().check(PRODUCT);
-        slices().matching("dev.knotwork.cli.(*)..").should().beFreeOfCycles().check(PRODUCT);
+        for (String module : List.of("cli", "code", "values")) {
+            slices().matching("dev.knotwork." + module + ".(*)..")
+                    .should()
+                    .beFreeOfCycles()
+                    .check(PRODUCT);
+        }
     }
 }

@@ -1,10 +1,10 @@
 package dev.knotwork.worker;
 
 import dev.knotwork.KnotworkException;
-import dev.knotwork.values.Outcomes;
-import dev.knotwork.values.Received;
-import dev.knotwork.values.Seal;
-import dev.knotwork.values.Signature;
+import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.values.call.Received;
+import dev.knotwork.values.call.Signature;
+import dev.knotwork.values.content.Seal;
 import dev.knotwork.worker.core.Frame;
 import dev.knotwork.worker.core.Outcome;
 import org.jspecify.annotations.Nullable;

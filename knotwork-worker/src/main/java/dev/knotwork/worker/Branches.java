@@ -1,10 +1,10 @@
 package dev.knotwork.worker;
 
 import dev.knotwork.KnotworkException;
-import dev.knotwork.code.TailCall;
-import dev.knotwork.values.Arguments;
+import dev.knotwork.code.hooks.TailCall;
 import dev.knotwork.values.Key;
-import dev.knotwork.values.Outcomes;
+import dev.knotwork.values.call.Arguments;
+import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.Group;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.core.Request;

@@ -2,9 +2,9 @@ package dev.knotwork.worker;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.knotwork.values.ChunkStore;
 import dev.knotwork.values.Key;
-import dev.knotwork.values.Seal;
+import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.content.Seal;
 import java.util.concurrent.CompletableFuture;
 
 /** The cluster's content, with the chunks that this worker has read or written of late kept in memory. */

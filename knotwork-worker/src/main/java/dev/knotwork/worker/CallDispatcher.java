@@ -2,12 +2,12 @@ package dev.knotwork.worker;
 
 import dev.knotwork.Fork;
 import dev.knotwork.KnotworkException;
-import dev.knotwork.code.Dispatcher;
-import dev.knotwork.code.Routine;
-import dev.knotwork.values.Arguments;
+import dev.knotwork.code.hooks.Dispatcher;
+import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
-import dev.knotwork.values.Outcomes;
+import dev.knotwork.values.call.Arguments;
+import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.Outcome;
 import java.util.Collection;
 import java.util.List;

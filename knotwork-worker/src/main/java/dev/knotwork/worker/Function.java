@@ -1,9 +1,9 @@
 package dev.knotwork.worker;
 
-import dev.knotwork.code.Routine;
+import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
-import dev.knotwork.values.Outcomes;
+import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.Callee;
 import dev.knotwork.worker.core.Outcome;
 import java.lang.ref.Reference;

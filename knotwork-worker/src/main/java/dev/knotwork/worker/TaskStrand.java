@@ -3,7 +3,7 @@ package dev.knotwork.worker;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.Task;
-import dev.knotwork.values.Outcomes;
+import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.Frame;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.core.Request;

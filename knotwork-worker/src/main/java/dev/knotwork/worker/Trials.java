@@ -7,7 +7,7 @@ import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.values.Key;
-import dev.knotwork.values.Outcomes;
+import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.Frame;
 import dev.knotwork.worker.core.Outcome;
 import java.io.IOException;

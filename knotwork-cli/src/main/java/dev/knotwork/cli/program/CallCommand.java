@@ -7,7 +7,7 @@ import dev.knotwork.cli.local.ClusterShape;
 import dev.knotwork.cli.local.Target;
 import dev.knotwork.client.Session;
 import dev.knotwork.code.Bundle;
-import dev.knotwork.code.Routine;
+import dev.knotwork.code.hooks.Routine;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;

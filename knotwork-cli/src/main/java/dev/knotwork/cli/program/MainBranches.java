@@ -2,7 +2,7 @@ package dev.knotwork.cli.program;
 
 import dev.knotwork.Fork;
 import dev.knotwork.client.Blocking;
-import dev.knotwork.code.TailCall;
+import dev.knotwork.code.hooks.TailCall;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;

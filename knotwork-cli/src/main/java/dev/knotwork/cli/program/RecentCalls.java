@@ -3,7 +3,7 @@ package dev.knotwork.cli.program;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.client.Call;
-import dev.knotwork.code.Routine;
+import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.protocol.RunSummary;
 import java.nio.ByteBuffer;
 import java.util.Map;

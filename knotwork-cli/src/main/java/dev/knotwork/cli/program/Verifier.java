@@ -2,9 +2,9 @@ package dev.knotwork.cli.program;
 
 import dev.knotwork.cli.text.Table;
 import dev.knotwork.client.Call;
-import dev.knotwork.code.Routine;
-import dev.knotwork.values.Outcomes;
-import dev.knotwork.values.Signature;
+import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.values.call.Signature;
 import java.io.PrintWriter;
 import java.util.Arrays;
 import java.util.Map;

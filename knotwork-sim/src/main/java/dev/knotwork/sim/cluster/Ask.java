@@ -2,7 +2,7 @@ package dev.knotwork.sim.cluster;
 
 import dev.knotwork.sim.net.Violation;
 import dev.knotwork.sim.program.Program;
-import dev.knotwork.values.Outcomes;
+import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.Frame;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.core.Request;

@@ -1,7 +1,7 @@
 package dev.knotwork.sim.cluster;
 
 import dev.knotwork.sim.program.Program;
-import dev.knotwork.values.Outcomes;
+import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.Frame;
 import dev.knotwork.worker.core.Group;
 import dev.knotwork.worker.core.Outcome;

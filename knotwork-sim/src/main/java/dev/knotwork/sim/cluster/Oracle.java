@@ -10,7 +10,7 @@ import dev.knotwork.sim.program.Program;
 import dev.knotwork.sim.program.Script;
 import dev.knotwork.sim.program.Sum;
 import dev.knotwork.values.Key;
-import dev.knotwork.values.Outcomes;
+import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.Outcome;
 import java.util.ArrayDeque;
 import java.util.Arrays;

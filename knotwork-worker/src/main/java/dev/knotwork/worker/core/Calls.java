@@ -6,7 +6,7 @@ import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyTable;
-import dev.knotwork.values.Outcomes;
+import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.Call.State;
 import dev.knotwork.worker.core.Request.Waiter;
 import java.util.ArrayDeque;

@@ -3,7 +3,7 @@ package dev.knotwork.worker.core;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.values.Key;
-import dev.knotwork.values.Seal;
+import dev.knotwork.values.content.Seal;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.Objects;

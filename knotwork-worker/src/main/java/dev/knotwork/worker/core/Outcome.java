@@ -1,9 +1,9 @@
 package dev.knotwork.worker.core;
 
-import dev.knotwork.values.Arguments;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.Keyed;
-import dev.knotwork.values.Outcomes;
+import dev.knotwork.values.call.Arguments;
+import dev.knotwork.values.call.Outcomes;
 import org.jspecify.annotations.Nullable;
 
 /** How a call ended, encoded. All the callers on a worker get the same object. */

@@ -10,7 +10,7 @@ import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Uplink;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.values.Key;
-import dev.knotwork.values.Outcomes;
+import dev.knotwork.values.call.Outcomes;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -2,7 +2,7 @@ package dev.knotwork.worker.core;
 
 import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.WorkMessage;
-import dev.knotwork.values.Outcomes;
+import dev.knotwork.values.call.Outcomes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

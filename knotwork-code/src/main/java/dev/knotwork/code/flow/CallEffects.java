@@ -1,0 +1,303 @@
+package dev.knotwork.code.flow;
+
+import dev.knotwork.code.classfile.Lambda;
+import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.library.Classes;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.invoke.MethodHandleInfo;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Adds the effects of one method's calls to its own. */
+final class CallEffects {
+    /** Stands for the arguments that a lambda is given later. */
+    private static final Origin.Part LATER = new Origin.Part(new Origin.Parameter(-1), null);
+
+    /** Locales that format as a server's usual one does. Programs set them to get the same output everywhere. */
+    private static final Set<String> NEUTRAL_LOCALES = Set.of("ROOT", "US", "ENGLISH");
+
+    /** Stands for the field in which an iterator keeps its collection. */
+    private static final Symbol ITERATED = new Symbol("java/util/Iterator", "source", "I");
+
+    private final Summaries summaries;
+    private final Classes classes;
+    private final Symbol caller;
+    private final Effects effects;
+    private final @Nullable Trace trace;
+    private final boolean thorough;
+    private boolean changedLater;
+
+    CallEffects(Summaries summaries, Classes classes, Symbol caller, Effects effects, @Nullable Trace trace) {
+        this.trace = trace;
+        this.thorough = summaries.scope == Summaries.Scope.EVERY_CHANGE;
+        this.summaries = summaries;
+        this.classes = classes;
+        this.caller = caller;
+        this.effects = effects;
+    }
+
+    Set<Origin> read(Set<Origin> value) {
+        for (Origin origin : value) {
+            if (origin instanceof Origin.Part part) {
+                effects.reads.add(part.root());
+                if (trace != null) {
+                    trace.step().reads().add(part);
+                }
+            } else if (origin instanceof Origin.Holder holder && trace != null) {
+                trace.step().reads().add(new Origin.Part(holder.root(), null));
+            }
+        }
+        return value;
+    }
+
+    /** A field of this object is looked at, which to a trace is no reading of the whole. */
+    Set<Origin> enter(Set<Origin> object) {
+        return trace == null ? read(object) : object;
+    }
+
+    /** A reference is taken out of a field. */
+    void load(Set<Origin> value) {
+        for (Origin origin : value) {
+            if (origin instanceof Origin.Part part && trace != null) {
+                trace.step().loads().add(part);
+            }
+        }
+    }
+
+    void write(Effects.Write write) {
+        effects.writes.add(write);
+        if (trace != null) {
+            trace.step().writes().add(write);
+        }
+    }
+
+    /** The origins of a new object, or of a call's result, which a trace tells apart from all others. */
+    Set<Origin> made(Set<Origin> known) {
+        if (trace == null) {
+            return known;
+        }
+        Set<Origin> origins = new LinkedHashSet<>(known);
+        origins.add(new Origin.Part(new Origin.Local(trace.at), null));
+        return origins;
+    }
+
+    /** Something in this object changes: a field is assigned, or what is in it changes, if the field is known. */
+    void change(Set<Origin> object, @Nullable Symbol field, boolean assigned, @Nullable Symbol filler) {
+        for (Origin origin : object) {
+            Origin.Part target = null;
+            if (origin instanceof Origin.Part part) {
+                target = field == null ? part : new Origin.Part(part.root(), field);
+            } else if (origin instanceof Origin.Holder holder && field != null) {
+                if (isWithin(field, holder.in())) {
+                    target = new Origin.Part(holder.root(), field);
+                } else if (!assigned && field.equals(holder.in())) {
+                    target = new Origin.Part(holder.root(), null);
+                }
+            }
+            if (target != null && target.root().equals(LATER.root())) {
+                changedLater = true;
+                if (trace != null) {
+                    trace.step().writes().add(new Effects.Write(target, false, null));
+                }
+            } else if (target != null) {
+                write(new Effects.Write(target, assigned && target.via() != null, filler));
+            }
+        }
+    }
+
+    void change(Set<Origin> object) {
+        change(object, null, false, null);
+    }
+
+    /** Whether a change in this field, made somewhere under a holder, is made in the state that it keeps. */
+    private boolean isWithin(Symbol field, @Nullable Symbol kept) {
+        return kept != null
+                && Classes.namedIn(kept.descriptor()).stream()
+                        .anyMatch(type -> Generators.isState(field)
+                                ? Generators.isOne(classes, type)
+                                : classes.ancestors(type).contains(field.owner()));
+    }
+
+    /** The origins of what is in a field of an object. */
+    static Set<Origin> follow(Set<Origin> object, @Nullable Symbol field) {
+        Set<Origin> value = new LinkedHashSet<>();
+        for (Origin origin : object) {
+            if (field == null) {
+                value.add(origin);
+            } else if (origin instanceof Origin.Part part) {
+                value.add(new Origin.Part(part.root(), field));
+            } else if (origin instanceof Origin.Holder holder && field.equals(holder.in())) {
+                value.add(new Origin.Part(holder.root(), null));
+            }
+        }
+        return value;
+    }
+
+    static Set<Origin> holding(List<Set<Origin>> values, @Nullable Symbol in) {
+        Set<Origin> holders = new LinkedHashSet<>();
+        for (Set<Origin> value : values) {
+            for (Origin origin : value) {
+                if (origin instanceof Origin.Part part) {
+                    holders.add(new Origin.Holder(part.root(), in));
+                } else if (origin instanceof Origin.Holder) {
+                    holders.add(origin);
+                }
+            }
+        }
+        return holders;
+    }
+
+    /** Making a lambda counts as calling it. */
+    Set<Origin> link(InvokeDynamicInstruction site, List<Set<Origin>> captured) {
+        Lambda lambda = Lambda.of(site);
+        if (lambda == null) {
+            captured.forEach(this::read);
+            return Set.of();
+        }
+        List<Set<Origin>> arguments = new ArrayList<>(captured);
+        if (lambda.kind() == MethodHandleInfo.REF_newInvokeSpecial) {
+            arguments.addFirst(Set.of());
+        }
+        arguments.addAll(Collections.nCopies(lambda.instantiated().parameterCount(), Set.of(LATER)));
+        changedLater = false;
+        Set<Origin> returned =
+                call(lambda.target(), lambda.isStatic() ? Opcode.INVOKESTATIC : Opcode.INVOKEVIRTUAL, arguments, false);
+        Set<Origin> result = holding(captured, null);
+        if (lambda.instantiated().parameterCount() == 0) {
+            result.addAll(holding(List.of(returned), null));
+        }
+        if (changedLater) {
+            result.add(new Origin.Changer());
+        }
+        return result;
+    }
+
+    /** Returns the origins of the result. */
+    Set<Origin> call(Symbol method, Opcode opcode, List<Set<Origin>> arguments, boolean discarded) {
+        MethodModel declared = classes.isBundled(method.owner()) ? classes.resolve(method) : null;
+        Symbol target = declared == null ? method : Symbol.of(declared);
+        Symbol state = opcode == Opcode.INVOKESTATIC ? null : Generators.changedBy(classes, target);
+        if (state != null) {
+            arguments.stream().skip(state.equals(Generators.SEEDED) ? 1 : 0).forEach(this::read);
+            change(argument(arguments, 0), state, false, null);
+            change(argument(arguments, target.name().equals("nextBytes") ? 1 : -1));
+            return Set.of();
+        }
+        if (!classes.isBundled(target.owner())) {
+            return callJdk(target, opcode == Opcode.INVOKESTATIC, arguments, discarded);
+        }
+        arguments.forEach(this::read);
+        // A library's interface can have too many implementations to follow, but its names are like the JDK's.
+        if (declared != null
+                && declared.code().isEmpty()
+                && (thorough || (discarded && summaries.entersLibrary(caller, target)))) {
+            boolean command = thorough && target.descriptor().endsWith(")V");
+            change(argument(arguments, command ? 0 : JdkCalls.changed(target, false)));
+        }
+        Set<Origin> result = new LinkedHashSet<>();
+        boolean counts = summaries.counts(caller, method, opcode, discarded);
+        if (!counts && !method.descriptor().startsWith("()L")) {
+            return result;
+        }
+        for (Effects callee : summaries.ofCall(method, opcode)) {
+            if (thorough) {
+                callee.reads.stream()
+                        .filter(Origin.Field.class::isInstance)
+                        .forEach(root -> read(Set.of(new Origin.Part(root, null))));
+            }
+            for (Effects.Write write : counts ? callee.writes : Set.<Effects.Write>of()) {
+                if (write.target().root() instanceof Origin.Parameter(int index)) {
+                    change(argument(arguments, index), write.target().via(), write.assigns(), write.filler());
+                } else {
+                    write(write);
+                }
+            }
+            for (Origin returned : callee.returned) {
+                if (returned instanceof Origin.Part(Origin.Parameter(int index), Symbol via)) {
+                    result.addAll(follow(argument(arguments, index), via));
+                } else if (returned instanceof Origin.Holder(Origin.Parameter(int index), Symbol in)) {
+                    result.addAll(holding(List.of(argument(arguments, index)), in));
+                } else {
+                    result.add(returned);
+                }
+            }
+        }
+        return result;
+    }
+
+    private static Set<Origin> argument(List<Set<Origin>> arguments, int index) {
+        return index >= 0 && index < arguments.size() ? arguments.get(index) : Set.of();
+    }
+
+    private Set<Origin> callJdk(Symbol method, boolean isStatic, List<Set<Origin>> arguments, boolean discarded) {
+        int changed = JdkCalls.changed(method, isStatic);
+        for (int i = 0; i < arguments.size(); i++) {
+            if (i != changed || !discarded || !JdkCalls.isBlind(method)) {
+                read(arguments.get(i));
+            }
+        }
+        change(argument(arguments, changed));
+        List<ClassDesc> types = method.type().parameterList();
+        for (int i = 0; i < types.size(); i++) {
+            Set<Origin> passed = argument(arguments, isStatic ? i : i + 1);
+            if (types.get(i).descriptorString().matches("Ljava/util/(Random|random/.*);")) {
+                change(passed, Generators.DRAWN, false, null);
+            }
+        }
+        if (thorough && !isStatic && JdkCalls.mayChangeReceiver(method)) {
+            change(argument(arguments, 0));
+        }
+        for (Origin supplier : argument(arguments, JdkCalls.filledSupplier(method, isStatic))) {
+            if (supplier instanceof Origin.Holder holder) {
+                change(Set.of(new Origin.Part(holder.root(), null)));
+            }
+        }
+        if (JdkCalls.binds(method)) {
+            for (Origin variable : argument(arguments, changed)) {
+                if (variable instanceof Origin.Part part) {
+                    write(new Effects.Write(part, true, null));
+                }
+            }
+        }
+        Set<Origin> first = argument(arguments, 0);
+        if (method.name().startsWith("forEach") && argument(arguments, 1).contains(new Origin.Changer())) {
+            change(first);
+        }
+        // A constructor or a writer is given its pattern after itself.
+        Set<Origin> given = isStatic || method.owner().equals("java/lang/String") ? first : argument(arguments, 1);
+        String key = given.size() == 1 && given.iterator().next() instanceof Origin.Text(String text) ? text : null;
+        effects.reads.addAll(Setting.readBy(classes, method, key));
+        Origin.Root read = JdkCalls.namedRead(method, key);
+        if (read != null) {
+            effects.reads.add(read);
+        }
+        for (Origin.Root written : JdkCalls.settingsWritten(method, key)) {
+            if (!(written instanceof Setting && key != null && NEUTRAL_LOCALES.contains(key))) {
+                write(new Effects.Write(new Origin.Part(written, null), true, null));
+            }
+        }
+        if (method.owner().equals("java/lang/System") && method.name().equals("getProperties")) {
+            return Set.of(new Origin.Part(new Origin.Property(null), null));
+        }
+        if (method.equals(JdkCalls.REF_GET)) {
+            return thorough ? Set.of() : Set.of(new Origin.Part(new Origin.Content(), null));
+        }
+        // Moving an iterator changes it, and not its collection.
+        if (thorough && method.name().endsWith("terator")) {
+            return holding(List.of(first), ITERATED);
+        }
+        if (thorough && method.owner().endsWith("Iterator")) {
+            Set<Origin> source = read(follow(first, ITERATED));
+            change(changed == 0 ? source : Set.of());
+            return source;
+        }
+        return JdkCalls.returnsAPart(method) ? first : Set.of();
+    }
+}

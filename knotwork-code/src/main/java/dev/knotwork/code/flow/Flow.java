@@ -1,0 +1,279 @@
+package dev.knotwork.code.flow;
+
+import dev.knotwork.code.classfile.Listing;
+import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.library.Classes;
+import java.lang.classfile.FieldModel;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.attribute.CodeAttribute;
+import java.lang.classfile.instruction.ArrayLoadInstruction;
+import java.lang.classfile.instruction.ArrayStoreInstruction;
+import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.ConvertInstruction;
+import java.lang.classfile.instruction.DiscontinuedInstruction;
+import java.lang.classfile.instruction.ExceptionCatch;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.LookupSwitchInstruction;
+import java.lang.classfile.instruction.MonitorInstruction;
+import java.lang.classfile.instruction.NewMultiArrayInstruction;
+import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
+import java.lang.classfile.instruction.NewReferenceArrayInstruction;
+import java.lang.classfile.instruction.OperatorInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.classfile.instruction.StackInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
+import java.lang.classfile.instruction.TableSwitchInstruction;
+import java.lang.classfile.instruction.ThrowInstruction;
+import java.lang.classfile.instruction.TypeCheckInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.reflect.AccessFlag;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Finds one method's {@link Effects}, by running its code on the origins of values until nothing new turns up. */
+public final class Flow {
+    private static final Set<Origin> NONE = Set.of();
+
+    private final Classes classes;
+    private final MethodModel method;
+    private final Listing code;
+    private final int locals;
+    private final Effects effects = new Effects();
+    private final CallEffects calls;
+    private final @Nullable OriginFrame[] frames;
+    private final @Nullable Trace trace;
+    private final BitSet open = new BitSet();
+
+    /** @param trace is filled in with what each instruction does */
+    public Flow(Summaries summaries, Classes classes, MethodModel method, @Nullable Trace trace) {
+        this.trace = trace;
+        this.classes = classes;
+        this.method = method;
+        CodeAttribute attribute = (CodeAttribute) method.code().orElseThrow();
+        this.code = new Listing(attribute);
+        this.locals = attribute.maxLocals();
+        this.calls = new CallEffects(summaries, classes, Symbol.of(method), effects, trace);
+        this.frames = new OriginFrame[code.instructions.size()];
+    }
+
+    public Effects run() {
+        OriginFrame first = new OriginFrame(locals);
+        int slot = 0;
+        int index = 0;
+        if (!method.flags().has(AccessFlag.STATIC)) {
+            first.setLocal(slot++, Set.of(new Origin.Part(new Origin.Parameter(index++), null)));
+        }
+        for (ClassDesc type : method.methodTypeSymbol().parameterList()) {
+            first.setLocal(slot, Set.of(new Origin.Part(new Origin.Parameter(index++), null)));
+            slot += size(type);
+        }
+        flowTo(0, first);
+        for (int at = 0; at >= 0; at = open.nextSetBit(0)) {
+            open.clear(at);
+            OriginFrame before = frames[at];
+            if (before != null) {
+                step(at, new OriginFrame(before, before.size()));
+            }
+        }
+        return effects;
+    }
+
+    private void flowTo(int at, OriginFrame frame) {
+        OriginFrame known = frames[at];
+        if (known == null) {
+            frames[at] = new OriginFrame(frame, frame.size());
+        }
+        if (known == null || known.absorb(frame)) {
+            open.set(at);
+        }
+    }
+
+    private void step(int at, OriginFrame frame) {
+        for (ExceptionCatch handler : code.handlers) {
+            if (code.covers(handler, at)) {
+                OriginFrame caught = new OriginFrame(frame, locals);
+                caught.push(NONE, 1);
+                flowTo(code.position(handler.handler()), caught);
+            }
+        }
+        Instruction instruction = code.instructions.get(at);
+        if (trace != null) {
+            trace.at = at;
+        }
+        if (execute(at, instruction, frame)) {
+            flowTo(at + 1, frame);
+        }
+        if (!(instruction instanceof DiscontinuedInstruction)) {
+            Listing.targets(instruction).forEach(label -> flowTo(code.position(label), frame));
+        }
+    }
+
+    /** Returns whether the next instruction can follow. */
+    private boolean execute(int at, Instruction instruction, OriginFrame frame) {
+        Opcode opcode = instruction.opcode();
+        switch (instruction) {
+            case ConstantInstruction constant ->
+                frame.push(
+                        constant.constantValue() instanceof String text ? Set.of(new Origin.Text(text)) : NONE,
+                        constant.typeKind().slotSize());
+            case LoadInstruction load ->
+                frame.push(
+                        load.typeKind() == TypeKind.REFERENCE ? frame.local(load.slot()) : NONE,
+                        load.typeKind().slotSize());
+            case StoreInstruction store ->
+                frame.setLocal(store.slot(), frame.pop(store.typeKind().slotSize()));
+            case StackInstruction _ -> frame.shuffle(opcode);
+            case ConvertInstruction convert -> {
+                frame.pop(convert.fromType().slotSize());
+                frame.push(NONE, convert.toType().slotSize());
+            }
+            case OperatorInstruction operator -> {
+                int size = operator.typeKind().slotSize();
+                calls.read(frame.pop(OriginFrame.operands(opcode, size)));
+                frame.push(NONE, opcode.name().contains("CMP") ? 1 : size);
+            }
+            case ArrayLoadInstruction load -> {
+                Set<Origin> array = calls.read(frame.pop(2));
+                frame.push(
+                        opcode == Opcode.AALOAD ? array : NONE, load.typeKind().slotSize());
+            }
+            case ArrayStoreInstruction store -> {
+                calls.read(frame.pop(store.typeKind().slotSize()));
+                calls.change(frame.pop(2));
+            }
+            case FieldInstruction field -> access(at, field, frame);
+            case InvokeInstruction call -> invoke(at, call, frame);
+            case InvokeDynamicInstruction site -> {
+                List<Set<Origin>> captured = arguments(site.typeSymbol().parameterList(), frame);
+                frame.push(calls.link(site, captured), size(site.typeSymbol().returnType()));
+            }
+            case NewObjectInstruction _ -> frame.push(calls.made(NONE), 1);
+            case NewMultiArrayInstruction array -> {
+                frame.pop(array.dimensions());
+                frame.push(calls.made(NONE), 1);
+            }
+            case NewPrimitiveArrayInstruction _, NewReferenceArrayInstruction _, TypeCheckInstruction _ -> {
+                if (opcode != Opcode.CHECKCAST) {
+                    calls.read(frame.pop(1));
+                    frame.push(opcode == Opcode.INSTANCEOF ? NONE : calls.made(NONE), 1);
+                }
+            }
+            case MonitorInstruction _ -> frame.pop(1);
+            case BranchInstruction _ -> {
+                for (int i = OriginFrame.operands(opcode, 1); i > 0; i--) {
+                    calls.read(frame.pop(1));
+                }
+                return opcode != Opcode.GOTO && opcode != Opcode.GOTO_W;
+            }
+            case ReturnInstruction exit -> {
+                effects.returned.addAll(calls.read(frame.pop(exit.typeKind().slotSize())));
+                return false;
+            }
+            case TableSwitchInstruction _, LookupSwitchInstruction _, ThrowInstruction _ -> {
+                calls.read(frame.pop(1));
+                return false;
+            }
+            default -> {} // It moves no origins. The subroutines of very old classes are stepped over.
+        }
+        return true;
+    }
+
+    private void access(int at, FieldInstruction instruction, OriginFrame frame) {
+        Symbol named = Symbol.of(instruction.field());
+        FieldModel declared = classes.isBundled(named.owner()) ? classes.resolveField(named) : null;
+        Symbol field = declared == null ? named : Symbol.of(declared);
+        Opcode opcode = instruction.opcode();
+        boolean isStatic = opcode == Opcode.GETSTATIC || opcode == Opcode.PUTSTATIC;
+        boolean isRoot = declared != null
+                && (isStatic || classes.ancestors(field.owner()).contains("java/lang/Enum"))
+                && !Summaries.isLogging(field);
+        Origin.Part root = new Origin.Part(new Origin.Field(field), null);
+        int size = size(instruction.typeSymbol());
+        if (opcode == Opcode.GETSTATIC || opcode == Opcode.GETFIELD) {
+            Set<Origin> object = calls.enter(frame.pop(isStatic ? 0 : 1));
+            Set<Origin> value = Summaries.isLogging(field) ? NONE : CallEffects.follow(object, field);
+            if (isRoot) {
+                value = Set.of(root);
+            } else if (named.owner().equals("java/util/Locale")) {
+                value = Set.of(new Origin.Text(named.name()));
+            }
+            boolean plain = instruction.typeSymbol().isPrimitive()
+                    || instruction.typeSymbol().equals(ConstantDescs.CD_String);
+            if (plain && !isCounting(at, named)) {
+                calls.read(value);
+            }
+            calls.load(value);
+            frame.push(plain ? NONE : value, size);
+            return;
+        }
+        Set<Origin> value = calls.read(frame.pop(size));
+        Set<Origin> object = frame.pop(isStatic ? 0 : 1);
+        if (isRoot && (isStatic || !method.methodName().equalsString(ConstantDescs.INIT_NAME))) {
+            calls.write(new Effects.Write(root, true, null));
+            value.forEach(origin -> effects.aliases.add(new Effects.Alias(root.root(), origin)));
+        } else {
+            calls.change(object, field, true, null);
+            if (method.methodName().equalsString(ConstantDescs.INIT_NAME)) {
+                effects.returned.addAll(CallEffects.holding(List.of(value), field));
+            }
+        }
+    }
+
+    /** Whether this read is the start of {@code count++} or {@code count += n}, as a statement. */
+    private boolean isCounting(int at, Symbol field) {
+        int next = at + 2;
+        while (next < code.instructions.size() && code.instructions.get(next) instanceof ConvertInstruction) {
+            next++;
+        }
+        Instruction amount = code.instructions.get(at + 1);
+        return next + 1 < code.instructions.size()
+                && (amount instanceof ConstantInstruction || amount instanceof LoadInstruction)
+                && code.instructions.get(next).opcode().name().matches(".(ADD|SUB)")
+                && code.instructions.get(next + 1) instanceof FieldInstruction store
+                && store.opcode() == Opcode.PUTSTATIC
+                && Symbol.of(store.field()).equals(field);
+    }
+
+    private void invoke(int at, InvokeInstruction call, OriginFrame frame) {
+        List<Set<Origin>> arguments = arguments(call.typeSymbol().parameterList(), frame);
+        if (call.opcode() != Opcode.INVOKESTATIC) {
+            arguments.addFirst(frame.pop(1));
+        }
+        int size = size(call.typeSymbol().returnType());
+        Opcode next = code.instructions.get(at + 1).opcode();
+        boolean discarded = size == 0 || next == Opcode.POP || next == Opcode.POP2;
+        Symbol target = Symbol.of(call.method());
+        Set<Origin> result = calls.call(target, call.opcode(), arguments, discarded);
+        frame.push(call.typeSymbol().returnType().isPrimitive() ? NONE : calls.made(result), size);
+        if (target.name().equals(ConstantDescs.INIT_NAME)
+                && classes.isBundled(target.owner())
+                && frame.size() > locals) {
+            Set<Origin> made = CallEffects.holding(arguments.subList(1, arguments.size()), null);
+            made.addAll(frame.pop(1)); // The copy of the new object that `new` left.
+            made.addAll(result);
+            frame.push(made, 1);
+        }
+    }
+
+    private static List<Set<Origin>> arguments(List<ClassDesc> types, OriginFrame frame) {
+        List<Set<Origin>> arguments = new ArrayList<>();
+        types.reversed().forEach(type -> arguments.addFirst(frame.pop(size(type))));
+        return arguments;
+    }
+
+    private static int size(ClassDesc type) {
+        return TypeKind.from(type).slotSize();
+    }
+}

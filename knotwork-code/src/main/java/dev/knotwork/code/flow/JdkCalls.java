@@ -1,0 +1,147 @@
+package dev.knotwork.code.flow;
+
+import dev.knotwork.code.classfile.Symbol;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** What the JDK's methods do to their arguments and to the JVM's settings, judged by their names. */
+public final class JdkCalls {
+    private static final Pattern CHANGES_RECEIVER = Pattern.compile(
+            "(set|put|add|remove|retain|clear|compute|merge|replace|sort|offer|push|pop|poll|append|insert|delete|load"
+                    + "|increment|decrement|getAnd|compareAnd|weakCompareAnd|lazySet|update|accumulate|reset"
+                    + "|sumThenReset|complete|flip|apply(?=Pattern))([A-Z].*)?");
+
+    /** Their {@code add} and the like return a new value, or reach nothing that a function reads back. */
+    private static final List<String> UNCHANGING = List.of(
+            "java/lang/String.",
+            "java/math/",
+            "java/time/",
+            "java/util/regex/",
+            "java/util/logging/",
+            "java/io/Print",
+            "java/util/stream/");
+
+    /** The argument that each static helper changes. */
+    private static final Map<String, Integer> CHANGED_ARGUMENT = Map.ofEntries(
+            Map.entry("arraycopy", 2),
+            Map.entry("fill", 0),
+            Map.entry("sort", 0),
+            Map.entry("parallelSort", 0),
+            Map.entry("setAll", 0),
+            Map.entry("parallelSetAll", 0),
+            Map.entry("parallelPrefix", 0),
+            Map.entry("addAll", 0),
+            Map.entry("replaceAll", 0),
+            Map.entry("shuffle", 0),
+            Map.entry("reverse", 0),
+            Map.entry("rotate", 0),
+            Map.entry("swap", 0),
+            Map.entry("copy", 0));
+
+    private static final Set<String> FILLS_ARGUMENT =
+            Set.of("read", "readFully", "readNBytes", "nextBytes", "toArray", "get", "drainTo");
+
+    private static final Pattern RETURNS_A_PART = Pattern.compile(
+            "get(OrDefault|First|Last|Key|Value)?|compute.*|putIfAbsent|values|keySet|entrySet|(list|descending)?[iI]terator"
+                    + "|next|sub(List|Map|Set)|(head|tail)(Map|Set)|reversed|peek.*|orElse.*|first(Entry)?|last(Entry)?"
+                    + "|(floor|ceiling|higher|lower)(Entry)?|requireNonNull|asList|wrap|unmodifiable.*|synchronized.*"
+                    + "|stream|filter|findFirst|findAny|append");
+
+    private static final Pattern BINDS = Pattern.compile("java/lang/(\\w*ThreadLocal\\.set|ScopedValue.*\\.where)");
+
+    /** Types whose objects never change, or only by a method with a name that says so. */
+    private static final Pattern PLAIN_TYPE =
+            Pattern.compile("java/(math|time|nio/file|nio/charset)/.*|java/io/(File|PrintStream)"
+                    + "|java/lang/(?!StringBu|Appendable|Runnable).*|java/util/(function/(?!.*Consumer)|stream/|logging/|concurrent/locks/).*"
+                    + "|java/util/.*(List|Set|Map|Collection|Queue|Deque|Entry|Optional\\w*|Pattern|Comparator|Future)"
+                    + "|java/util/(UUID|Currency|Locale|Properties|Vector|Stack|Date)|dev/knotwork/.*|\\[.*");
+
+    private static final Pattern LOOKS = Pattern.compile(
+            "(get|is|has|to|contains|peek)([A-Z].*)?|length|size|charAt|equals|hashCode|sum|\\w+Value|<init>");
+
+    public static final Symbol REF_GET = new Symbol("dev/knotwork/Ref", "get", "()Ljava/lang/Object;");
+
+    private JdkCalls() {}
+
+    /** Whether it is not known to leave its receiver alone. A format, a digest or a matcher changes as it works. */
+    static boolean mayChangeReceiver(Symbol method) {
+        return !PLAIN_TYPE.matcher(method.owner()).matches()
+                && !LOOKS.matcher(method.name()).matches();
+    }
+
+    /** The position of the argument that it changes, counting a receiver as 0; or -1. */
+    static int changed(Symbol method, boolean isStatic) {
+        String name = method.name();
+        if (method.owner().startsWith("java/lang/ScopedValue") && name.equals("where")) {
+            return isStatic ? 0 : 1;
+        }
+        if (isStatic) {
+            boolean helper = method.owner().matches("java/util/(Arrays|Collections)|java/lang/System");
+            return helper ? CHANGED_ARGUMENT.getOrDefault(name, -1) : -1;
+        }
+        if (FILLS_ARGUMENT.contains(name) && method.descriptor().matches("\\((\\[|Ljava/util/Collection).*")) {
+            return 1;
+        }
+        boolean draws = name.startsWith("next") && method.owner().contains("Random");
+        return (draws || CHANGES_RECEIVER.matcher(name).matches())
+                        && UNCHANGING.stream().noneMatch(method.toString()::startsWith)
+                ? 0
+                : -1;
+    }
+
+    /** The position of the supplier whose container a collector fills, as with {@code toCollection}; or -1. */
+    static int filledSupplier(Symbol method, boolean isStatic) {
+        if (!method.owner().equals("java/util/stream/Collectors")
+                && !method.name().equals("collect")) {
+            return -1;
+        }
+        int position = MethodTypeDesc.ofDescriptor(method.descriptor())
+                .parameterList()
+                .indexOf(ClassDesc.of("java.util.function.Supplier"));
+        return position < 0 || isStatic ? position : position + 1;
+    }
+
+    /** Whether it gives a thread's variable a new value, which is as good as assigning the field that holds it. */
+    static boolean binds(Symbol method) {
+        return BINDS.matcher(method.owner() + "." + method.name()).matches();
+    }
+
+    /** Whether it returns a part or a view of its receiver, or of its first argument if it is static. */
+    static boolean returnsAPart(Symbol method) {
+        return RETURNS_A_PART.matcher(method.name()).matches();
+    }
+
+    /** Whether it tells its caller nothing, provided that its result is thrown away. */
+    static boolean isBlind(Symbol method) {
+        return !method.name().matches("compute.*|merge|replaceAll|removeIf|sort|.*[uU]pdate.*|arraycopy");
+    }
+
+    static List<? extends Origin.Root> settingsWritten(Symbol method, @Nullable String key) {
+        return switch (method.owner() + "." + method.name()) {
+            case "java/lang/System.setProperty", "java/lang/System.clearProperty", "java/lang/System.setProperties" ->
+                List.of(new Origin.Property(key));
+            default -> Setting.writtenBy(method);
+        };
+    }
+
+    public static boolean readsSurroundings(Symbol method) {
+        return namedRead(method, null) != null || method.toString().startsWith("java/lang/System.getProperties(");
+    }
+
+    /** The system property or environment variable that it reads. */
+    public static Origin.@Nullable Root namedRead(Symbol method, @Nullable String key) {
+        return switch (method.owner() + "." + method.name()) {
+            case "java/lang/System.getenv" -> new Origin.Variable(key);
+            case "java/lang/System.getProperty",
+                    "java/lang/Integer.getInteger",
+                    "java/lang/Long.getLong",
+                    "java/lang/Boolean.getBoolean" -> new Origin.Property(key);
+            default -> null;
+        };
+    }
+}

@@ -1,0 +1,44 @@
+package dev.knotwork.code.hooks;
+
+import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.call.Signature;
+import java.lang.reflect.Method;
+import org.jspecify.annotations.Nullable;
+
+/** A static method of a loaded program: a {@code @Knot} function, or the body of a lambda that a client sent. */
+public interface Routine {
+    /** The {@link #name} of a static method. */
+    static String nameOf(Method method) {
+        return Symbol.of(method).toString();
+    }
+
+    /** The bundle that it was loaded from. */
+    Key bundle();
+
+    /** Finds it again in the same bundle: {@code com/acme/Model.value(Lcom/acme/Position;I)D}. */
+    String name();
+
+    /** Its name for people: {@code Model.value(Position, int)}. */
+    String label();
+
+    boolean isKnot();
+
+    /**
+     * A digest of all the code that it can reach. Throws a {@code KnotworkException} if it must be refused, as when it
+     * reads a static field that {@code main} sets.
+     */
+    Key identity();
+
+    /** Whether its code uses static state that is safe only while one such body runs at a time. */
+    boolean isRacy();
+
+    Signature signature();
+
+    /** Runs the method's own code on this thread. */
+    @Nullable
+    Object runBody(@Nullable Object[] arguments) throws Throwable;
+
+    /** What {@link Dispatcher#attach} returned for it. */
+    Object attachment();
+}

@@ -1,0 +1,214 @@
+package dev.knotwork.code.library;
+
+import dev.knotwork.code.classfile.Header;
+import dev.knotwork.code.classfile.Symbol;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.classfile.Annotation;
+import java.lang.classfile.AttributedElement;
+import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.FieldModel;
+import java.lang.classfile.MethodModel;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The classes that a bundle's code can name, read without loading them. Names are internal: {@code com/acme/Model}. */
+public final class Classes {
+    static final String OBJECT = "java/lang/Object";
+
+    private static final Pattern CLASS_IN_DESCRIPTOR = Pattern.compile("L([^;<>():\\[ ]+)[;<]");
+    private static final Set<String> JDK_PACKAGES = jdkPackages();
+
+    private final Map<String, Library.Entry> bundled = new HashMap<>();
+    private final Map<String, Optional<ClassModel>> models = new ConcurrentHashMap<>();
+    private final Map<String, Set<String>> ancestors = new ConcurrentHashMap<>();
+    private final Set<String> authored;
+    private final List<Library> libraries;
+
+    /** @param libraries in the order in which they are searched */
+    public Classes(String mainClass, List<Library> libraries) {
+        this.libraries = libraries;
+        authored = Authors.classes(mainClass, libraries).keySet();
+        for (Library library : libraries) {
+            library.entries().forEach((file, entry) -> {
+                if (entry.header() != null && !JDK_PACKAGES.contains(packageOf(file))) {
+                    bundled.putIfAbsent(Library.className(file), entry);
+                }
+            });
+        }
+    }
+
+    private static Set<String> jdkPackages() {
+        Set<String> packages = new LinkedHashSet<>();
+        for (Module module : ModuleLayer.boot().modules()) {
+            if (module.getClassLoader() == null || module.getClassLoader() == ClassLoader.getPlatformClassLoader()) {
+                module.getPackages().forEach(name -> packages.add(name.replace('.', '/')));
+            }
+        }
+        return packages;
+    }
+
+    /** The classes that are no library's: see {@link Authors}. */
+    public Set<String> authored() {
+        return authored;
+    }
+
+    public List<Library> libraries() {
+        return libraries;
+    }
+
+    /** Where a class that is not in the bundle comes from. */
+    public static ClassLoader outside(String className) {
+        return className.startsWith("dev.knotwork.")
+                ? Classes.class.getClassLoader()
+                : ClassLoader.getPlatformClassLoader();
+    }
+
+    public static String packageOf(String name) {
+        return name.substring(0, Math.max(0, name.lastIndexOf('/')));
+    }
+
+    /** The classes that a descriptor mentions. */
+    public static List<String> namedIn(String descriptor) {
+        return CLASS_IN_DESCRIPTOR
+                .matcher(descriptor)
+                .results()
+                .map(match -> match.group(1))
+                .toList();
+    }
+
+    public static Stream<Annotation> annotations(AttributedElement element) {
+        return element.findAttribute(Attributes.runtimeVisibleAnnotations()).stream()
+                .flatMap(attribute -> attribute.annotations().stream());
+    }
+
+    public static boolean isKnot(MethodModel method) {
+        return annotations(method).anyMatch(annotation -> annotation.className().equalsString(Header.KNOT));
+    }
+
+    public Set<String> bundled() {
+        return bundled.keySet();
+    }
+
+    public boolean isBundled(String name) {
+        return bundled.containsKey(name);
+    }
+
+    /** A class of the bundle, the JDK or Knotwork; null if there is none. */
+    public @Nullable ClassModel model(String name) {
+        return models.computeIfAbsent(
+                        name, _ -> Optional.ofNullable(bytes(name)).map(ClassFile.of()::parse))
+                .orElse(null);
+    }
+
+    private byte @Nullable [] bytes(String name) {
+        Library.Entry entry = bundled.get(name);
+        if (entry != null) {
+            return entry.bytes();
+        }
+        try (InputStream in = outside(name.replace('/', '.')).getResourceAsStream(name + Library.CLASS)) {
+            return in == null ? null : in.readAllBytes();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** A class that is missing looks like a plain subclass of {@code Object}. */
+    public Header header(String name) {
+        Library.Entry entry = bundled.get(name);
+        if (entry != null && entry.header() != null) {
+            return entry.header();
+        }
+        ClassModel model = name.startsWith("[") ? null : model(name);
+        return model == null ? new Header(0, List.of(OBJECT), false) : Header.hierarchyOf(model);
+    }
+
+    /** The class itself, then its superclasses from the nearest, then all its interfaces. */
+    public Set<String> ancestors(String name) {
+        return ancestors.computeIfAbsent(name, _ -> {
+            Set<String> found = new LinkedHashSet<>();
+            String type = name;
+            while (!type.isEmpty() && found.add(type)) {
+                type = header(type).superclass();
+            }
+            List.copyOf(found).forEach(superclass -> addSupertypes(superclass, found));
+            return found;
+        });
+    }
+
+    private void addSupertypes(String name, Set<String> found) {
+        for (String supertype : header(name).supertypes()) {
+            if (found.add(supertype)) {
+                addSupertypes(supertype, found);
+            }
+        }
+    }
+
+    public List<MethodModel> methods(String owner) {
+        ClassModel model = owner.startsWith("[") ? null : model(owner);
+        return model == null ? List.of() : model.methods();
+    }
+
+    /** The method that a class itself declares. */
+    public @Nullable MethodModel declared(String owner, String name, String descriptor) {
+        for (MethodModel method : methods(owner)) {
+            if (method.methodName().equalsString(name) && method.methodType().equalsString(descriptor)) {
+                return method;
+            }
+        }
+        return null;
+    }
+
+    /** The nearest declaration of a method, in the class that it is called through or above. */
+    public @Nullable MethodModel resolve(Symbol method) {
+        for (String owner : ancestors(method.owner())) {
+            MethodModel found = declared(owner, method.name(), method.descriptor());
+            if (found != null) {
+                return found;
+            }
+        }
+        return null;
+    }
+
+    /** Every declaration of a method in a class and above it. */
+    public List<MethodModel> declarations(String owner, Symbol method) {
+        return ancestors(owner).stream()
+                .map(type -> declared(type, method.name(), method.descriptor()))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** The declaration of a field. The JVM looks in a class's interfaces before its superclass. */
+    public @Nullable FieldModel resolveField(Symbol field) {
+        ClassModel model = model(field.owner());
+        if (model == null) {
+            return null;
+        }
+        for (FieldModel declared : model.fields()) {
+            if (declared.fieldName().equalsString(field.name())
+                    && declared.fieldType().equalsString(field.descriptor())) {
+                return declared;
+            }
+        }
+        List<String> above = header(field.owner()).supertypes();
+        for (int i = 1; i <= above.size(); i++) {
+            FieldModel found = resolveField(new Symbol(above.get(i % above.size()), field.name(), field.descriptor()));
+            if (found != null) {
+                return found;
+            }
+        }
+        return null;
+    }
+}

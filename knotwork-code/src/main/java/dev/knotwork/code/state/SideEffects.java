@@ -1,0 +1,234 @@
+package dev.knotwork.code.state;
+
+import dev.knotwork.code.classfile.Lambda;
+import dev.knotwork.code.classfile.Listing;
+import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.flow.Effects;
+import dev.knotwork.code.flow.Flow;
+import dev.knotwork.code.flow.Origin;
+import dev.knotwork.code.flow.Summaries;
+import dev.knotwork.code.flow.Trace;
+import dev.knotwork.code.library.Classes;
+import dev.knotwork.code.reach.Catalog;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.classfile.instruction.ThrowInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds where the lambda of a {@code map} or {@code fork} shares a change with other items or with its parent, which
+ * plain Java makes in order. A doubt costs only parallelism, so it follows every call. Any thread may use it.
+ */
+public final class SideEffects {
+    private final Catalog catalog;
+    private final Classes classes;
+    private final Summaries summaries;
+    private final Map<Symbol, Trace> traces = new HashMap<>();
+    private @Nullable Set<Origin.Root> threadsState;
+
+    public SideEffects(Catalog catalog) {
+        this.catalog = catalog;
+        this.classes = catalog.classes;
+        this.summaries = new Summaries(catalog, Summaries.Scope.EVERY_CHANGE);
+    }
+
+    synchronized Effects of(MethodModel method) {
+        return summaries.of(method);
+    }
+
+    /**
+     * The instructions of a lambda's body before which an item must wait for the earlier ones.
+     *
+     * @param captured how many parameters, with a receiver, all the items share
+     */
+    public synchronized Set<Integer> turns(MethodModel body, int captured) {
+        Trace trace = trace(body);
+        Listing code = new Listing(body.code().orElseThrow());
+        List<Effects.Write> shared = trace.steps.values().stream()
+                .flatMap(step -> step.writes().stream())
+                .filter(write -> outlivesItem(write.target())
+                        && !(write.target().root() instanceof Origin.Parameter(int index) && index >= captured))
+                .toList();
+        Set<Origin.Root> read = trace.steps.values().stream()
+                .flatMap(step -> step.reads().stream())
+                .map(Origin.Part::root)
+                .collect(Collectors.toSet());
+        Set<Integer> turns = new TreeSet<>();
+        trace.steps.forEach((at, step) -> {
+            boolean counts = isCount(code.instructions.get(at));
+            if (step.writes().stream()
+                            .map(Effects.Write::target)
+                            .anyMatch(target -> outlivesItem(target) && (!counts || read.contains(target.root())))
+                    || shared.stream().anyMatch(write -> isSeen(write, step))) {
+                turns.add(at);
+            }
+        });
+        for (int at = 0; at < code.instructions.size(); at++) {
+            if (printsLast(code, at)) {
+                turns.add(at);
+            }
+        }
+        // An item that waited with a lock in hand would keep the earlier ones from finishing.
+        for (int at = 0; at < code.instructions.size() && !turns.isEmpty(); at++) {
+            if (takesLock(code.instructions.get(at))) {
+                turns.add(at);
+            }
+        }
+        return turns;
+    }
+
+    /** Whether the lambda or method reference that an instruction makes changes anything but objects of its own. */
+    public synchronized boolean changes(MethodModel maker, int at) {
+        return trace(maker).step(at).writes().stream()
+                .map(Effects.Write::target)
+                .anyMatch(target -> target.root() instanceof Origin.Local || outlivesItem(target));
+    }
+
+    /**
+     * Whether the lambda that an instruction makes reads a thread-local which the authors have a library set, or change
+     * in place. What they set themselves is noticed as they do it.
+     */
+    public synchronized boolean readsThreadsState(MethodModel maker, int at) {
+        return trace(maker).step(at).reads().stream()
+                .map(Origin.Part::root)
+                .anyMatch(
+                        root -> Summaries.isThreadLocal(root) && threadsState().contains(root));
+    }
+
+    private Set<Origin.Root> threadsState() {
+        if (threadsState == null) {
+            Summaries settings = new Summaries(catalog, Summaries.Scope.SETTINGS);
+            List<Effects.Write> writes = catalog.authored.stream()
+                    .flatMap(type -> classes.methods(type).stream())
+                    .filter(method -> !method.methodName().equalsString(ConstantDescs.CLASS_INIT_NAME))
+                    .flatMap(method -> settings.of(method).writes.stream())
+                    .filter(write -> !isLibrarysCache(write))
+                    .toList();
+            threadsState =
+                    writes.stream().map(write -> write.target().root()).collect(Collectors.toCollection(HashSet::new));
+            for (Effects.Write write : writes) {
+                if (write.replacesRoot() && !settings.isLibrarys(write.target().root())) {
+                    threadsState.remove(write.target().root());
+                }
+            }
+        }
+        return threadsState;
+    }
+
+    /** It is filled in answering a question, or is a pool somewhere beneath the thread-local. */
+    private boolean isLibrarysCache(Effects.Write write) {
+        Symbol filler = write.filler();
+        return filler != null
+                && !catalog.authored.contains(filler.owner())
+                && (!filler.descriptor().endsWith(")V") || write.target().via() != null);
+    }
+
+    /** Whether what the lambda that an instruction makes can read may be changed while it runs. */
+    public synchronized boolean isOvertaken(MethodModel maker, int at, Lambda lambda, boolean joins) {
+        Trace trace = trace(maker);
+        Listing code = new Listing(maker.code().orElseThrow());
+        for (Origin.Part used : List.copyOf(trace.step(at).reads())) {
+            if (!joins && used.root() instanceof Origin.Parameter && capturesContainer(lambda)) {
+                return true; // Its caller gets the fork, and is free to change what it passed.
+            }
+            for (int later : following(code, at, used.root() instanceof Origin.Local(int made) ? made : -1)) {
+                if (trace.step(later).writes().stream()
+                        .anyMatch(write -> overlap(write.target(), used)
+                                && (used.root() instanceof Origin.Local || outlivesItem(write.target())))) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Printing is no part of an answer, so it is put in order only where that holds up no call. */
+    private boolean printsLast(Listing code, int at) {
+        return code.instructions.get(at) instanceof InvokeInstruction print
+                && print.owner().name().equalsString("java/io/PrintStream")
+                && following(code, at, -1).stream()
+                        .noneMatch(later -> code.instructions.get(later) instanceof InvokeInstruction call
+                                && !call.owner().asInternalName().startsWith("java/"));
+    }
+
+    private static boolean capturesContainer(Lambda lambda) {
+        return lambda.site().typeSymbol().parameterList().stream()
+                .map(ClassDesc::descriptorString)
+                .anyMatch(type -> type.matches("\\[.*|Ljava/util/\\w+;"));
+    }
+
+    /** The instructions that can run after one, short of another. */
+    private static Set<Integer> following(Listing code, int from, int stop) {
+        Set<Integer> found = new HashSet<>();
+        Deque<Integer> open = new ArrayDeque<>(List.of(from + 1));
+        while (!open.isEmpty()) {
+            int at = open.remove();
+            if (at != stop && at < code.instructions.size() && found.add(at)) {
+                Instruction instruction = code.instructions.get(at);
+                Listing.targets(instruction).forEach(label -> open.add(code.position(label)));
+                code.handlers.stream()
+                        .filter(handler -> code.covers(handler, at))
+                        .forEach(handler -> open.add(code.position(handler.handler())));
+                if (!(instruction instanceof ReturnInstruction || instruction instanceof ThrowInstruction)
+                        && instruction.opcode() != Opcode.GOTO) {
+                    open.add(at + 1);
+                }
+            }
+        }
+        return found;
+    }
+
+    private Trace trace(MethodModel method) {
+        return traces.computeIfAbsent(Symbol.of(method), _ -> {
+            Trace trace = new Trace();
+            new Flow(summaries, classes, method, trace).run();
+            trace.steps.values().forEach(step -> step.writes().removeIf(summaries::isUpkeep));
+            return trace;
+        });
+    }
+
+    private static boolean outlivesItem(Origin.Part target) {
+        return !(target.root() instanceof Origin.Local);
+    }
+
+    private static boolean isSeen(Effects.Write write, Trace.Step step) {
+        return step.reads().stream().anyMatch(read -> overlap(write.target(), read))
+                || (write.assigns() && step.loads().contains(write.target()));
+    }
+
+    /** Only two fields of one class are known to be apart. */
+    private static boolean overlap(Origin.Part one, Origin.Part other) {
+        return one.root().equals(other.root()) && !areSiblings(one.via(), other.via());
+    }
+
+    private static boolean areSiblings(@Nullable Symbol one, @Nullable Symbol other) {
+        return one != null && other != null && one.owner().equals(other.owner()) && !one.equals(other);
+    }
+
+    /** Whole numbers add up to the same in any order. */
+    private static boolean isCount(Instruction instruction) {
+        return instruction instanceof InvokeInstruction call
+                && call.owner().asInternalName().matches("java/util/concurrent/atomic/(Atomic(Integer|Long)|LongAdder)")
+                && call.name().stringValue().matches("(getAnd)?([iI]ncrement|[dD]ecrement|[aA]dd)(AndGet)?");
+    }
+
+    static boolean takesLock(Instruction instruction) {
+        return instruction.opcode() == Opcode.MONITORENTER
+                || (instruction instanceof InvokeInstruction call
+                        && call.name().stringValue().matches("(try)?([lL]ock|[aA]cquire)(\\w*nterruptibly)?"));
+    }
+}

@@ -1,0 +1,309 @@
+package dev.knotwork.code.weave;
+
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_String;
+import static java.lang.constant.ConstantDescs.CD_Throwable;
+import static java.lang.constant.ConstantDescs.CD_void;
+import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
+import static java.lang.constant.ConstantDescs.MTD_void;
+
+import dev.knotwork.code.classfile.Header;
+import dev.knotwork.code.classfile.Lambda;
+import dev.knotwork.code.classfile.Listing;
+import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.hooks.Hooks;
+import dev.knotwork.code.library.Classes;
+import dev.knotwork.code.state.SettingGuard;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Label;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.DynamicCallSiteDesc;
+import java.lang.constant.MethodHandleDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodHandleInfo;
+import java.lang.reflect.AccessFlag;
+import java.lang.reflect.Method;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rewrites one method's code so that its branches, locks, initialization, thread-locals, mishaps and exits go through
+ * {@link Hooks}.
+ */
+final class Interceptor implements CodeTransform {
+    /** What to write in place of one instruction. */
+    interface Edit {
+        void write(CodeBuilder code);
+    }
+
+    private static final String LOCK = "java/util/concurrent/locks/Lock";
+    private static final String MAP = "java/util/Map";
+    private static final String THROWABLE = "java/lang/Throwable";
+
+    /** The types under which a handler could catch the JVM's want of memory or stack. */
+    private static final Set<String> CATCH_ALLS = Set.of(
+            THROWABLE,
+            "java/lang/Error",
+            "java/lang/VirtualMachineError",
+            "java/lang/OutOfMemoryError",
+            "java/lang/StackOverflowError");
+
+    /** The types that declare each instance method that {@link Hooks} stands in for, by the method's name. */
+    private static final Map<String, String> RECEIVERS = Map.ofEntries(
+            Map.entry("lock", LOCK),
+            Map.entry("lockInterruptibly", LOCK),
+            Map.entry("tryLock", LOCK),
+            Map.entry("unlock", LOCK),
+            Map.entry("compute", MAP),
+            Map.entry("computeIfAbsent", MAP),
+            Map.entry("computeIfPresent", MAP),
+            Map.entry("merge", MAP),
+            Map.entry("exit", "java/lang/Runtime"),
+            Map.entry("halt", "java/lang/Runtime"));
+
+    /** The same, in the authors' classes alone: libraries keep caches in thread-locals, which no branch needs. */
+    private static final Map<String, String> CONTEXTS = Map.ofEntries(
+            Map.entry("set", "java/lang/ThreadLocal"),
+            Map.entry("remove", "java/lang/ThreadLocal"),
+            Map.entry("run", "java/lang/ScopedValue$Carrier"),
+            Map.entry("call", "java/lang/ScopedValue$Carrier"));
+
+    private static final Set<String> HOOK_SELECTORS = Arrays.stream(Hooks.class.getMethods())
+            .map((Method hook) -> Symbol.of(hook).selector())
+            .collect(Collectors.toUnmodifiableSet());
+
+    private final Classes classes;
+    private final boolean authored;
+    private final Map<Integer, Edit> edits = new HashMap<>();
+    private final Map<Integer, Edit> variant = new HashMap<>();
+
+    /** The hook that counts the whole method, if it is an initializer or synchronized. */
+    private final @Nullable String bracket;
+
+    /** How each branch must run, going by the lambdas that are made right at it. */
+    private final Map<Integer, Branching.Style> branches = new HashMap<>();
+
+    private @Nullable Label start;
+    private int position;
+
+    Interceptor(Classes classes, Deferring deferring, Branching branching, MethodModel method, boolean guarded) {
+        this.classes = classes;
+        authored = classes.authored().contains(Symbol.of(method).owner());
+        if (method.methodName().equalsString(CLASS_INIT_NAME)) {
+            bracket = "initializing";
+        } else {
+            bracket = method.flags().has(AccessFlag.SYNCHRONIZED) ? "locking" : null;
+        }
+        Listing code = new Listing(method.code().orElseThrow());
+        for (int at = 0; at < code.instructions.size(); at++) {
+            Instruction instruction = code.instructions.get(at);
+            Lambda lambda = Lambda.of(instruction);
+            if (lambda != null) {
+                if (!planBranch(method, code, at, lambda, deferring, branching)) {
+                    planLambda(at, lambda);
+                    if (branching.needsMark(method, code, at, lambda)) {
+                        ClassDesc type = lambda.site().typeSymbol().returnType();
+                        Edit make = edits.getOrDefault(at, out -> out.with(instruction));
+                        edits.put(at, out -> {
+                            make.write(out);
+                            out.invokestatic(Emit.HOOKS, "inOrder", MethodTypeDesc.of(type, type));
+                        });
+                    }
+                }
+            } else if (instruction instanceof InvokeInstruction call && call.opcode() != Opcode.INVOKESPECIAL) {
+                MethodTypeDesc hook = hookFor(Symbol.of(call.method()), call.opcode() == Opcode.INVOKESTATIC);
+                if (hook != null) {
+                    String name = call.name() + styleAt(at, call).suffix;
+                    edits.put(at, out -> out.invokestatic(Emit.HOOKS, name, hook));
+                }
+            } else if (instruction instanceof FieldInstruction read && readsException(read)) {
+                edits.put(
+                        at,
+                        out -> out.dup()
+                                .loadConstant(read.name().stringValue())
+                                .invokestatic(
+                                        Emit.HOOKS, "reading", MethodTypeDesc.of(CD_void, CD_Throwable, CD_String))
+                                .with(read));
+            } else if (instruction.opcode() == Opcode.MONITORENTER) {
+                edits.put(
+                        at,
+                        out -> out.dup()
+                                .invokestatic(Emit.HOOKS, "entering", MethodTypeDesc.of(CD_void, CD_Object))
+                                .monitorenter());
+            }
+        }
+        if (guarded && SettingGuard.covers(classes, Symbol.of(method))) {
+            edits.putAll(Guarding.edits(classes, code));
+        }
+        planMonitorExits(code);
+        for (int at : branching.turnsIn(method)) {
+            insertBefore(code, at, out -> out.invokestatic(Emit.HOOKS, "turn", MTD_void));
+        }
+        code.handlers.stream()
+                .filter(handler -> handler.catchType()
+                        .filter(type -> CATCH_ALLS.contains(type.asInternalName()))
+                        .isPresent())
+                .map(handler -> code.position(handler.handler()))
+                .distinct()
+                .forEach(at -> insertBefore(
+                        code,
+                        at,
+                        out -> out.dup().invokestatic(Emit.HOOKS, "caught", MethodTypeDesc.of(CD_void, CD_Throwable))));
+    }
+
+    /** A function that is made elsewhere may be one that waits its turn. */
+    private Branching.Style styleAt(int at, InvokeInstruction call) {
+        return branches.getOrDefault(
+                at, call.name().equalsString("map") ? Branching.Style.IN_TURNS : Branching.Style.PLAIN);
+    }
+
+    private boolean readsException(FieldInstruction access) {
+        return access.opcode() == Opcode.GETFIELD
+                && !access.typeSymbol().isPrimitive()
+                && classes.isBundled(access.owner().asInternalName())
+                && classes.ancestors(access.owner().asInternalName()).contains(THROWABLE);
+    }
+
+    private void insertBefore(Listing code, int at, Edit first) {
+        Edit rest = edits.getOrDefault(at, out -> write(out, code.instructions.get(at)));
+        edits.put(at, out -> {
+            first.write(out);
+            rest.write(out);
+        });
+    }
+
+    /** Returns whether the lambda is that of a branch. */
+    private boolean planBranch(
+            MethodModel method, Listing code, int at, Lambda lambda, Deferring deferring, Branching branching) {
+        int next = code.after(at);
+        if (!(code.instructions.get(next) instanceof InvokeInstruction call) || !isBranch(Symbol.of(call.method()))) {
+            return false;
+        }
+        DynamicCallSiteDesc variant = deferring.variantOf(lambda);
+        if (variant != null) {
+            edits.put(at, out -> out.invokedynamic(variant));
+        }
+        branches.merge(
+                next,
+                branching.styleOf(call.name().stringValue(), method, at, lambda, variant != null),
+                Branching.Style::or);
+        return true;
+    }
+
+    private void planLambda(int at, Lambda lambda) {
+        boolean replaceable = lambda.isPlain() && lambda.kind() != MethodHandleInfo.REF_invokeSpecial;
+        MethodTypeDesc hook = replaceable ? hookFor(lambda.target(), lambda.isStatic()) : null;
+        if (hook != null) {
+            MethodTypeDesc factory = lambda.site().typeSymbol();
+            DynamicCallSiteDesc hooked = lambda.retargeted(
+                    factory.parameterCount() == 0 ? factory : factory.changeParameterType(0, hook.parameterType(0)),
+                    MethodHandleDesc.ofMethod(
+                            DirectMethodHandleDesc.Kind.STATIC,
+                            Emit.HOOKS,
+                            lambda.target().name(),
+                            hook),
+                    lambda.instantiated());
+            edits.put(at, out -> out.invokedynamic(hooked));
+        }
+    }
+
+    /**
+     * The JIT compilers refuse a method in which a call comes between a {@code monitorexit} and the end of the handler
+     * that guards it, so the count goes with the next instruction, unless other paths lead there too.
+     */
+    private void planMonitorExits(Listing code) {
+        Set<Integer> joins = null;
+        for (int at = 0; at < code.instructions.size(); at++) {
+            if (code.instructions.get(at).opcode() == Opcode.MONITOREXIT) {
+                joins = joins == null ? joins(code) : joins;
+                insertBefore(code, joins.contains(at + 1) ? at : at + 1, out -> Emit.count(out, "locking", -1));
+            }
+        }
+    }
+
+    private static Set<Integer> joins(Listing code) {
+        Set<Integer> joins = new HashSet<>();
+        code.instructions.forEach(jump -> Listing.targets(jump).forEach(label -> joins.add(code.position(label))));
+        code.handlers.forEach(handler -> joins.add(code.position(handler.handler())));
+        return joins;
+    }
+
+    private static boolean isBranch(Symbol called) {
+        return called.owner().equals(Header.KNOTWORK) && HOOK_SELECTORS.contains(called.selector());
+    }
+
+    /** The type of the hook of the same name that stands in for a method, or null if there is none. */
+    private @Nullable MethodTypeDesc hookFor(Symbol called, boolean isStatic) {
+        if (isStatic) {
+            boolean exits =
+                    called.owner().equals("java/lang/System") && called.name().equals("exit");
+            return exits || isBranch(called) ? called.type() : null;
+        }
+        String receiver = RECEIVERS.getOrDefault(called.name(), authored ? CONTEXTS.get(called.name()) : null);
+        if (receiver == null || !classes.ancestors(called.owner()).contains(receiver)) {
+            return null;
+        }
+        MethodTypeDesc hook = called.type().insertParameterTypes(0, ClassDesc.ofInternalName(receiver));
+        return HOOK_SELECTORS.contains(called.name() + hook.descriptorString()) ? hook : null;
+    }
+
+    boolean changesAnything() {
+        return bracket != null || !edits.isEmpty();
+    }
+
+    /** Adds the edits that make a deferring variant. */
+    Interceptor with(Map<Integer, Edit> more) {
+        variant.putAll(more);
+        return this;
+    }
+
+    @Override
+    public void atStart(CodeBuilder code) {
+        position = 0; // The class-file API starts again if a jump turns out too long for its instruction.
+        if (bracket != null) {
+            Emit.count(code, bracket, 1);
+            start = code.newBoundLabel();
+        }
+    }
+
+    @Override
+    public void accept(CodeBuilder code, CodeElement element) {
+        if (element instanceof Instruction instruction) {
+            edits.getOrDefault(position, out -> write(out, instruction)).write(code);
+            position++;
+        } else {
+            code.with(element);
+        }
+    }
+
+    private void write(CodeBuilder code, Instruction instruction) {
+        if (bracket != null && instruction instanceof ReturnInstruction) {
+            Emit.count(code, bracket, -1);
+        }
+        variant.getOrDefault(position, out -> out.with(instruction)).write(code);
+    }
+
+    @Override
+    public void atEnd(CodeBuilder code) {
+        if (bracket != null && start != null) {
+            Label end = code.newBoundLabel();
+            code.exceptionCatchAll(start, end, end);
+            Emit.count(code, bracket, -1);
+            code.athrow();
+        }
+    }
+}

@@ -1,0 +1,141 @@
+package dev.knotwork.code.weave;
+
+import static java.lang.classfile.ClassFile.ACC_PRIVATE;
+import static java.lang.classfile.ClassFile.ACC_STATIC;
+import static java.lang.classfile.ClassFile.ACC_SYNCHRONIZED;
+import static java.lang.classfile.ClassFile.ACC_SYNTHETIC;
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_String;
+import static java.lang.constant.ConstantDescs.CD_void;
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.code.classfile.Header;
+import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.hooks.Dispatcher;
+import dev.knotwork.code.library.Classes;
+import dev.knotwork.code.state.SideEffects;
+import java.lang.classfile.AccessFlags;
+import java.lang.classfile.ClassBuilder;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassHierarchyResolver.ClassHierarchyInfo;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeModel;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.MethodTransform;
+import java.lang.classfile.TypeKind;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.reflect.AccessFlag;
+import java.util.function.Consumer;
+
+/**
+ * Rewrites a program's classes as they load. A {@code @Knot} method becomes a stub that calls the dispatcher, so every
+ * way of calling it is caught, and its code moves to a synthetic overload of the same name.
+ */
+public final class Weaver {
+    private static final ClassDesc DISPATCHER = Emit.desc(Dispatcher.class);
+    private static final ClassDesc ERROR = Emit.desc(KnotworkException.class);
+
+    private final Classes classes;
+    private final SideEffects effects;
+    private final boolean guarded;
+    private final ClassFile classFile;
+
+    /** @param guarded whether libraries must ask the {@code SettingGuard}, as on a worker */
+    public Weaver(Classes classes, SideEffects effects, boolean guarded) {
+        this.guarded = guarded;
+        this.effects = effects;
+        this.classes = classes;
+        this.classFile = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(this::hierarchy));
+    }
+
+    private ClassHierarchyInfo hierarchy(ClassDesc type) {
+        String descriptor = type.descriptorString();
+        Header header = classes.header(descriptor.substring(1, descriptor.length() - 1));
+        if (header.is(ClassFile.ACC_INTERFACE)) {
+            return ClassHierarchyInfo.ofInterface();
+        }
+        return ClassHierarchyInfo.ofClass(
+                header.supertypes().isEmpty() ? null : ClassDesc.ofInternalName(header.superclass()));
+    }
+
+    /** The type of the overload that holds a function's own code. */
+    public static MethodTypeDesc bodyType(MethodTypeDesc function) {
+        return Emit.marked(function, Emit.HOOKS);
+    }
+
+    public static String notStatic(Symbol method) {
+        return "@Knot is on " + method.label()
+                + ", which is not static. Make it static, and pass what it needs from its object as parameters.";
+    }
+
+    public byte[] weave(byte[] bytes) {
+        ClassModel model = classFile.parse(bytes);
+        Deferring deferring = new Deferring(classes, model);
+        Branching branching = new Branching(classes, effects, model);
+        ClassTransform methods = (out, element) -> {
+            if (element instanceof MethodModel method && method.code().isPresent()) {
+                weave(out, method, new Interceptor(classes, deferring, branching, method, guarded));
+            } else if (element instanceof MethodModel method && Classes.isKnot(method)) {
+                throw new KnotworkException("@Knot is on " + Symbol.of(method).label()
+                        + ", which has no body. Put it on a static method that has one.");
+            } else {
+                out.with(element);
+            }
+        };
+        ClassTransform variants = ClassTransform.endHandler(out ->
+                deferring.writeTo(out, method -> new Interceptor(classes, deferring, branching, method, guarded)));
+        return classFile.transformClass(model, methods.andThen(variants));
+    }
+
+    private static void weave(ClassBuilder out, MethodModel method, Interceptor interceptor) {
+        Symbol member = Symbol.of(method);
+        if (!Classes.isKnot(method)) {
+            if (interceptor.changesAnything()) {
+                out.transformMethod(method, MethodTransform.transformingCode(interceptor));
+            } else {
+                out.with(method);
+            }
+        } else if (method.flags().has(AccessFlag.STATIC)) {
+            replaceCode(out, method, code -> stub(code, member));
+            out.withMethod(
+                    member.name(),
+                    bodyType(member.type()),
+                    ACC_PRIVATE | ACC_STATIC | ACC_SYNTHETIC | (method.flags().flagsMask() & ACC_SYNCHRONIZED),
+                    body -> body.transformCode(method.code().orElseThrow(), interceptor));
+        } else {
+            replaceCode(
+                    out,
+                    method,
+                    code -> code.new_(ERROR)
+                            .dup()
+                            .loadConstant(notStatic(member))
+                            .invokespecial(ERROR, INIT_NAME, MethodTypeDesc.of(CD_void, CD_String))
+                            .athrow());
+        }
+    }
+
+    /** Keeps the annotations and generic types, but not the monitor: a caller must not hold it while it waits. */
+    private static void replaceCode(ClassBuilder out, MethodModel method, Consumer<CodeBuilder> code) {
+        out.transformMethod(method, (replaced, element) -> {
+            switch (element) {
+                case AccessFlags flags -> replaced.withFlags(flags.flagsMask() & ~ACC_SYNCHRONIZED);
+                case CodeModel _ -> replaced.withCode(code);
+                default -> replaced.with(element);
+            }
+        });
+    }
+
+    private static void stub(CodeBuilder code, Symbol function) {
+        MethodTypeDesc type = function.type();
+        code.invokestatic(Emit.HOOKS, "dispatcher", MethodTypeDesc.of(DISPATCHER));
+        Emit.routine(code, function);
+        Emit.arguments(code, type, 0);
+        code.invokeinterface(DISPATCHER, "call", MethodTypeDesc.of(CD_Object, Emit.ROUTINE, Emit.ARGUMENTS));
+        Emit.unbox(code, type.returnType());
+        code.return_(TypeKind.from(type.returnType()));
+    }
+}

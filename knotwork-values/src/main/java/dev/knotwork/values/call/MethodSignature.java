@@ -1,0 +1,199 @@
+package dev.knotwork.values.call;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.content.Envelope;
+import dev.knotwork.values.content.Refusal;
+import dev.knotwork.values.form.Decoder;
+import dev.knotwork.values.form.Depth;
+import dev.knotwork.values.form.Encoder;
+import dev.knotwork.values.form.Form;
+import dev.knotwork.values.form.Preview;
+import dev.knotwork.values.form.Slot;
+import dev.knotwork.values.form.Values;
+import java.lang.reflect.Method;
+import java.lang.reflect.Parameter;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Signature} of one method. */
+final class MethodSignature implements Signature {
+    /** How many values {@link #isShareable} looks at, and how deep, before it settles for no. */
+    private static final int MAX_LOOKS = 8 << 20;
+
+    private static final int MAX_LOOK_DEPTH = 100;
+
+    private final Values values;
+    private final Method method;
+    private final Slot[] parameters;
+    private final Slot result;
+
+    MethodSignature(Values values, Method method) {
+        this.values = values;
+        this.method = method;
+        this.parameters =
+                Arrays.stream(method.getGenericParameterTypes()).map(Slot::of).toArray(Slot[]::new);
+        this.result = Slot.of(method.getGenericReturnType());
+    }
+
+    @Override
+    public Arguments pass(@Nullable Object[] arguments) {
+        if (arguments.length == 1 && arguments[0] instanceof Arguments encoded) {
+            return encoded;
+        }
+        if (arguments.length != parameters.length) {
+            throw new KnotworkException(name() + " takes " + parameters.length + " arguments, not " + arguments.length);
+        }
+        try {
+            return Depth.walk(() -> writeArguments(arguments, values.store));
+        } catch (RuntimeException e) {
+            throw Refusal.explain("Cannot pass the arguments of " + name(), e);
+        }
+    }
+
+    private Arguments writeArguments(@Nullable Object[] arguments, @Nullable ChunkStore store) {
+        Encoder out = new Encoder(values, store, Envelope.VALUE, Values.MAX_VALUE_BYTES, 0);
+        for (int i = 0; i < arguments.length; i++) {
+            try {
+                out.write(arguments[i], parameters[i]);
+            } catch (RuntimeException e) {
+                throw Refusal.explain("Cannot pass " + parameter(i) + " of " + name(), e);
+            }
+        }
+        return new Arguments(out.finish(), out.numbered());
+    }
+
+    @Override
+    public Received receive(byte[] arguments) {
+        try {
+            if (Envelope.kind(arguments) != Envelope.VALUE) {
+                throw new Refusal("they are an outcome");
+            }
+            return Depth.walk(() -> readArguments(arguments));
+        } catch (RuntimeException e) {
+            throw Refusal.explain("Cannot read the arguments of " + name(), e);
+        }
+    }
+
+    private Received readArguments(byte[] encoded) {
+        Decoder in = new Decoder(values, encoded);
+        @Nullable Object[] arguments = new Object[parameters.length];
+        for (int i = 0; i < arguments.length; i++) {
+            arguments[i] = in.read(parameters[i]);
+        }
+        return new Received(this, encoded, arguments, in.numbered());
+    }
+
+    void checkUnchanged(@Nullable Object[] arguments, byte[] encoded) {
+        if (Arrays.equals(encoded, digest(arguments))) {
+            return;
+        }
+        // A copy need not encode quite as its original did, so only a difference from another copy counts.
+        @Nullable Object[] before = decodeArguments(encoded);
+        for (int count = 1; count <= parameters.length; count++) {
+            if (!Arrays.equals(digest(Arrays.copyOf(before, count)), digest(Arrays.copyOf(arguments, count)))) {
+                throw new KnotworkException(name() + " changed its " + parameter(count - 1) + ". On a cluster it has"
+                        + " a copy, so its caller would not see the change. Work on a copy of your own, and return"
+                        + " what the caller needs.");
+            }
+        }
+    }
+
+    /** The encoding of the first few arguments, with nothing stored. It is empty if they can no longer be encoded. */
+    private byte[] digest(@Nullable Object[] arguments) {
+        try {
+            return Depth.walk(() -> writeArguments(arguments, null)).bytes();
+        } catch (RuntimeException _) {
+            return new byte[0];
+        }
+    }
+
+    @Override
+    public String describeArguments(byte[] arguments) {
+        try {
+            return Envelope.isSpilled(arguments) ? "<large arguments>" : Preview.of(decodeArguments(arguments), values);
+        } catch (RuntimeException | LinkageError | StackOverflowError _) {
+            return "<" + arguments.length + " bytes>";
+        }
+    }
+
+    @Override
+    public byte[] encodeResult(@Nullable Object returned) {
+        return encodeResult(returned, null);
+    }
+
+    byte[] encodeResult(@Nullable Object returned, @Nullable List<@Nullable Object> arguments) {
+        try {
+            return Depth.walk(() -> {
+                Encoder out = new Encoder(values, Envelope.VALUE);
+                out.referTo(arguments);
+                out.write(returned, result);
+                return out.finish();
+            });
+        } catch (RuntimeException e) {
+            throw Refusal.explain("Cannot return the result of " + name(), e);
+        }
+    }
+
+    @Override
+    public byte[] encodeThrown(Throwable thrown, String call) {
+        return Throwables.encode(values, thrown, call);
+    }
+
+    @Override
+    public @Nullable Object decodeOutcome(byte[] outcome, @Nullable Arguments passed) throws Throwable {
+        Throwable thrown;
+        try {
+            if (!Outcomes.isThrown(outcome)) {
+                return Depth.<@Nullable Object>walk(() -> {
+                    Decoder in = new Decoder(values, outcome);
+                    if (passed != null && passed.numbered != null && Outcomes.needsArguments(outcome)) {
+                        in.referTo(passed.numbered);
+                    }
+                    return in.read(result);
+                });
+            }
+            thrown = Throwables.decode(values, outcome);
+        } catch (RuntimeException e) {
+            throw Refusal.explain("Cannot read the outcome of " + name(), e);
+        }
+        throw thrown;
+    }
+
+    @Override
+    public boolean isShareable(@Nullable Object returned) {
+        return result.primitive != null || look(returned, MAX_LOOKS, 0) >= 0;
+    }
+
+    /** Returns the looks that are left, or a negative number unless the value is deeply immutable. */
+    private int look(@Nullable Object value, int looks, int depth) {
+        if (value == null) {
+            return looks;
+        }
+        Form form = values.forms.bind(value.getClass()).form();
+        if (form.nature == Form.Nature.MUTABLE || depth > MAX_LOOK_DEPTH) {
+            return -1;
+        }
+        int left = looks - 1;
+        if (form.nature == Form.Nature.FIXED) {
+            for (Object part : form.parts(value)) {
+                if (left < 0) {
+                    break;
+                }
+                left = look(part, left, depth + 1);
+            }
+        }
+        return left;
+    }
+
+    private String name() {
+        return method.getDeclaringClass().getTypeName() + "." + method.getName();
+    }
+
+    private String parameter(int index) {
+        Parameter parameter = method.getParameters()[index];
+        return "parameter " + (index + 1) + " (" + parameter.getType().getSimpleName()
+                + (parameter.isNamePresent() ? " " + parameter.getName() : "") + ")";
+    }
+}

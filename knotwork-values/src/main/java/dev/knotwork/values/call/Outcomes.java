@@ -1,0 +1,168 @@
+package dev.knotwork.values.call;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.knotwork.KnotworkException;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.content.ByteSink;
+import dev.knotwork.values.content.ByteSource;
+import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.content.Envelope;
+import dev.knotwork.values.form.Preview;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.concurrent.CancellationException;
+
+/** What can be told about an encoded outcome, or made into one, without the user's classes. */
+public final class Outcomes {
+    private static final int MAX_MESSAGE_CHARS = 30_000;
+
+    /** Exceptions keep their kind of failure beside them, where no message or subclass of a user's can fake it. */
+    private static final Cache<Throwable, Failure> KINDS =
+            Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
+
+    /** The kinds of failure of circumstance that a scheduler tells apart. Their order is part of the format. */
+    public enum Failure {
+        OTHER,
+        CYCLE,
+        TOO_DEEP,
+
+        /** The call was found to kill its JVM. */
+        GUILTY;
+
+        /** A new exception that makes this kind of outcome, also as the cause of another. */
+        public KnotworkException exception(String message) {
+            return mark(new KnotworkException(message));
+        }
+
+        /** An outcome that decodes, under any signature, to a {@code KnotworkException}. */
+        public byte[] outcome(String message) {
+            return Thrown.writeAll(
+                    new ByteSink(null, kind(), ChunkStore.MAX_BYTES),
+                    List.of(Thrown.failure(Preview.clip(message, MAX_MESSAGE_CHARS))));
+        }
+
+        public boolean is(byte[] outcome) {
+            return Envelope.isFailed(outcome) && Envelope.kind(outcome) == kind();
+        }
+
+        int kind() {
+            return Envelope.FAILED + ordinal();
+        }
+
+        <T extends Throwable> T mark(T thrown) {
+            KINDS.put(thrown, this);
+            return thrown;
+        }
+
+        static Failure among(List<Throwable> all) {
+            return all.stream()
+                    .map(KINDS::getIfPresent)
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .orElse(OTHER);
+        }
+    }
+
+    private Outcomes() {}
+
+    /** Whether this is a failure of circumstance, which must never be saved. */
+    public static boolean isFailure(byte[] outcome) {
+        return Envelope.isFailed(outcome);
+    }
+
+    /** Whether the call threw, be it a saved exception or a failure of circumstance. */
+    public static boolean isThrown(byte[] outcome) {
+        return Envelope.kind(outcome) == Envelope.THROWN || isFailure(outcome);
+    }
+
+    /** Whether the result holds objects of the call's arguments, so that decoding it takes the caller's own. */
+    public static boolean needsArguments(byte[] outcome) {
+        return Envelope.kind(outcome) == Envelope.ALIASING;
+    }
+
+    /** Whether the bytes only name stored content, so that decoding them blocks while it is fetched. */
+    public static boolean isSpilled(byte[] encoded) {
+        return Envelope.isSpilled(encoded);
+    }
+
+    /** A failure of circumstance that decodes, under any signature, to a {@code KnotworkException}. */
+    public static byte[] failure(String message) {
+        return Failure.OTHER.outcome(message);
+    }
+
+    /**
+     * Whether another try might not throw this: it, a cause or a suppressed exception is an {@code Error}, is the
+     * system's own, or comes from I/O, interruption or a timeout.
+     */
+    public static boolean isCircumstance(Throwable thrown) {
+        Set<Throwable> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        Queue<Throwable> open = new ArrayDeque<>(List.of(thrown));
+        while (!open.isEmpty()) {
+            Throwable next = open.remove();
+            if (seen.add(next)) {
+                if (isCircumstanceItself(next) || seen.size() > Throwables.MAX_THROWABLES) {
+                    return true;
+                }
+                Optional.ofNullable(next.getCause()).ifPresent(open::add);
+                Collections.addAll(open, next.getSuppressed());
+            }
+        }
+        return false;
+    }
+
+    /** One line for a result. For an exception, its class and message, then its trace and causes on further lines. */
+    public static String describe(byte[] outcome) {
+        if (!isThrown(outcome)) {
+            return Envelope.isSpilled(outcome) ? "a large result" : "a result of " + outcome.length + " bytes";
+        }
+        if (Envelope.isSpilled(outcome)) {
+            return "a large exception";
+        }
+        List<Thrown> all = Thrown.readAll(new ByteSource(outcome));
+        StringJoiner text = new StringJoiner("\n");
+        Set<Integer> shown = new HashSet<>();
+        for (int at = 0; at >= 0 && shown.add(at); at = all.get(at).cause()) {
+            text.add((at == 0 ? "" : "Caused by: ") + all.get(at));
+            all.get(at).frames().forEach(frame -> text.add("\tat " + frame));
+        }
+        return text.toString();
+    }
+
+    /**
+     * The keys of the {@code Manifest}s that an outcome, or a list of arguments, needs. Given a chunk of content
+     * instead, it never throws, but may by chance return keys that name nothing.
+     */
+    public static List<Key> namedContent(byte[] encoded) {
+        return Envelope.names(encoded);
+    }
+
+    static boolean isCircumstanceItself(Throwable thrown) {
+        if (thrown instanceof Error
+                || thrown instanceof KnotworkException
+                || thrown instanceof IOException
+                || thrown instanceof UncheckedIOException
+                || thrown instanceof InterruptedException
+                || thrown instanceof CancellationException) {
+            return true;
+        }
+        // Libraries have timeouts of their own, and JDBC reports a lost connection without an IOException.
+        for (Class<?> type = thrown.getClass(); type != Throwable.class; type = type.getSuperclass()) {
+            String name = type.getName();
+            if (name.endsWith("TimeoutException") || name.equals("java.sql.SQLException")) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,60 @@
+package dev.knotwork.values.call;
+
+import dev.knotwork.values.form.Values;
+import java.lang.reflect.Method;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns one method's arguments and outcomes into bytes and back. Any thread may call it.
+ *
+ * <p>No encoding is longer than {@code ChunkStore.MAX_BYTES}: a larger one, like the content of a {@code Ref}, is made
+ * durable as content before the method returns, so these methods can block. A value that is unsupported or too large
+ * gets a {@code KnotworkException} that names the function, the parameter and the type.
+ */
+public interface Signature {
+    static Signature of(Values values, Method method) {
+        return new MethodSignature(values, method);
+    }
+
+    /** Encodes a caller's arguments. An array that holds only an {@link Arguments} stands for that. */
+    Arguments pass(@Nullable Object[] arguments);
+
+    /** Decodes them for a body. */
+    Received receive(byte[] arguments);
+
+    default byte[] encodeArguments(@Nullable Object[] arguments) {
+        return pass(arguments).bytes();
+    }
+
+    default @Nullable Object[] decodeArguments(byte[] arguments) {
+        return receive(arguments).values();
+    }
+
+    /** The arguments as short text for people. It never throws. */
+    String describeArguments(byte[] arguments);
+
+    /** The outcome of a call that returned. */
+    byte[] encodeResult(@Nullable Object result);
+
+    /**
+     * The outcome of a call that threw. It never throws.
+     *
+     * @param call the function and its arguments as text, which is added to the exception's chain of calls
+     */
+    byte[] encodeThrown(Throwable thrown, String call);
+
+    /**
+     * Returns a fresh copy of the result, or throws a fresh copy of the exception.
+     *
+     * @param passed the caller's arguments, which may be left out unless the outcome {@link Outcomes#needsArguments}
+     */
+    @Nullable
+    Object decodeOutcome(byte[] outcome, @Nullable Arguments passed) throws Throwable;
+
+    default @Nullable Object decodeOutcome(byte[] outcome) throws Throwable {
+        return decodeOutcome(outcome, null);
+    }
+
+    /** Whether a result of {@link #decodeOutcome} is deeply immutable, so that callers may share it. */
+    boolean isShareable(@Nullable Object result);
+}

@@ -1,0 +1,269 @@
+package dev.knotwork.values.call;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.values.content.ByteSource;
+import dev.knotwork.values.content.Envelope;
+import dev.knotwork.values.content.Refusal;
+import dev.knotwork.values.form.Decoder;
+import dev.knotwork.values.form.Depth;
+import dev.knotwork.values.form.Encoder;
+import dev.knotwork.values.form.RawObjects;
+import dev.knotwork.values.form.ScalarForms.ClassName;
+import dev.knotwork.values.form.SerialField;
+import dev.knotwork.values.form.Slot;
+import dev.knotwork.values.form.Values;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Takes an exception apart into {@link Thrown}s, and puts it together again without running its constructors. */
+final class Throwables {
+    /** How many causes and suppressed exceptions one outcome can hold. */
+    static final int MAX_THROWABLES = 1000;
+
+    /** Stands for the encoding of a field of an unsupported type. */
+    private static final byte[] LOST = {};
+
+    private static final Field DETAIL = RawObjects.field(Throwable.class, "detailMessage");
+
+    /** A class's own fields, whether it computes its message, and how to make one. */
+    private record Layout(Map<String, Field> fields, boolean ownMessage, Constructor<?> constructor) {}
+
+    private static final ClassValue<Layout> LAYOUTS = new ClassValue<>() {
+        @Override
+        protected Layout computeValue(Class<?> type) {
+            Map<String, Field> fields = new TreeMap<>();
+            // A NullPointerException's fields only cache its helpful message, which is carried as a plain one.
+            for (Class<?> owner = type;
+                    owner != Throwable.class && owner != NullPointerException.class;
+                    owner = owner.getSuperclass()) {
+                for (Field field : owner.getDeclaredFields()) {
+                    if (!Modifier.isStatic(field.getModifiers())) {
+                        fields.put(owner.getName() + "." + field.getName(), field);
+                    }
+                }
+            }
+            Class<?> source =
+                    RawObjects.reflect(() -> type.getMethod("getMessage")).getDeclaringClass();
+            return new Layout(
+                    fields,
+                    source != Throwable.class && source != NullPointerException.class,
+                    RawObjects.bareConstructor(type));
+        }
+    };
+
+    private final Values values;
+    private final List<Throwable> found = new ArrayList<>();
+    private final IdentityHashMap<Throwable, Integer> positions = new IdentityHashMap<>();
+    private @Nullable String leftOut;
+
+    private Throwables(Values values) {
+        this.values = values;
+    }
+
+    static byte[] encode(Values values, Throwable thrown, String call) {
+        try {
+            return new Throwables(values).takeApart(thrown, call);
+        } catch (RuntimeException | Error problem) {
+            String why = problem instanceof Refusal ? problem.getMessage() : problem.toString();
+            return Outcomes.failure(
+                    call + " threw a " + thrown.getClass().getName() + " that cannot be passed on: " + why);
+        }
+    }
+
+    static Throwable decode(Values values, byte[] outcome) {
+        List<Thrown> all = Thrown.readAll(new ByteSource(outcome, values.store));
+        try {
+            Throwable thrown = rebuild(values, all, Traces.here()).getFirst();
+            for (Outcomes.Failure failure : Outcomes.Failure.values()) {
+                if (failure != Outcomes.Failure.OTHER && failure.is(outcome)) {
+                    return failure.mark(thrown);
+                }
+            }
+            return values.woven ? thrown : unlessIncomplete(thrown, all);
+        } catch (Refusal refusal) {
+            throw new Refusal("it threw " + all.getFirst() + ", but " + refusal.getMessage());
+        }
+    }
+
+    /** Nothing stops unwoven code from reading a lost field as null, so it gets the exception only as a cause. */
+    private static Throwable unlessIncomplete(Throwable thrown, List<Thrown> all) {
+        for (Thrown each : all) {
+            for (Map.Entry<String, byte[]> field : each.fields().entrySet()) {
+                if (field.getValue().length == 0) {
+                    return new KnotworkException(
+                            "A call threw " + all.getFirst() + ", but the field " + field.getKey() + " could not come"
+                                    + " with it, because its value is of an unsupported type. Use a supported type,"
+                                    + " or register a codec.",
+                            thrown);
+                }
+            }
+        }
+        return thrown;
+    }
+
+    private byte[] takeApart(Throwable thrown, String call) {
+        positionOf(thrown);
+        List<Thrown> all = describeAll(call, false);
+        String field = leftOut;
+        if (field != null && !keepsMessages(all)) {
+            all = describeAll(call, true);
+            if (!keepsMessages(all)) {
+                throw new Refusal("its message, '" + all.getFirst().message() + "', needs the field " + field);
+            }
+        }
+        int kind = found.stream().anyMatch(Outcomes::isCircumstanceItself)
+                ? Outcomes.Failure.among(found).kind()
+                : Envelope.THROWN;
+        return Thrown.writeAll(new Encoder(values, kind), all);
+    }
+
+    /** @param serializing whether a field of an unsupported type is serialized if it can be, instead of left out */
+    private List<Thrown> describeAll(String call, boolean serializing) {
+        List<Thrown> all = new ArrayList<>();
+        for (int i = 0; i < found.size(); i++) {
+            all.add(describe(found.get(i), i == 0 ? call : null, serializing));
+        }
+        return all;
+    }
+
+    private boolean keepsMessages(List<Thrown> all) {
+        try {
+            List<Throwable> copies = rebuild(values, all, List.of());
+            return IntStream.range(0, all.size())
+                    .allMatch(i -> Objects.equals(
+                            copies.get(i).getMessage(), all.get(i).message()));
+        } catch (RuntimeException _) {
+            return false; // Its getMessage tripped over a null, or a field could not be read back.
+        }
+    }
+
+    private int positionOf(Throwable throwable) {
+        return positions.computeIfAbsent(throwable, _ -> {
+            if (found.size() == MAX_THROWABLES) {
+                throw new Refusal("it has more than " + MAX_THROWABLES + " causes and suppressed exceptions");
+            }
+            found.add(throwable);
+            return found.size() - 1;
+        });
+    }
+
+    private Thrown describe(Throwable throwable, @Nullable String call, boolean serializing) {
+        Layout layout = LAYOUTS.get(throwable.getClass());
+        Map<String, byte[]> fields = new TreeMap<>();
+        Map<String, Integer> links = new TreeMap<>();
+        layout.fields.forEach((name, field) -> {
+            Object value = RawObjects.get(field, throwable);
+            if (value instanceof Throwable linked) {
+                links.put(name, positionOf(linked));
+            } else if (value != null) {
+                try {
+                    fields.put(name, encodeField(value instanceof Class<?> type ? new ClassName(type) : value));
+                } catch (Refusal refusal) {
+                    leaveOut(name, field, name + ", and " + refusal.getMessage(), fields);
+                    if (serializing) {
+                        fields.put(name, serialize(throwable, value));
+                    }
+                }
+            } else if (LostFields.refusalOf(throwable, field.getName()) != null) {
+                fields.put(name, LOST);
+            }
+        });
+        String message = throwable.getMessage();
+        Throwable cause = throwable.getCause();
+        return new Thrown(
+                throwable.getClass().getName(),
+                message,
+                layout.ownMessage ? (String) RawObjects.get(DETAIL, throwable) : message,
+                Traces.leaving(throwable.getStackTrace(), call),
+                cause == null ? -1 : positionOf(cause),
+                Arrays.stream(throwable.getSuppressed()).map(this::positionOf).toList(),
+                fields,
+                links);
+    }
+
+    /** Only the program's own code is checked for reads of a lost field. */
+    private void leaveOut(String name, Field field, String why, Map<String, byte[]> fields) {
+        if (field.getDeclaringClass().getModule().isNamed()) {
+            throw new Refusal("it has the field " + why);
+        }
+        leftOut = why;
+        fields.put(name, LOST);
+    }
+
+    private byte[] serialize(Throwable throwable, Object value) {
+        try {
+            return encodeField(SerialField.of(throwable, value));
+        } catch (Refusal _) {
+            return LOST;
+        }
+    }
+
+    private byte[] encodeField(Object value) {
+        return Depth.walk(() -> {
+            Encoder out = new Encoder(values, Envelope.VALUE);
+            out.write(value, Slot.ANY);
+            return out.finish();
+        });
+    }
+
+    private static List<Throwable> rebuild(Values values, List<Thrown> all, List<StackTraceElement> caller) {
+        List<Throwable> made = new ArrayList<>();
+        for (Thrown thrown : all) {
+            Class<? extends Throwable> type = values.forms.load(thrown.type()).asSubclass(Throwable.class);
+            Throwable throwable = RawObjects.reflect(
+                    () -> type.cast(LAYOUTS.get(type).constructor.newInstance(thrown.detail())));
+            List<StackTraceElement> below = made.isEmpty() ? caller : List.of();
+            throwable.setStackTrace(
+                    Stream.concat(thrown.frames().stream(), below.stream()).toArray(StackTraceElement[]::new));
+            made.add(throwable);
+        }
+        for (int i = 0; i < all.size(); i++) {
+            Thrown thrown = all.get(i);
+            Throwable throwable = made.get(i);
+            thrown.fields().forEach((name, encoded) -> {
+                if (encoded.length == 0) {
+                    LostFields.add(throwable, fieldOf(throwable, name));
+                    return;
+                }
+                Object value = Depth.<@Nullable Object>walk(() -> new Decoder(values, encoded).read(Slot.ANY));
+                set(
+                        throwable,
+                        name,
+                        switch (value) {
+                            case ClassName named -> named.type();
+                            case SerialField serial -> serial.read(values.forms, throwable, fieldOf(throwable, name));
+                            case null, default -> value;
+                        });
+            });
+            thrown.links().forEach((name, position) -> set(throwable, name, made.get(position)));
+            if (thrown.cause() >= 0 && throwable.getCause() != made.get(thrown.cause())) {
+                throwable.initCause(made.get(thrown.cause()));
+            }
+            thrown.suppressed().forEach(position -> throwable.addSuppressed(made.get(position)));
+        }
+        return made;
+    }
+
+    private static void set(Throwable throwable, String name, @Nullable Object value) {
+        RawObjects.set(fieldOf(throwable, name), throwable, value);
+    }
+
+    private static Field fieldOf(Throwable throwable, String name) {
+        Field field = LAYOUTS.get(throwable.getClass()).fields.get(name);
+        if (field == null) {
+            throw new Refusal("this version of its class has no field " + name);
+        }
+        return field;
+    }
+}

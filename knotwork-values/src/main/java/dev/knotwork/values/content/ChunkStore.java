@@ -1,0 +1,36 @@
+package dev.knotwork.values.content;
+
+import dev.knotwork.values.Key;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The cluster's store of content, in chunks named by {@link Key#ofContent}. Code, the content of a {@code Ref} and
+ * large values are all built on it. Any thread may call it. A future fails with a {@code KnotworkException}.
+ */
+public interface ChunkStore {
+    /** The most bytes in one chunk, and in one encoded outcome or list of arguments. */
+    int MAX_BYTES = 256 * 1024;
+
+    /** Fetches a chunk that is known to be stored. */
+    CompletableFuture<byte[]> read(Key key);
+
+    /** Whether a chunk is durable. It may say no for one that is. */
+    CompletableFuture<Boolean> has(Key key);
+
+    /** Completes when the chunk is durable. */
+    CompletableFuture<?> write(Key key, byte[] chunk);
+
+    /**
+     * Told, on the thread that called it, that {@code Ref.get()} is about to throw. User code may catch that, and a
+     * fallback value must not be saved.
+     */
+    default void fetchFailed(Throwable failure) {}
+
+    /**
+     * Told, on the thread that called it, that {@code Ref.get()} hands out mutable content. Returns whether the seal
+     * will be checked when the body that asked has ended.
+     */
+    default boolean watch(Seal seal) {
+        return false;
+    }
+}

@@ -1,0 +1,91 @@
+package dev.knotwork.values.content;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.knotwork.KnotworkException;
+import dev.knotwork.values.Key;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Up to 3 GB of bytes in a {@link ChunkStore}, named by the key of their {@link Manifest}. Every method blocks. A
+ * failure of the store is a {@code KnotworkException}, and one of the given stream an {@code UncheckedIOException}.
+ */
+public final class Content {
+    /** The limit on the content of one {@code Ref}: a gigabyte of data, and room to describe it. */
+    public static final long MAX_REF_BYTES = 1100L << 20;
+
+    /** How many chunks one reader or writer keeps in flight. */
+    static final int WINDOW = 16;
+
+    /** The very arrays that have matched their keys, so that a store's cached chunk is hashed once and not per read. */
+    private static final Cache<byte[], Key> VERIFIED =
+            Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
+
+    private Content() {}
+
+    /** Makes the rest of the stream durable, and does not close it. What is already stored is not sent again. */
+    public static Key write(ChunkStore store, InputStream bytes) {
+        return copy(bytes, new ContentWriter(store));
+    }
+
+    /** The key that {@link #write} would return. */
+    public static Key keyOf(InputStream bytes) {
+        return copy(bytes, new ContentWriter(null));
+    }
+
+    /** Streams stored content, checking each chunk against its key. */
+    public static InputStream read(ChunkStore store, Key key) {
+        return new ContentReader(store, manifest(store, key));
+    }
+
+    public static Manifest manifest(ChunkStore store, Key key) {
+        return Manifest.parse(verified(key, await(store.read(key))));
+    }
+
+    /**
+     * The chunks that must stay for as long as these saved bytes do, be they an outcome or a manifest. Any other chunk
+     * may by chance give keys that name nothing.
+     */
+    public static List<Key> namedBy(byte[] saved) {
+        List<Key> names = Envelope.names(saved);
+        return names.isEmpty() ? Manifest.listedIn(saved) : names;
+    }
+
+    static byte[] verified(Key key, byte[] chunk) {
+        if (!key.equals(VERIFIED.get(chunk, Key::ofContent))) {
+            throw new KnotworkException("Chunk " + key + " is damaged: its bytes do not match its digest");
+        }
+        return chunk;
+    }
+
+    static <T extends @Nullable Object> T await(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException | CancellationException e) {
+            Throwable cause = e.getCause() == null ? e : e.getCause();
+            throw cause instanceof KnotworkException own
+                    ? own
+                    : new KnotworkException("Stored content is out of reach: " + cause, cause);
+        }
+    }
+
+    private static Key copy(InputStream bytes, ContentWriter writer) {
+        try {
+            byte[] chunk = bytes.readNBytes(ChunkStore.MAX_BYTES);
+            while (chunk.length == ChunkStore.MAX_BYTES) {
+                writer.add(chunk);
+                chunk = bytes.readNBytes(ChunkStore.MAX_BYTES);
+            }
+            return writer.finish(chunk, List.of());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

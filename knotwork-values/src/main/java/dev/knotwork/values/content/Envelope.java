@@ -1,0 +1,80 @@
+package dev.knotwork.values.content;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.values.Key;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * What surrounds every encoding, and is readable without the user's classes: {@code header body [keys count]}.
+ *
+ * <p>The header byte has three bits of version, two flags and the kind. The keys are those of the content that the body
+ * names. An encoding that is too long is stored as content, and its envelope names only that.
+ */
+public final class Envelope {
+    public static final int VALUE = 0;
+    public static final int THROWN = 1;
+
+    /** A result that holds objects of its call's arguments. */
+    public static final int ALIASING = 2;
+
+    /** The first of the failures of circumstance, which have a kind for each {@code Outcomes.Failure}. */
+    public static final int FAILED = 4;
+
+    static final int MAX_NAMES = 64;
+
+    private static final int VERSION_BITS = 0xe0;
+    private static final int VERSION = 0x20;
+    private static final int KIND = 0x07;
+    private static final int NAMES = 0x08;
+    private static final int SPILLED = 0x10;
+
+    private Envelope() {}
+
+    static byte header(int kind) {
+        return (byte) (VERSION | kind);
+    }
+
+    public static int kind(byte[] encoded) {
+        if (encoded.length == 0 || (encoded[0] & VERSION_BITS) != VERSION) {
+            throw new KnotworkException("A value is in a format that this version of Knotwork cannot read");
+        }
+        return encoded[0] & KIND;
+    }
+
+    public static boolean isFailed(byte[] encoded) {
+        return encoded.length > 0 && (encoded[0] & KIND) >= FAILED;
+    }
+
+    public static boolean isSpilled(byte[] encoded) {
+        return (encoded[0] & SPILLED) != 0;
+    }
+
+    public static byte[] spilled(int kind, Key content) {
+        return naming(new byte[] {header(kind | SPILLED)}, 1, List.of(content));
+    }
+
+    /** The first bytes of an encoding, followed by the keys that it names. */
+    static byte[] naming(byte[] encoded, int length, List<Key> names) {
+        ByteBuffer out = ByteBuffer.allocate(length + names.size() * Key.BYTES + 1);
+        out.put(encoded, 0, length).put(0, (byte) (encoded[0] | NAMES));
+        names.forEach(key -> out.putLong(key.high()).putLong(key.low()));
+        return out.put((byte) names.size()).array();
+    }
+
+    public static List<Key> names(byte[] encoded) {
+        if (encoded.length == 0 || (encoded[0] & (VERSION_BITS | NAMES)) != (VERSION | NAMES)) {
+            return List.of();
+        }
+        int count = encoded[encoded.length - 1];
+        int start = encoded.length - 1 - count * Key.BYTES;
+        if (count < 1 || start < 1) {
+            return List.of();
+        }
+        ByteBuffer in = ByteBuffer.wrap(encoded).position(start);
+        Key[] names = new Key[count];
+        Arrays.setAll(names, _ -> new Key(in.getLong(), in.getLong()));
+        return List.of(names);
+    }
+}

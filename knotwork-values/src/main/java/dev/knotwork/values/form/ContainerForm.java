@@ -1,0 +1,90 @@
+package dev.knotwork.values.form;
+
+import dev.knotwork.values.content.Refusal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A collection, a map or an {@code Optional}: its trait, then its parts in the order of iteration. A trait is whatever
+ * else decides how it behaves, such as a comparator. A map's parts are its keys and values in turn.
+ */
+final class ContainerForm extends Form {
+    /** Rebuilds a container, and may keep the array. */
+    interface Builder {
+        Object build(@Nullable Object trait, Object[] parts);
+    }
+
+    final List<Class<?>> classes;
+    private final int width;
+    private final boolean unordered;
+    private final Function<Object, @Nullable Object> trait;
+    private final Builder builder;
+
+    /** The samples show which classes it is for, since most have no public name. */
+    ContainerForm(
+            Nature nature,
+            boolean unordered,
+            Function<Object, @Nullable Object> trait,
+            Builder builder,
+            Object... samples) {
+        super(samples[0].getClass(), nature);
+        this.classes = Arrays.stream(samples).<Class<?>>map(Object::getClass).toList();
+        this.width = samples[0] instanceof Map ? 2 : 1;
+        this.unordered = unordered;
+        this.trait = trait;
+        this.builder = builder;
+    }
+
+    @Override
+    void write(Encoder out, Object value, Slot slot) {
+        out.write(trait.apply(value), Slot.ANY);
+        Object[] parts = parts(value);
+        if (unordered && parts.length > width) {
+            parts = out.sort(value, parts, width, slot.argument(0));
+        }
+        out.writeNumber(parts.length);
+        for (int i = 0; i < parts.length; i++) {
+            out.write(parts[i], slot.argument(i & (width - 1)));
+        }
+    }
+
+    @Override
+    @SuppressWarnings("NullAway") // Parts are null wherever the original held null.
+    Object read(Decoder in, Slot slot) {
+        Object trait = in.read(Slot.ANY);
+        Object[] parts = new Object[in.readCount()];
+        for (int i = 0; i < parts.length; i++) {
+            parts[i] = in.read(slot.argument(i & (width - 1)));
+        }
+        Object built = builder.build(trait, parts);
+        int size = switch (built) {
+            case Set<?> set -> set.size();
+            case Map<?, ?> map -> map.size();
+            default -> parts.length;
+        };
+        if (size * width != parts.length) {
+            throw new Refusal("a " + type.getTypeName() + " in it has keys that are equal once they are copied");
+        }
+        return built;
+    }
+
+    @Override
+    public Object[] parts(Object value) {
+        if (value instanceof Map<?, ?> map) {
+            List<Object> parts = new ArrayList<>(2 * map.size());
+            map.forEach((key, mapped) -> {
+                parts.add(key);
+                parts.add(mapped);
+            });
+            return parts.toArray();
+        }
+        return value instanceof Optional<?> optional ? optional.stream().toArray() : ((Collection<?>) value).toArray();
+    }
+}

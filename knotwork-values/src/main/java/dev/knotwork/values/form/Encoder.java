@@ -1,0 +1,164 @@
+package dev.knotwork.values.form;
+
+import dev.knotwork.values.content.ByteSink;
+import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.content.Content;
+import dev.knotwork.values.content.Envelope;
+import dev.knotwork.values.content.Refusal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One walk over a value, which writes all that a function could observe in it. */
+public final class Encoder extends ByteSink {
+    private static final int UNFINISHED = -1;
+
+    final Values values;
+    private int depth;
+    private int finished;
+    private @Nullable IdentityHashMap<Object, Integer> remembered;
+    private @Nullable List<Class<?>> classes;
+    private @Nullable IdentityHashMap<Object, Object[]> sorted;
+    private @Nullable List<@Nullable Object> arguments;
+    private @Nullable IdentityHashMap<Object, Integer> argumentNumbers;
+
+    public Encoder(Values values, int kind) {
+        this(values, values.store, kind, Values.MAX_VALUE_BYTES, 0);
+    }
+
+    public Encoder(Values values, @Nullable ChunkStore store, int kind, long limit, int depth) {
+        super(store, kind, limit);
+        this.values = values;
+        this.depth = depth;
+    }
+
+    int depth() {
+        return depth;
+    }
+
+    /** The numbers that {@link Decoder#numbered} will give the copies, or null if there are none. */
+    public @Nullable Map<Object, Integer> numbered() {
+        return remembered;
+    }
+
+    /** Has any of these mutable objects written as its number among the call's arguments. */
+    public void referTo(@Nullable List<@Nullable Object> numbered) {
+        arguments = numbered;
+    }
+
+    public void write(@Nullable Object value, Slot slot) {
+        if (slot.primitive != null) {
+            slot.primitive.write(this, value);
+            return;
+        }
+        if (value == null) {
+            writeByte(Form.NULL);
+            return;
+        }
+        Forms.Binding binding = slot.bind(value.getClass(), values.forms);
+        if (!binding.form().isRemembered(value, position())) {
+            writeWhole(value, binding, slot);
+        } else if (binding.form().nature != Form.Nature.MUTABLE || !writeAsArgument(value)) {
+            writeOnce(value, binding, slot);
+        }
+    }
+
+    private boolean writeAsArgument(Object value) {
+        if (arguments == null) {
+            return false;
+        }
+        if (argumentNumbers == null) {
+            argumentNumbers = new IdentityHashMap<>(arguments.size());
+            for (int number = 0; number < arguments.size(); number++) {
+                argumentNumbers.put(arguments.get(number), number);
+            }
+        }
+        Integer number = argumentNumbers.get(value);
+        if (number != null) {
+            relabel(Envelope.ALIASING);
+            writeByte(Form.ARGUMENT);
+            writeNumber(number);
+        }
+        return number != null;
+    }
+
+    /**
+     * Puts the entries of a collection that has no order of its own in the order of their keys' encodings.
+     *
+     * @param entries runs of {@code width} values, each starting with its key
+     */
+    Object[] sort(Object collection, Object[] entries, int width, Slot keys) {
+        // Sorting encodes each key once more, which would double at every level of nested sets if it were not kept.
+        if (sorted == null) {
+            sorted = new IdentityHashMap<>();
+        }
+        Object[] result = sorted.get(collection);
+        if (result != null) {
+            return result;
+        }
+        record Ranked(byte[] rank, int at) {}
+        List<Ranked> order = new ArrayList<>();
+        for (int at = 0; at < entries.length; at += width) {
+            Encoder alone = new Encoder(values, null, Envelope.VALUE, Content.MAX_REF_BYTES, depth);
+            alone.sorted = sorted;
+            alone.write(entries[at], keys);
+            order.add(new Ranked(alone.finish(), at));
+        }
+        order.sort((a, b) -> Arrays.compare(a.rank, b.rank));
+        result = new Object[entries.length];
+        for (int i = 0; i < order.size(); i++) {
+            System.arraycopy(entries, order.get(i).at, result, i * width, width);
+        }
+        sorted.put(collection, result);
+        return result;
+    }
+
+    private void writeOnce(Object value, Forms.Binding binding, Slot slot) {
+        if (remembered == null) {
+            remembered = new IdentityHashMap<>(4);
+        }
+        IdentityHashMap<Object, Integer> seen = remembered;
+        Integer earlier = seen.putIfAbsent(value, UNFINISHED);
+        if (earlier == null) {
+            writeWhole(value, binding, slot);
+            seen.put(value, finished++);
+        } else if (earlier == UNFINISHED) {
+            throw new Refusal("a " + value.getClass().getTypeName() + " in it contains itself. Break the cycle");
+        } else {
+            writeByte(Form.AGAIN);
+            writeNumber(earlier);
+        }
+    }
+
+    private void writeWhole(Object value, Forms.Binding binding, Slot slot) {
+        Form form = binding.form();
+        if (binding.tag() != Form.NAMED) {
+            writeByte(binding.tag());
+        } else if (form.type == slot.type) {
+            writeByte(Form.DECLARED);
+        } else {
+            writeClass(form);
+        }
+        Depth.check(++depth);
+        form.write(this, value, slot);
+        depth--;
+    }
+
+    /** A class is spelled out once in each encoding, and numbered after that. */
+    private void writeClass(Form form) {
+        if (classes == null) {
+            classes = new ArrayList<>();
+        }
+        int index = classes.indexOf(form.type);
+        writeByte(Form.NAMED);
+        writeNumber(index);
+        if (index < 0) {
+            classes.add(form.type);
+            writeString(form.type.getName());
+            writeNumber(form.shape());
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package dev.knotwork.values.form;
+
+import dev.knotwork.values.content.ChunkStore;
+import org.jspecify.annotations.Nullable;
+
+/** How values of one class are written and rebuilt. */
+public abstract class Form {
+    public enum Nature {
+        /** Immutable, and holds no other values. */
+        LEAF,
+        /** Immutable itself, though what it holds may not be. */
+        FIXED,
+        /** Can be changed, so it matters whether two places hold the same one. */
+        MUTABLE
+    }
+
+    // Every value of a reference type starts with one of these tags, or with that of a built-in form.
+    static final int NULL = 0;
+    /** Of exactly the declared class. */
+    static final int DECLARED = 1;
+    /** Of the class that is named next. */
+    static final int NAMED = 2;
+    /** The same object as an earlier one. */
+    static final int AGAIN = 3;
+
+    /** In a result, the same object as one in the call's arguments. */
+    static final int ARGUMENT = 4;
+
+    static final int FIRST_BUILT_IN = 5;
+
+    private static final long REMEMBER_ALL_AFTER = ChunkStore.MAX_BYTES;
+    private static final int LONG_STRING = 256;
+
+    final Class<?> type;
+    public final Nature nature;
+
+    Form(Class<?> type, Nature nature) {
+        this.type = type;
+        this.nature = nature;
+    }
+
+    abstract void write(Encoder out, Object value, Slot slot);
+
+    abstract @Nullable Object read(Decoder in, Slot slot);
+
+    /** The values inside one of a {@link Nature#FIXED} form. */
+    public @Nullable Object[] parts(Object value) {
+        return new Object[0];
+    }
+
+    /** A digest of the layout, which tells two versions of a named class apart. */
+    int shape() {
+        return 0;
+    }
+
+    /**
+     * Whether a second sight of this object is written as {@link #AGAIN}. Small encodings never depend on the identity
+     * of immutable objects. Large ones do, so that a graph of shared records cannot unfold into an exponential tree.
+     */
+    final boolean isRemembered(@Nullable Object value, long position) {
+        return nature == Nature.MUTABLE
+                || (position > REMEMBER_ALL_AFTER && (nature == Nature.FIXED || isLongString(value)));
+    }
+
+    private boolean isLongString(@Nullable Object value) {
+        return type == String.class && value instanceof String text && text.length() >= LONG_STRING;
+    }
+}

@@ -1,0 +1,131 @@
+package dev.knotwork.values.form;
+
+import dev.knotwork.values.content.Refusal;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the form of a class, among the built-in ones and those of one program. */
+public final class Forms {
+    /** The form of one runtime class, and the tag that announces it. */
+    public record Binding(Class<?> type, Form form, int tag) {}
+
+    private static final int CONTAINERS = 96;
+    private static final @Nullable Form[] BY_TAG = new Form[256];
+    private static final Map<Class<?>, Binding> BUILT_IN = new HashMap<>();
+
+    static {
+        int tag = Form.FIRST_BUILT_IN;
+        for (Form form : ScalarForms.all()) {
+            register(tag++, form, List.of(form.type));
+        }
+        tag = CONTAINERS;
+        for (ContainerForm form : ContainerForms.all()) {
+            register(tag++, form, form.classes);
+        }
+    }
+
+    private final ClassLoader loader;
+    private final Codecs codecs;
+    private final Map<Class<?>, Binding> bindings = new ConcurrentHashMap<>(BUILT_IN);
+    private final Map<String, Class<?>> classes = new ConcurrentHashMap<>();
+
+    Forms(ClassLoader loader) {
+        this.loader = loader;
+        this.codecs = new Codecs(loader);
+        for (Primitive primitive : Primitive.values()) {
+            classes.put(primitive.type.getName(), primitive.type);
+        }
+    }
+
+    static Form builtIn(int tag) {
+        Form form = BY_TAG[tag];
+        if (form == null) {
+            throw new Refusal("it has a type that this version of Knotwork does not know");
+        }
+        return form;
+    }
+
+    public Binding bind(Class<?> type) {
+        Binding binding = bindings.get(type);
+        if (binding == null) {
+            // Not computeIfAbsent: making a form runs class initializers, which may encode values themselves.
+            binding = new Binding(type, create(type), Form.NAMED);
+            bindings.putIfAbsent(type, binding);
+        }
+        return binding;
+    }
+
+    public Class<?> load(String name) {
+        Class<?> type = classes.get(name);
+        if (type == null) {
+            try {
+                type = Class.forName(name, false, loader);
+            } catch (ClassNotFoundException _) {
+                throw new Refusal("the class " + name + " is not in this program");
+            }
+            classes.put(name, type);
+        }
+        return type;
+    }
+
+    private Form create(Class<?> type) {
+        Form coded = codecs.formOf(type);
+        if (coded != null) {
+            return coded;
+        }
+        if (type.isArray()) {
+            return new ArrayForm(type);
+        }
+        if (type.isRecord()) {
+            return new RecordForm(type);
+        }
+        if (Enum.class.isAssignableFrom(type)) {
+            // A constant with a body has a class of its own.
+            Class<?> declaring = type.isEnum() ? type : type.getSuperclass();
+            return enumForm(declaring);
+        }
+        throw new Refusal(type.getTypeName() + " is not a supported type. " + advice(type));
+    }
+
+    /** A constant's position finds it, and its name guards against another version of the enum. */
+    private static <T> Form enumForm(Class<T> type) {
+        T[] constants = type.getEnumConstants();
+        return SimpleForm.leaf(
+                type,
+                (out, constant) -> {
+                    out.writeNumber(((Enum<?>) constant).ordinal());
+                    out.writeString(((Enum<?>) constant).name());
+                },
+                in -> {
+                    int ordinal = in.readInt();
+                    String name = in.readString();
+                    if (ordinal >= constants.length
+                            || !((Enum<?>) constants[ordinal]).name().equals(name)) {
+                        throw new Refusal("it was made with a different version of " + type.getTypeName());
+                    }
+                    return constants[ordinal];
+                });
+    }
+
+    private static String advice(Class<?> type) {
+        if (Comparator.class.isAssignableFrom(type)) {
+            return "Sort by natural or reverse order, or by an enum or record that implements Comparator";
+        }
+        if (Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type)) {
+            return "Copy it into an ArrayList, a LinkedHashSet or a LinkedHashMap, or register a dev.knotwork.Codec";
+        }
+        return "Use a record, or register a dev.knotwork.Codec for it";
+    }
+
+    private static void register(int tag, Form form, List<Class<?>> types) {
+        BY_TAG[tag] = form;
+        for (Class<?> type : types) {
+            BUILT_IN.put(type, new Binding(type, form, tag));
+        }
+    }
+}

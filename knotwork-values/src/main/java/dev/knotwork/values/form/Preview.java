@@ -1,0 +1,91 @@
+package dev.knotwork.values.form;
+
+import java.lang.reflect.Array;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Short text for decoded arguments. Its cost is bounded too, which that of a record's own toString is not. */
+public final class Preview {
+    private static final int MAX_CHARS = 200;
+    private static final int MAX_ITEMS = 8;
+    private static final int MAX_STRING = 60;
+
+    private final StringBuilder text = new StringBuilder();
+    private final Values values;
+
+    private Preview(Values values) {
+        this.values = values;
+    }
+
+    public static String of(@Nullable Object[] arguments, Values values) {
+        Preview preview = new Preview(values);
+        preview.list("", Arrays.asList(arguments), arguments.length, preview::add, "");
+        return clip(preview.text.toString(), 2 * MAX_CHARS).replaceAll("\\p{Cntrl}", " ");
+    }
+
+    public static String clip(String text, int length) {
+        return text.length() <= length ? text : text.substring(0, length) + "...";
+    }
+
+    private void add(@Nullable Object value) {
+        switch (value) {
+            case null -> text.append("null");
+            case String string ->
+                text.append('"').append(clip(string, MAX_STRING)).append('"');
+            case Collection<?> items -> list("[", items, MAX_ITEMS, this::add, "]");
+            case Map<?, ?> map -> list("{", map.entrySet(), MAX_ITEMS, this::add, "}");
+            case Map.Entry<?, ?> entry -> {
+                add(entry.getKey());
+                text.append('=');
+                add(entry.getValue());
+            }
+            case Optional<?> optional -> list("Optional[", optional.stream().toList(), 1, this::add, "]");
+            case Record record
+            when values.forms.bind(record.getClass()).form() instanceof RecordForm form -> {
+                Iterator<RecordComponent> components =
+                        List.of(record.getClass().getRecordComponents()).iterator();
+                Consumer<@Nullable Object> field = part -> {
+                    text.append(components.next().getName()).append('=');
+                    add(part);
+                };
+                list(record.getClass().getSimpleName() + "[", Arrays.asList(form.parts(record)), MAX_ITEMS, field, "]");
+            }
+            case Object array
+            when array.getClass().isArray() -> {
+                List<@Nullable Object> first = new ArrayList<>();
+                for (int i = 0; i < Math.min(Array.getLength(array), MAX_ITEMS + 1); i++) {
+                    first.add(Array.get(array, i));
+                }
+                add(first);
+            }
+            default -> text.append(clip(value.toString(), MAX_STRING));
+        }
+    }
+
+    private void list(
+            String open,
+            Iterable<? extends @Nullable Object> items,
+            int most,
+            Consumer<@Nullable Object> add,
+            String close) {
+        text.append(open);
+        int count = 0;
+        for (Object item : items) {
+            text.append(count == 0 ? "" : ", ");
+            if (count++ == most || text.length() > MAX_CHARS) {
+                text.append("...");
+                break;
+            }
+            add.accept(item);
+        }
+        text.append(close);
+    }
+}

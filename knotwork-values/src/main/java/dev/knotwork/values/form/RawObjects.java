@@ -1,0 +1,107 @@
+package dev.knotwork.values.form;
+
+import dev.knotwork.values.content.Refusal;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes objects and reaches their fields without running their classes' code, in a JVM that was given no flags.
+ *
+ * <p>Where reflection is not allowed it falls back on {@code sun.misc.Unsafe}, at whose first use a JVM may print a
+ * warning. The {@code jdk.unsupported} classes are called by name, because javac warns of any mention of them.
+ */
+public final class RawObjects {
+    private static final class Unsupported {
+        static final Object UNSAFE = singleton("sun.misc.Unsafe", "theUnsafe");
+        static final Map<String, Method> METHODS = new ConcurrentHashMap<>();
+    }
+
+    private RawObjects() {}
+
+    public static Field field(Class<?> owner, String name) {
+        return reflect(() -> owner.getDeclaredField(name));
+    }
+
+    public static @Nullable Object get(Field field, Object owner) {
+        if (field.trySetAccessible()) {
+            return reflect(() -> Optional.ofNullable(field.get(owner))).orElse(null);
+        }
+        return unsafe("get" + suffix(field.getType()), new Class<?>[] {Object.class, long.class}, owner, offset(field));
+    }
+
+    public static void set(Field field, Object owner, @Nullable Object value) {
+        if (field.trySetAccessible()) {
+            reflect(() -> {
+                field.set(owner, value);
+                return owner;
+            });
+        } else {
+            put(owner, offset(field), field.getType(), value);
+        }
+    }
+
+    /** Makes throwables of a class from a message, running only the constructor of {@code Throwable} itself. */
+    public static Constructor<?> bareConstructor(Class<?> throwable) {
+        return reflect(() -> {
+            Class<?> factory = Class.forName("sun.reflect.ReflectionFactory");
+            return (Constructor<?>) factory.getMethod("newConstructorForSerialization", Class.class, Constructor.class)
+                    .invoke(
+                            factory.getMethod("getReflectionFactory").invoke(null),
+                            throwable,
+                            Throwable.class.getConstructor(String.class));
+        });
+    }
+
+    static Object allocate(Class<?> type) {
+        return Objects.requireNonNull(unsafe("allocateInstance", new Class<?>[] {Class.class}, type));
+    }
+
+    static long offset(Field field) {
+        return (Long) Objects.requireNonNull(unsafe("objectFieldOffset", new Class<?>[] {Field.class}, field));
+    }
+
+    static void put(Object owner, long offset, Class<?> type, @Nullable Object value) {
+        Class<?> erased = type.isPrimitive() ? type : Object.class;
+        // Unsafe checks nothing, so the cast is all that guards the heap.
+        Object checked = type.isPrimitive() ? value : type.cast(value);
+        unsafe("put" + suffix(type), new Class<?>[] {Object.class, long.class, erased}, owner, offset, checked);
+    }
+
+    public interface Reflection<T> {
+        T run() throws ReflectiveOperationException;
+    }
+
+    public static <T> T reflect(Reflection<T> action) {
+        try {
+            return action.run();
+        } catch (ReflectiveOperationException e) {
+            if (e.getCause() instanceof Error error) {
+                throw error;
+            }
+            throw new Refusal(Objects.requireNonNullElse(e.getCause(), e).toString());
+        }
+    }
+
+    private static @Nullable Object unsafe(String name, Class<?>[] parameters, @Nullable Object... arguments) {
+        Object unsafe = Unsupported.UNSAFE;
+        Method method = Unsupported.METHODS.computeIfAbsent(
+                name, _ -> reflect(() -> unsafe.getClass().getMethod(name, parameters)));
+        return reflect(() -> Optional.ofNullable(method.invoke(unsafe, arguments)))
+                .orElse(null);
+    }
+
+    private static Object singleton(String owner, String name) {
+        return Objects.requireNonNull(get(field(reflect(() -> Class.forName(owner)), name), owner));
+    }
+
+    private static String suffix(Class<?> type) {
+        String name = type.isPrimitive() ? type.getName() : "object";
+        return Character.toUpperCase(name.charAt(0)) + name.substring(1);
+    }
+}

@@ -1,0 +1,134 @@
+package dev.knotwork.values.form;
+
+import dev.knotwork.values.content.Refusal;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Field;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A record, by its fields. Its accessors, {@code equals} and {@code hashCode} play no part. */
+final class RecordForm extends Form {
+    /** For an int, a long or a double the first getter returns a long, so that the hot path boxes nothing. */
+    private record Component(Slot slot, MethodHandle getter, MethodHandle boxingGetter) {}
+
+    private final Component[] components;
+    private final RecordMaker maker;
+    private final int shape;
+
+    RecordForm(Class<?> type) {
+        super(type, Nature.FIXED);
+        Field[] fields = Arrays.stream(type.getRecordComponents())
+                .map(component -> RawObjects.field(type, component.getName()))
+                .toArray(Field[]::new);
+        components = Arrays.stream(fields).map(RecordForm::component).toArray(Component[]::new);
+        maker = new RecordMaker(type, fields, this::parts);
+        shape = layout(type, new HashSet<>()).hashCode();
+    }
+
+    @Override
+    void write(Encoder out, Object value, Slot slot) {
+        for (Component component : components) {
+            Primitive primitive = component.slot.primitive;
+            if (primitive == Primitive.INT || primitive == Primitive.LONG) {
+                out.writeNumber(bits(component, value));
+            } else if (primitive == Primitive.DOUBLE) {
+                out.writeFixed(bits(component, value));
+            } else {
+                out.write(get(component, value), component.slot);
+            }
+        }
+    }
+
+    @Override
+    Object read(Decoder in, Slot slot) {
+        int before = in.mutablesRead();
+        @Nullable Object[] fields = new Object[components.length];
+        for (int i = 0; i < fields.length; i++) {
+            fields[i] = in.read(components[i].slot);
+        }
+        return maker.make(fields, in.mutablesRead() == before);
+    }
+
+    @Override
+    public @Nullable Object[] parts(Object value) {
+        @Nullable Object[] parts = new Object[components.length];
+        for (int i = 0; i < parts.length; i++) {
+            parts[i] = get(components[i], value);
+        }
+        return parts;
+    }
+
+    @Override
+    int shape() {
+        return shape;
+    }
+
+    /** The names and types of a class's components, and of those of the records among them. */
+    static String layout(Type type, Set<Class<?>> seen) {
+        StringBuilder text = new StringBuilder(type.getTypeName());
+        if (type instanceof ParameterizedType generic) {
+            text.append(layout(generic.getRawType(), seen));
+            for (Type argument : generic.getActualTypeArguments()) {
+                text.append(layout(argument, seen));
+            }
+        } else if (type instanceof Class<?> array && array.isArray()) {
+            text.append(layout(array.componentType(), seen));
+        } else if (type instanceof Class<?> record && record.isRecord() && seen.add(record)) {
+            for (RecordComponent component : record.getRecordComponents()) {
+                text.append(' ').append(component.getName()).append(':');
+                text.append(layout(component.getGenericType(), seen));
+            }
+        }
+        return text.append(';').toString();
+    }
+
+    private static long bits(Component component, Object record) {
+        try {
+            return (long) component.getter.invokeExact(record);
+        } catch (Throwable e) {
+            throw rethrow(e);
+        }
+    }
+
+    private static @Nullable Object get(Component component, Object record) {
+        try {
+            return component.boxingGetter.invokeExact(record);
+        } catch (Throwable e) {
+            throw rethrow(e);
+        }
+    }
+
+    /** A getter can only run out of stack or memory. */
+    private static Error rethrow(Throwable thrown) {
+        return thrown instanceof Error error ? error : new AssertionError(thrown);
+    }
+
+    private static Component component(Field field) {
+        if (!field.trySetAccessible()) {
+            throw new Refusal(field.getDeclaringClass().getTypeName() + " is in a module that does not open it");
+        }
+        return RawObjects.reflect(() -> {
+            MethodHandle getter = MethodHandles.lookup().unreflectGetter(field);
+            MethodHandle boxing = getter.asType(MethodType.methodType(Object.class, Object.class));
+            Class<?> type = field.getType();
+            if (type == double.class) {
+                getter = MethodHandles.filterReturnValue(
+                        getter,
+                        MethodHandles.lookup()
+                                .findStatic(
+                                        Double.class, "doubleToRawLongBits", MethodType.methodType(long.class, type)));
+            }
+            if (type == int.class || type == long.class || type == double.class) {
+                getter = getter.asType(MethodType.methodType(long.class, Object.class));
+            }
+            return new Component(Slot.of(field.getGenericType()), getter, boxing);
+        });
+    }
+}

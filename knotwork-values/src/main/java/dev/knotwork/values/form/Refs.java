@@ -1,0 +1,198 @@
+package dev.knotwork.values.form;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.knotwork.KnotworkException;
+import dev.knotwork.Ref;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.content.Content;
+import dev.knotwork.values.content.Envelope;
+import dev.knotwork.values.content.Refusal;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.lang.ref.SoftReference;
+import java.lang.reflect.Constructor;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Stores the content of each {@link Ref} once, and gives all who decode a digest the same lazily filled one. */
+final class Refs {
+    /** Stands for a value that was stored ahead, and decodes to that value. */
+    record StandIn(Key content) {}
+
+    /**
+     * Held by a {@code Ref} once someone has begun to store it.
+     *
+     * @param key null if they gave up
+     * @param seal gives the seal to check when the {@code Ref} is passed, if there is one
+     */
+    private record Receipt(
+            ChunkStore store,
+            @Nullable Thread writer,
+            CompletableFuture<@Nullable Key> key,
+            Supplier<@Nullable RefSeal> seal) {
+        void check() {
+            RefSeal known = seal.get();
+            if (known != null) {
+                known.checkInPassing();
+            }
+        }
+    }
+
+    /** One copy of stored content. It has no seal if it is deeply immutable. */
+    record Copy(@Nullable Object content, @Nullable RefSeal seal) {}
+
+    private static final VarHandle RECEIPT =
+            RawObjects.reflect(() -> MethodHandles.privateLookupIn(Ref.class, MethodHandles.lookup())
+                    .findVarHandle(Ref.class, "receipt", Object.class));
+    private static final Constructor<?> NEW_REF = RawObjects.reflect(() -> {
+        Constructor<?> constructor = Ref.class.getDeclaredConstructor(Supplier.class);
+        constructor.setAccessible(true);
+        return constructor;
+    });
+
+    private final Values values;
+    private final Cache<Key, Ref<?>> decoded =
+            Caffeine.newBuilder().softValues().executor(Runnable::run).build();
+
+    Refs(Values values) {
+        this.values = values;
+    }
+
+    void write(Encoder out, Ref<?> ref) {
+        Key key = null;
+        while (key == null) {
+            key = tryToStore(ref, out.depth());
+        }
+        out.writeName(key);
+    }
+
+    Ref<?> read(Decoder in) {
+        Ref<?> known = decoded.get(in.readName(), key -> {
+            Fetched fetched = new Fetched(key);
+            Ref<?> ref = RawObjects.reflect(() -> (Ref<?>) NEW_REF.newInstance(fetched));
+            RECEIPT.setVolatile(
+                    ref, new Receipt(values.store, null, CompletableFuture.completedFuture(key), fetched::unwatched));
+            return ref;
+        });
+        if (RECEIPT.getVolatile(known) instanceof Receipt receipt) {
+            receipt.check();
+        }
+        return known;
+    }
+
+    /** Makes a value durable. No declared type is used, so that its digest is the same wherever it is passed. */
+    Key store(@Nullable Object content, int depth) {
+        return encode(content, values.store, depth).finishAsContent();
+    }
+
+    /** The key that {@link #store} would return. */
+    Key digest(@Nullable Object content) {
+        return Depth.walk(() -> encode(content, null, 0).finishAsContent());
+    }
+
+    Copy fetch(Key key) {
+        return Depth.walk(() -> {
+            Decoder in = new Decoder(values, Envelope.spilled(Envelope.VALUE, key));
+            Object content = in.read(Slot.ANY);
+            return new Copy(content, in.mutablesRead() == 0 ? null : new RefSeal(this, key, content, in.position()));
+        });
+    }
+
+    private Encoder encode(@Nullable Object content, @Nullable ChunkStore store, int depth) {
+        Encoder out = new Encoder(values, store, Envelope.VALUE, Content.MAX_REF_BYTES, depth);
+        out.write(content, Slot.ANY);
+        return out;
+    }
+
+    private @Nullable Key tryToStore(Ref<?> ref, int depth) {
+        Receipt seen = (Receipt) RECEIPT.getVolatile(ref);
+        if (seen != null && seen.store == values.store) {
+            if (seen.writer == Thread.currentThread()) {
+                throw new Refusal("a Ref in it contains itself. Break the cycle");
+            }
+            seen.check();
+            return seen.key.join();
+        }
+        Receipt mine = new Receipt(values.store, Thread.currentThread(), new CompletableFuture<>(), () -> null);
+        if (!RECEIPT.compareAndSet(ref, seen, mine)) {
+            return null;
+        }
+        Key key = null;
+        Receipt done = null;
+        try {
+            Object content = ref.get();
+            Encoder out = encode(content, values.store, depth);
+            key = out.finishAsContent();
+            // Even what looks immutable may be a view, which its maker can change from behind.
+            RefSeal seal = new RefSeal(this, key, content, out.position());
+            done = new Receipt(values.store, null, mine.key, () -> seal);
+            return key;
+        } finally {
+            RECEIPT.setVolatile(ref, done);
+            mine.key.complete(key);
+        }
+    }
+
+    /** Holds content softly, so that a cached result which names a gigabyte does not pin it. */
+    private final class Fetched implements Supplier<@Nullable Object> {
+        private final Key key;
+        private final ReentrantLock fetching = new ReentrantLock();
+        private volatile SoftReference<Copy> held = new SoftReference<>(null);
+
+        /** Code that is no function's body has had the content, such as {@code main}. */
+        private volatile boolean unwatched;
+
+        Fetched(Key key) {
+            this.key = key;
+        }
+
+        @Override
+        public @Nullable Object get() {
+            Copy copy = held.get();
+            if (copy == null || isSpoilt(copy)) {
+                copy = fetch();
+            }
+            if (copy.seal != null && !values.store.watch(copy.seal) && !unwatched) {
+                unwatched = true;
+            }
+            return copy.content;
+        }
+
+        @Nullable
+        RefSeal unwatched() {
+            Copy copy = unwatched ? held.get() : null;
+            return copy == null ? null : copy.seal;
+        }
+
+        /** The calls that had a changed copy have failed, and later ones get a new one. */
+        private boolean isSpoilt(Copy copy) {
+            return copy.seal != null && copy.seal.isBroken();
+        }
+
+        private Copy fetch() {
+            fetching.lock();
+            try {
+                Copy copy = held.get();
+                if (copy == null || isSpoilt(copy)) {
+                    copy = Refs.this.fetch(key);
+                    held = new SoftReference<>(copy);
+                    unwatched = false;
+                }
+                return copy;
+            } catch (RuntimeException e) {
+                KnotworkException failure = Refusal.explain("Cannot read the content of a Ref", e);
+                values.store.fetchFailed(failure);
+                throw failure;
+            } catch (Error e) {
+                values.store.fetchFailed(e);
+                throw e;
+            } finally {
+                fetching.unlock();
+            }
+        }
+    }
+}

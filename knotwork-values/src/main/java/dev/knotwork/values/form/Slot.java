@@ -1,0 +1,66 @@
+package dev.knotwork.values.form;
+
+import dev.knotwork.values.content.Refusal;
+import java.lang.reflect.GenericArrayType;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.lang.reflect.WildcardType;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A place with a declared type, which saves naming the class of a value that is of exactly that type. */
+public final class Slot {
+    public static final Slot ANY = new Slot(Object.class, new Slot[0]);
+
+    final Class<?> type;
+    public final @Nullable Primitive primitive;
+    private final Slot[] arguments;
+
+    /** The first class seen here. The race is harmless: a binding is immutable. */
+    private Forms.@Nullable Binding usual;
+
+    private Slot(Class<?> type, Slot[] arguments) {
+        this.type = type;
+        this.primitive = Primitive.of(type);
+        this.arguments = arguments;
+    }
+
+    public static Slot of(Type declared) {
+        return switch (declared) {
+            case Class<?> type -> new Slot(type, new Slot[0]);
+            case ParameterizedType type ->
+                new Slot(
+                        (Class<?>) type.getRawType(),
+                        Arrays.stream(type.getActualTypeArguments())
+                                .map(Slot::of)
+                                .toArray(Slot[]::new));
+            case GenericArrayType type ->
+                of(of(type.getGenericComponentType()).type.arrayType());
+            case WildcardType type -> of(type.getUpperBounds()[0]);
+            default -> ANY;
+        };
+    }
+
+    /** The slot of a type argument. */
+    Slot argument(int index) {
+        return index < arguments.length ? arguments[index] : ANY;
+    }
+
+    Forms.Binding bind(Class<?> actual, Forms forms) {
+        Forms.Binding known = usual;
+        if (known != null && known.type() == actual) {
+            return known;
+        }
+        // A function's identity covers only the code of the types that it declares.
+        if (!type.isAssignableFrom(actual) && actual != Refs.StandIn.class) {
+            throw new Refusal("it holds a " + actual.getTypeName() + " where a " + type.getTypeName()
+                    + " is declared. Remove the unchecked cast that put it there");
+        }
+        Forms.Binding found = forms.bind(actual);
+        // ANY is static, and must keep no class loader alive.
+        if (known == null && this != ANY) {
+            usual = found;
+        }
+        return found;
+    }
+}

@@ -1,0 +1,43 @@
+package dev.knotwork.values.form;
+
+import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.content.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes the values of one program. Keep one for each class loader: it holds the content of {@code Ref}s. */
+public final class Values {
+    /** The limit on a list of arguments, or on a result, not counting the content of its {@code Ref}s. */
+    public static final long MAX_VALUE_BYTES = 256L << 20;
+
+    public final ChunkStore store;
+    public final Forms forms;
+    final Refs refs;
+
+    /** Whether the program's code asks {@code LostFields} before it reads a field of an exception. */
+    public final boolean woven;
+
+    /** For classes as they were compiled. */
+    public Values(ClassLoader loader, ChunkStore store) {
+        this(loader, store, false);
+    }
+
+    public Values(ClassLoader loader, ChunkStore store, boolean woven) {
+        this.woven = woven;
+        this.store = store;
+        this.forms = new Forms(loader);
+        this.refs = new Refs(this);
+    }
+
+    /**
+     * Stores a value as it is now, and returns a small stand-in that may take its place as an argument whose type is
+     * not primitive. The stand-in decodes to the value itself, fetched once and shared like the content of a {@code
+     * Ref}.
+     */
+    public Object byDigest(@Nullable Object value) {
+        try {
+            return new Refs.StandIn(Depth.walk(() -> refs.store(value, 0)));
+        } catch (RuntimeException e) {
+            throw Refusal.explain("Cannot send a captured value", e);
+        }
+    }
+}
