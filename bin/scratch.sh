@@ -24,3 +24,14 @@ remove_cluster() {
 pids_of() {
   tr -d ' \n' <"$CLUSTER_DIR/cluster.json" | grep -oP "\"role\":\"$1\",\"pid\":\K[0-9]+" || true
 }
+
+# Prints the whole CPU-seconds that these processes have used.
+cpu_seconds() {
+  local pid
+  for pid; do cat "/proc/$pid/stat"; done | awk '{ ticks += $14 + $15 } END { print int(ticks / 100) }'
+}
+
+# Keeps the fields of a line of JSON whose names match a pattern.
+fields() {
+  grep -oP "\"($1)\":\w+(\.\d{1,3})?" | paste -sd ' '
+}
