@@ -42,12 +42,44 @@ the fleet before any call was a suspect. The options:
 | A lower limit on time in the collector | A bare JVM took as long to fail: 1.3 s against 1.5 s on 256 MB, 5.3 s against 4.9 s on 1 GB. |
 | A supervisor process | The process id in `cluster.json` would no longer be the worker's. |
 
-So the worker calls `execv` on its own command line, with everything linked beforehand. All four calls ended in errors,
+So the worker runs its own command line again, with everything linked beforehand. All four calls ended in errors,
 and 200 innocent ones finished, in 33 s with no worker lost. An innocent body can be the one that is hit, and may catch
 `Throwable`, so such handlers are woven to report the error.
 
 A child used to pass on the error of a call that ran alone, with its trace, and carry on. A call that filled a static list
 then got an innocent one blamed. A child now ends at its first such error, and the verdict names only the function.
+
+## Many calls that crash
+
+Each distinct call that crashed its JVM cost a worker. Spreading a verdict about the function could not cure that: top-level calls are
+dealt to every worker within milliseconds, and a verdict takes two child starts. So the worker has to come back.
+
+| Option | Why not |
+| --- | --- |
+| A supervisor whose id is in `cluster.json` | SIGSTOP and measurements of CPU would miss the JVM. |
+| A supervisor above the JVM, or `-XX:OnError` | The id changes, and a worker started by hand has neither. |
+| Run every function that can reach native code or reflection in a child | Most libraries can. |
+
+Instead the C library's exit handlers run the command line again, and SIGABRT's handler is `exit`. It replaced the earlier `execv`
+from Java, and needs glibc. SIGKILL stays final, on purpose: scripts that stop a cluster by it must not leave workers behind.
+
+The new JVM learns from the old one which functions were on its slots, and runs those in a child for 30 s. That needs no message, and costs
+two stores for each step of a strand.
+
+The rest was measured on two cores of a busy machine, with three coordinators and three workers, and a real SIGSEGV.
+
+| One parent's `map` over 500 crashing calls | Ended after |
+| --- | --- |
+| With restarts and distrust alone | Not in 120 s, with 110 children started |
+| Also holding back a guilty function's calls in a new child, until verdicts have reached their parents | Not in 100 s, though the next run took 10 s |
+| Also failing a parent at the first verdict, as for endless recursion | 17, 21 and 24 s |
+
+We had guessed that the first item would soon be tried, and end the `map`. But it waited behind stolen items, and the parent, itself
+a suspect in a child that kept dying, missed the verdicts of other workers and lent the same items again.
+
+500 top-level calls that all crash each got their error, in 10.6 minutes in all, and each worker restarted twice. Two stress runs beside
+them gave the right digest with no call run twice, in 51 and 40 s against 31 s alone. Of 300 calls of the same function in
+another run, the 297 sound ones finished. We do not fail a function's remaining calls untried, since they may be sound.
 
 ## Endless recursion that branches
 

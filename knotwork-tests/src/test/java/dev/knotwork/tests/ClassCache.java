@@ -12,8 +12,6 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -43,7 +41,8 @@ public final class ClassCache implements LauncherSessionListener {
 
     private static void fill(Path cache) throws IOException, InterruptedException {
         // Only jars can be cached, and they must then begin the class path of whoever reads the cache.
-        Map<Boolean, String> entries = Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+        Map<Boolean, String> entries = Stream.of(
+                        System.getProperty("java.class.path").split(File.pathSeparator))
                 .collect(partitioningBy(entry -> entry.endsWith(".jar"), joining(File.pathSeparator)));
         System.setProperty("java.class.path", entries.get(true) + File.pathSeparator + entries.get(false));
         try (FileChannel turn = FileChannel.open(cache.resolveSibling("lock"), CREATE, WRITE);
@@ -55,7 +54,9 @@ public final class ClassCache implements LauncherSessionListener {
                         .toList();
                 Path data = Files.createTempDirectory(cache.getParent(), "training");
                 Map<String, String> environment = Map.of(Credentials.VARIABLE, data.toString());
-                Command.start(environment, java, "-XX:TieredStopAtLevel=1", "-cp", entries.get(true), TRAINING, data).await().output();
+                Command.start(environment, java, "-XX:TieredStopAtLevel=1", "-cp", entries.get(true), TRAINING, data)
+                        .await()
+                        .output();
             }
         }
     }

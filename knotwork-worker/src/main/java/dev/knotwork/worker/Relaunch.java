@@ -26,11 +26,12 @@ final class Relaunch {
     /** The variable in which the next JVM finds the last words of this one. */
     static final String LAST_WORDS = "KNOTWORK_LAST_WORDS";
 
-    /** The JVM's sockets would outlive it. A process that native code has forked has the exit handler too. */
+    /** The JVM's sockets would outlive it. A process that native code has forked has the exit handler too. In the pause, which slows a worker that fails at every start, the shell reaps the JVM's children. */
     private static final String SCRIPT = """
             (($$ == %d)) || exit
             for file in /proc/$$/fd/*; do n=${file##*/}; ((n < 3)) || exec {n}>&-; done
             echo "The worker is starting again: for a forget, or because a call crashed or halted its JVM, or filled its heap." >&2
+            sleep 0.5
             %s=$1 exec "${@:2}"
             """;
 
@@ -50,10 +51,12 @@ final class Relaunch {
                     FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
                     Linker.Option.firstVariadicArg(3));
 
+    private final MemorySegment lastWords;
     private final MemorySegment context = Arena.global().allocate(CONTEXT_BYTES, 16);
 
     /** @param lastWords text that ends in a zero, and is passed on as it is when the JVM ends */
     Relaunch(MemorySegment lastWords) throws IOException {
+        this.lastWords = lastWords;
         String script = SCRIPT.formatted(ProcessHandle.current().pid(), LAST_WORDS);
         List<MemorySegment> words = new ArrayList<>();
         for (String word : List.of("bash", "--norc", "-c", script, "knotwork")) {
@@ -71,6 +74,10 @@ final class Relaunch {
         endWith("execvp", words.getFirst().address(), pointers.address());
         call("__cxa_atexit", find("setcontext").address(), context.address(), 0, 0, 0);
         call("signal", SIGABRT, find("exit").address(), 0, 0, 0);
+    }
+
+    void omitLastWords() {
+        lastWords.set(JAVA_BYTE, 0, (byte) 0);
     }
 
     /** From now on the process ends when its JVM does, with this status. */

@@ -81,13 +81,21 @@ public final class Restart {
                 if (status == HALT_STATUS) {
                     forgo(status);
                 }
-                if (failure != PLANNED) {
+                if (failure == PLANNED) {
+                    blameNobody();
+                } else {
                     describe(failure);
                 }
             } finally {
                 runtime.halt(status);
             }
         });
+    }
+
+    private static synchronized void blameNobody() {
+        if (relaunch != null) {
+            relaunch.omitLastWords();
+        }
     }
 
     /** An exception is a fault in the worker, and ends it. An error is taken for exhaustion. */
