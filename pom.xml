@@ -38,6 +38,7 @@
     <!-- One test class at a time for each four cores, since many start a cluster of their own. -->
     <test.forks>0.25C</test.forks>
     <test.cluster.forks>${test.forks}</test.cluster.forks>
+    <test.access>--add-opens java.base/java.lang=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</test.access>
     <!-- More flags for the tests' JVMs, and for the processes that knotwork-tests starts. -->
     <test.flags></test.flags>
     <test.process.flags></test.process.flags>
@@ -167,7 +168,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.6</version>
           <configuration>
-            <argLine>--add-opens java.base/java.lang=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${test.flags}</argLine>
+            <argLine>${test.access} ${test.flags}</argLine>
             <forkCount>${test.forks}</forkCount>
             <!-- This also bounds jqwik's properties, which have no timeout of their own. -->
             <forkedProcessTimeoutInSeconds>${module.seconds}</forkedProcessTimeoutInSeconds>

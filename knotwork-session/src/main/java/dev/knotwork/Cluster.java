@@ -51,8 +51,10 @@ public final class Cluster implements AutoCloseable {
     private final Caller caller;
     private final Futures futures = new Futures();
     private final boolean patient;
+    private final Consumer<String> notices;
 
-    private Cluster(Session session, boolean patient) {
+    private Cluster(Session session, boolean patient, Consumer<String> notices) {
+        this.notices = notices;
         this.session = session;
         this.caller = new Caller(session);
         this.patient = patient;
@@ -171,7 +173,7 @@ public final class Cluster implements AutoCloseable {
     @Override
     public void close() {
         try {
-            futures.await(session::isCutOff);
+            futures.await(session::isCutOff, notices);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
@@ -221,7 +223,7 @@ public final class Cluster implements AutoCloseable {
 
         public Cluster connect() {
             Credentials found = credentials == null ? Credentials.find() : Credentials.load(credentials);
-            return new Cluster(Session.connect(addresses, found, name, notices), waitWhenBusy);
+            return new Cluster(Session.connect(addresses, found, name, notices), waitWhenBusy, notices);
         }
     }
 }

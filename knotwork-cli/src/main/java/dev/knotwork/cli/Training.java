@@ -27,6 +27,7 @@ final class Training {
             start("coordinator", cluster, "--shards=1", "--listen=" + address, "--dir=" + dir.resolve(address));
         }
         start("worker", cluster, "--slots=1");
+        Main.commandLine().execute("health", cluster, "--wait=60");
         Main.main(new String[] {"stress", cluster, "--portfolios=20", "--scenarios=1", "--cost=0", "--json"});
     }
 
