@@ -51,3 +51,6 @@ simulated workers in 0.31 s, not 0.19. `night` on 40 workers stayed at 94.1%.
 
 The deep tree ends with its spine returning alone. We guessed that the spine went down too slowly, and gave the deepest calls
 the front of the queue. `spine` stayed at 81 to 82%, whether that covered 1, 4 or 30 levels.
+
+Doubting parents may cost a table of empty calls about 15%: 90,600 binomial coefficients took 3.9 to 4.6 s, against 3.3 to 3.6 s without,
+on a busy machine. Doubting only when a function's claims are being paced showed no gain, so it was dropped.
