@@ -10,14 +10,27 @@ reads something that is changed by a method of the program's authors that no fun
 programs running. A change made by a method that also reads the state, and that the function itself calls, is a lazy
 cache. And adding to a counter is not a read.
 
-Libraries are followed only through names that speak of settings, and through static helpers of the same class. Their
-other writes are mostly caches. With Jackson, this accepts a mapper that `main` only uses and refuses one that it
-configures. The JDK's methods are judged by name.
+Libraries were first followed only through names that speak of settings, which missed `reseed`, `tune` and any other verb. The
+rule is now structural: a library is followed through its commands, the calls whose results are unused, and what it changes in
+answering a question is a cache. With Jackson, this accepts a mapper that `main` only uses and refuses one that it configures.
+A random generator is the one common object whose questions change answers, so it has a rule of its own. The JDK's methods are
+judged by name.
 
 **What failed.** A Guava `Multimap` filled by `main` slipped through at first, because its interface has too many
 implementations to follow. A library's abstract methods are now judged by name too. System properties turned out to be
 only half covered by analysis, since `-D` and the environment are set outside the program. The bundle now carries digests
 of those that the code names, and a worker with another value refuses.
+
+**Locale, zone and properties in libraries.** Nearly every library formats a message somewhere, so refusing what might read
+the default locale would refuse them all. A library is instead woven to ask at the read itself. Stopping it at every read still refused
+Jackson for a user in London, because a class initializer makes a date format and then sets its zone, and it would have stopped Commons Lang, which copies
+every property at start. So a read by name now returns the user's value. Joda-Time reads `user.timezone` inside a `catch` and keeps its fallback, which is why
+one refusal now ends a worker's trust in the program's libraries. Commons Lang got past the first version through `TimeZone::getDefault`.
+Setting the worker's own defaults was ruled out, since programs share a JVM.
+
+About 25 small programs over Commons Math, Commons Lang, Guava, Jackson, Joda-Time and SLF4J were compared with plain Java on a cluster.
+Three differed silently on the first try, and none does now. Together these changes raised the first analysis of a Jackson program from 1.9 s to 2.6 s
+of CPU, in single runs on a very busy machine.
 
 **Cost.** Nothing for a function that reads no mutable static. The flow analysis got through all 78,732 methods in 14 MB
 of common libraries without an error.

@@ -13,5 +13,7 @@ the wrong sum. This was found by reading the code.
 
 None was timed. A program that sets none pays one volatile read for each `map`.
 
-It does not cover a thread-local that a library sets for its caller, or an initial value that is changed in place. Both would need
-the reads to be hooked too, and the function to be run again when a branch reads what its parent touched.
+That did not cover a thread-local that a library sets for its caller, or an initial value that is changed in place. Hooking the reads
+too would have meant running the function again. Instead, a lambda stays on its thread if the flow analysis shows that it reads
+such a variable. At first this caught every lambda that used Jackson, whose buffer pool hangs from a thread-local, so changes that a
+library makes beneath one of its own are left out.

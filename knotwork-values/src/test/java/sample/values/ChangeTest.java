@@ -62,6 +62,22 @@ class ChangeTest {
         }
     }
 
+    @Test
+    void aChangeThatIsUndoneIsNoneUnlessATableGrew() {
+        Received received = there.receive(
+                here.encodeArguments(new Object[] {new int[2], new Book("a", List.of(), new HashMap<>())}));
+        Map<String, Integer> counts = ((Book) received.values()[1]).counts();
+        counts.put("a", 1);
+        counts.clear();
+        assertThatCode(received::checkUnchanged).doesNotThrowAnyException();
+
+        for (int key = 0; key < 20; key++) {
+            counts.put("" + key, 1);
+        }
+        counts.clear();
+        assertThatThrownBy(received::checkUnchanged).hasMessageContaining("making a hash table in it grow");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {2, 100_000})
     void aResultHoldsTheCallersOwnObjects(int width) throws Throwable {

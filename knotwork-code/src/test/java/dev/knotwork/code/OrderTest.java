@@ -90,12 +90,17 @@ class OrderTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             true  | static final double[] X = new double[2]; | X[0] = 1; return X[0];
-            true  | static double x; | x = 1; return x;
+            true  | static double x; static void keep(double v) { x = 2 * v; } | keep(1); return x;
             true  | static final java.text.Format X = new java.text.DecimalFormat(); | return X.format(1);
             true  | static final Map<Integer, Integer> X = new HashMap<>(); | return X.computeIfAbsent(1, k -> k);
             false | static final Map<Integer, Integer> X = new ConcurrentHashMap<>(); | return X.computeIfAbsent(1, k -> k);
             false | static final double[] X = {1}; | return X[0];
             false | static double[] x; | if (x == null) x = new double[2]; return x[0];
+            false | static long sink; static void burn(long n) { sink ^= n * 3; } | burn(1); return 1;
+            false | static double x; static double x() { if (x == 0) x = 2; return x; } | return x();
+            false | static final Random X = new Random(); | return X.nextInt();
+            true  | static final Random X = new Random(); | X.setSeed(1); return X.nextInt();
+            false | static final java.io.PrintWriter X = new java.io.PrintWriter(System.out); | X.println(); return 1;
             false | static int calls; | calls++; return 1;
             false | static final double[] X = new double[2]; | synchronized (X) { X[0] = 1; return X[0]; }
             false | static final ThreadLocal<int[]> X = ThreadLocal.withInitial(() -> new int[1]); | return ++X.get()[0];

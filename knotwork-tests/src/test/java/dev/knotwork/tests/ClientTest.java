@@ -94,6 +94,13 @@ class ClientTest {
     }
 
     @Test
+    void aLambdaMayReturnWhatItCapturedButNotChangeIt() {
+        int[] cells = {1};
+        assertThat(client.<int[], RuntimeException>call(() -> cells)).isSameAs(cells);
+        assertThatThrownBy(() -> client.call(() -> cells[0]++)).hasMessageContaining("changed its parameter 1 (int[]");
+    }
+
+    @Test
     void mapKeepsOrderAndThrowsTheFirstFailure() {
         List<Integer> items = IntStream.range(0, 20_000).boxed().toList();
         assertThat(client.<Integer, Long, RuntimeException>map(items, Functions::twice))

@@ -3,6 +3,7 @@ package dev.knotwork.code.state;
 import dev.knotwork.code.classfile.Listing;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.flow.Effects;
+import dev.knotwork.code.flow.Generators;
 import dev.knotwork.code.flow.Origin;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.reach.Catalog;
@@ -10,6 +11,7 @@ import dev.knotwork.code.reach.Reach;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.OperatorInstruction;
 import java.lang.reflect.AccessFlag;
 import java.util.Collections;
 import java.util.HashSet;
@@ -23,8 +25,10 @@ import org.jspecify.annotations.Nullable;
  * on a worker's many.
  */
 public final class Races {
-    private static final Pattern THREAD_SAFE = Pattern.compile(
-            "java/util/concurrent/.*|java/lang/(\\w*ThreadLocal|ScopedValue).*|java/util/Collections\\.synchronized.*");
+    /** Also what is only written to, and so is no part of an answer. */
+    private static final Pattern THREAD_SAFE = Pattern.compile("java/(util/concurrent|net|nio/channels)/.*"
+            + "|java/io/(?!String|ByteArray|CharArray)\\w*(Writer|OutputStream|PrintStream)"
+            + "|java/lang/(\\w*ThreadLocal|ScopedValue).*|java/util/Collections\\.synchronized.*");
 
     private final Catalog catalog;
     private final Classes classes;
@@ -61,16 +65,45 @@ public final class Races {
         Set<Origin.Root> roots = new HashSet<>();
         for (Effects.Write write : function.writes) {
             Symbol via = write.target().via();
-            // A variable that is given a finished object is a lazy constant.
+            // Drawing matters only once a function has seeded the generator.
             if (write.target().root() instanceof Origin.Field(Symbol field)
                     && function.reads.contains(write.target().root())
-                    && !(write.replacesRoot() && field.descriptor().length() > 1)
+                    && !Generators.DRAWN.equals(via)
+                    && (!write.replacesRoot() || isScratchVariable(field))
                     && !isThreadSafe(field)
                     && (via == null || !catalog.authored.contains(via.owner()) || !isThreadSafe(via))) {
                 roots.add(write.target().root());
             }
         }
         return roots;
+    }
+
+    /**
+     * Whether a number is kept in it for one call. The other variables that functions assign are lazy constants, which
+     * are objects or come from methods with no parameters, and running totals.
+     */
+    private boolean isScratchVariable(Symbol field) {
+        return field.descriptor().length() == 1
+                && catalog.authored.stream()
+                        .flatMap(type -> classes.methods(type).stream())
+                        .filter(method -> method.methodTypeSymbol().parameterCount() > 0
+                                && catalog.facts(method).fields.contains(field))
+                        .anyMatch(method -> overwrites(new Listing(method.code().orElseThrow()), field));
+    }
+
+    private static boolean overwrites(Listing code, Symbol field) {
+        boolean read = false;
+        for (int at = 0; at < code.instructions.size(); at++) {
+            if (code.instructions.get(at) instanceof FieldInstruction access
+                    && Symbol.of(access.field()).equals(field)) {
+                boolean writes = access.opcode().name().startsWith("PUT");
+                if (writes && !(read && code.instructions.get(at - 1) instanceof OperatorInstruction)) {
+                    return true;
+                }
+                read = !writes;
+            }
+        }
+        return false;
     }
 
     /** Goes by its declared type, and by the call that gives it its value. */

@@ -1,7 +1,6 @@
 package dev.knotwork.values.call;
 
 import dev.knotwork.KnotworkException;
-import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.form.Decoder;
@@ -15,6 +14,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Parameter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Signature} of one method. */
@@ -46,14 +46,13 @@ final class MethodSignature implements Signature {
             throw new KnotworkException(name() + " takes " + parameters.length + " arguments, not " + arguments.length);
         }
         try {
-            return Depth.walk(() -> writeArguments(arguments, values.store));
+            return Depth.walk(() -> writeArguments(arguments, new Encoder(values, Envelope.VALUE)));
         } catch (RuntimeException e) {
             throw Refusal.explain("Cannot pass the arguments of " + name(), e);
         }
     }
 
-    private Arguments writeArguments(@Nullable Object[] arguments, @Nullable ChunkStore store) {
-        Encoder out = new Encoder(values, store, Envelope.VALUE, Values.MAX_VALUE_BYTES, 0);
+    private Arguments writeArguments(@Nullable Object[] arguments, Encoder out) {
         for (int i = 0; i < arguments.length; i++) {
             try {
                 out.write(arguments[i], parameters[i]);
@@ -86,24 +85,40 @@ final class MethodSignature implements Signature {
     }
 
     void checkUnchanged(@Nullable Object[] arguments, byte[] encoded) {
-        if (Arrays.equals(encoded, digest(arguments))) {
+        if (Arrays.equals(encoded, digest(arguments, IntUnaryOperator.identity()))) {
             return;
         }
         // A copy need not encode quite as its original did, so only a difference from another copy counts.
-        @Nullable Object[] before = decodeArguments(encoded);
+        @Nullable Object[] fresh = decodeArguments(encoded);
         for (int count = 1; count <= parameters.length; count++) {
-            if (!Arrays.equals(digest(Arrays.copyOf(before, count)), digest(Arrays.copyOf(arguments, count)))) {
-                throw new KnotworkException(name() + " changed its " + parameter(count - 1) + ". On a cluster it has"
-                        + " a copy, so its caller would not see the change. Work on a copy of your own, and return"
-                        + " what the caller needs.");
+            @Nullable Object[] before = Arrays.copyOf(fresh, count);
+            @Nullable Object[] after = Arrays.copyOf(arguments, count);
+            if (!Arrays.equals(
+                    digest(before, MethodSignature::asIfAllocated), digest(after, MethodSignature::asIfAllocated))) {
+                boolean onlyGrew = Arrays.equals(digest(before, _ -> 0), digest(after, _ -> 0));
+                throw new KnotworkException(name() + " changed its " + parameter(count - 1)
+                        + (onlyGrew
+                                ? ", by making a hash table in it grow, which alters the order of later entries"
+                                : "")
+                        + ". On a cluster it has a copy, so its caller would not see the change. Work on a copy of your"
+                        + " own, and return what the caller needs.");
             }
         }
     }
 
+    /** A hash table gets its first 16 buckets with its first entry, and keeps them when that is taken out again. */
+    private static int asIfAllocated(int sizeBits) {
+        return sizeBits == 0 ? 4 : sizeBits;
+    }
+
     /** The encoding of the first few arguments, with nothing stored. It is empty if they can no longer be encoded. */
-    private byte[] digest(@Nullable Object[] arguments) {
+    private byte[] digest(@Nullable Object[] arguments, IntUnaryOperator tables) {
         try {
-            return Depth.walk(() -> writeArguments(arguments, null)).bytes();
+            return Depth.walk(() -> {
+                Encoder out = new Encoder(values, null, Envelope.VALUE, Values.MAX_VALUE_BYTES, 0);
+                out.blurTables(tables);
+                return writeArguments(arguments, out).bytes();
+            });
         } catch (RuntimeException _) {
             return new byte[0];
         }

@@ -44,7 +44,7 @@ final class ContainerForm extends Form {
 
     @Override
     void write(Encoder out, Object value, Slot slot) {
-        out.write(trait.apply(value), Slot.ANY);
+        out.writeTrait(trait.apply(value));
         Object[] parts = parts(value);
         if (unordered && parts.length > width) {
             parts = out.sort(value, parts, width, slot.argument(0));

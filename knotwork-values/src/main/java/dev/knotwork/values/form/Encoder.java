@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One walk over a value, which writes all that a function could observe in it. */
@@ -24,6 +25,7 @@ public final class Encoder extends ByteSink {
     private @Nullable IdentityHashMap<Object, Object[]> sorted;
     private @Nullable List<@Nullable Object> arguments;
     private @Nullable IdentityHashMap<Object, Integer> argumentNumbers;
+    private @Nullable IntUnaryOperator tables;
 
     public Encoder(Values values, int kind) {
         this(values, values.store, kind, Values.MAX_VALUE_BYTES, 0);
@@ -47,6 +49,18 @@ public final class Encoder extends ByteSink {
     /** Has any of these mutable objects written as its number among the call's arguments. */
     public void referTo(@Nullable List<@Nullable Object> numbered) {
         arguments = numbered;
+    }
+
+    /** Has the logarithm of each hash table's size written as another, for an encoding that is only compared. */
+    public void blurTables(IntUnaryOperator sizeBits) {
+        tables = sizeBits;
+    }
+
+    /** Of a container's traits, only the size of a hash table is a number. */
+    void writeTrait(@Nullable Object trait) {
+        write(
+                tables != null && trait instanceof Integer bits ? Integer.valueOf(tables.applyAsInt(bits)) : trait,
+                Slot.ANY);
     }
 
     public void write(@Nullable Object value, Slot slot) {

@@ -1,0 +1,21 @@
+# Objects that plain Java shares
+
+**Problem.** Plain Java has one heap and one thread. A cluster copies arguments and runs lambdas and bodies at once, so a program
+that changed a shared object got another answer and no error. The rule is the same answer or an error.
+
+| Case | Options | Chosen |
+| --- | --- | --- |
+| A function changes its argument | Copy the change back, or fail | Fail. Copying back must rebuild the identity of every part that moved. Only arguments with a mutable part are encoded again, which takes 3.9 us for 2,000 doubles. |
+| A result holds an argument | Fail, or refer to it | Refer to it by its number in the arguments. `return input` is too ordinary to refuse. |
+| A `Ref`'s content changes | Check every store, hash after every call, or sample | Refuse what bytecode shows, and sample the rest. A check in every array store would slow all numeric code, and 50 MB cannot be hashed for each call. This one is not closed. |
+| A `map` lambda changes what it captured | Fail, run the items one by one, or take turns | Take turns just before the shared state. One by one would make `out[i] = f(i)` serial without a word, and an error would refuse programs that work. |
+| Bodies share a static buffer or format | Refuse, count it as a lock, or exclude each other | Exclude each other on a worker, and step aside while waiting. As a lock, one `DecimalFormat` in a root would make the whole run serial. |
+
+Only the first was timed, on a busy machine. The stress model and the benchmarks get no turns and no exclusion.
+
+**The analysis leans the other way here.** To refuse a function, a doubt must count for nothing. To order a lambda, it costs only
+parallelism. So for lambdas every library call is followed, and a method of the JDK changes its receiver unless it is known not to.
+
+**Wrong guesses.** Backtracking over a new `HashSet` was refused at first: taking the entry out again leaves 16 buckets where there
+were none. A static Jackson mapper counted as scratch state, since it fills caches, so a library's static object now counts only if the
+program calls something like `add` or `clear` on its type.
