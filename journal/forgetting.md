@@ -21,22 +21,21 @@ None was measured. They differ in what must be true for them to be safe.
 
 I began with the second and took it for plainly safe, until I listed who remembers what. I chose the last. Results are nearly all
 of the nightly model's bytes, it works on a busy cluster, and each shard acts alone. The price falls on programs that keep making new
-large values. The third option is the way to free those.
+large values. [Freeing content](freeing-content.md) later built the third option, and this is now what happens while a run is open.
 
 ## Why it is safe
 
 A record is content exactly if its key is the digest of its value, so the scan needs no other shard. A step is:
 
-1. Append an entry that raises the store's clock to the cut-off, and wait until it is applied here. Whatever is saved later counts
+1. Append an entry that retires all before the cut-off and raises the store's clock to it, and wait until it is applied here. Whatever is saved later counts
    as newer, even under a leader with a slow clock, so this replica now holds every record that the cut can reach.
 2. Scan the oldest 256 MB, and append entries that copy the content in it to the log's end, waiting for each.
 3. Append the cut.
 
 Only the cut drops anything, and it is sent only when all content before it has a committed copy behind it. That stays true for
 ever, so it does not matter when the cut is applied, how often, under which leader, or what another `forget` did meanwhile. A step
-that fails is simply taken again. No content ever goes, so no cache or receipt can be wrong about it.
+that fails is simply taken again. No content goes, so no cache or receipt can be wrong about it.
 
-`ForgetTest` fails a step at each of its entries, overtakes it at each with another, and saves an old-dated batch after the scan.
 `OperationsTest` holds a call before it reads two `Ref`s and a large result, forgets everything while a coordinator is killed, and
 replaces every worker and the hub.
 

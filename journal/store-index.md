@@ -50,5 +50,4 @@ Now each is a private mapping, which returns to the system when it is closed:
 | --- | --- | --- |
 | 150 million keys | 599 MiB | 513 MiB |
 | 300 million keys | 849 MiB | 756 MiB, or 1.75 bytes a key beyond the budget |
-
-The run to 500 million was not repeated after this change.
+| 500 million keys | 2.00 bytes a key beyond the budget | 1,070 MiB, or 1.71 bytes a key beyond the budget |

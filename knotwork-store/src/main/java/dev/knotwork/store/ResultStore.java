@@ -282,7 +282,7 @@ public final class ResultStore implements Closeable {
     }
 
     /** The size of all its files, with those that await deletion. */
-    public long diskBytes() {
+    long diskBytes() {
         return folder.bytes();
     }
 

@@ -24,7 +24,7 @@ import net.jqwik.api.ShrinkingMode;
  */
 class ForgetModelTest {
     private static final int CALLS = 12;
-    private static final int TREES = 6;
+    private static final int TREES = 24;
     private static final String STOPPED = "stopped";
 
     private record Run(Trees process, List<Ref<Tree>> held) {}
@@ -33,6 +33,7 @@ class ForgetModelTest {
     private SplittableRandom random;
     private Run run;
     private int depth;
+    private int burst;
 
     /** Commits of ended runs, which a frozen hub delivers at any time until it is shut out. */
     private final Map<Key, byte[]> strays = new HashMap<>();
@@ -46,6 +47,7 @@ class ForgetModelTest {
     void nothingThatIsNamedIsLostAndAllElseIsFreed(@ForAll long seed) throws IOException {
         random = new SplittableRandom(seed);
         run = null;
+        burst = -1;
         strays.clear();
         straysOfEndedEpochs.clear();
         try (Shards made = new Shards()) {
@@ -58,6 +60,10 @@ class ForgetModelTest {
             for (int round = 0; round < 10; round++) {
                 for (int left = random.nextInt(15); left > 0; left--) {
                     act();
+                }
+                shards.now += random.nextInt(2) * 100L;
+                for (int left = random.nextInt(4); left > 0 && run != null && !run.held.isEmpty(); left--) {
+                    shards.save(key(random.nextInt(CALLS)), run.process.encode(some().getFirst()));
                 }
                 forget();
                 check();
@@ -86,6 +92,12 @@ class ForgetModelTest {
     }
 
     private void meanwhile(int shard) throws IOException {
+        // The first entries after a fence are few, and most can go wrong there.
+        if (burst-- == 0) {
+            for (int left = random.nextInt(20); left > 0; left--) {
+                act();
+            }
+        }
         int draw = random.nextInt(150);
         if (draw == 0) {
             throw new IOException(STOPPED);
@@ -105,9 +117,9 @@ class ForgetModelTest {
             run = new Run(new Trees(shards), new ArrayList<>());
         }
         Key call = key(random.nextInt(CALLS));
-        switch (run.held.isEmpty() ? random.nextInt(2) : random.nextInt(7)) {
+        switch (run.held.isEmpty() ? random.nextInt(2) : random.nextInt(8)) {
             case 0 -> {
-                Ref<Tree> tree = Trees.tree(random.nextInt(TREES), random.nextInt(3) == 0 ? some() : List.of());
+                Ref<Tree> tree = Trees.tree(random.nextInt(TREES), random.nextBoolean() ? some() : List.of());
                 run.process.encode(tree);
                 run.held.add(tree);
             }
@@ -115,17 +127,23 @@ class ForgetModelTest {
             case 2 -> hold(shards.save(call, run.process.encode(some().getFirst())));
             case 3 -> run.held.addAll(some().getFirst().get().branches());
             case 4 -> strays.put(call, run.process.encode(some().getFirst()));
-            case 5 -> {
-                // The same content from a new Ref. What it names keeps its receipts, and so is not written again.
-                Ref<Tree> again = Ref.of(some().getFirst().get());
-                run.process.encode(again);
-                run.held.add(again);
+            case 5 -> storeAgainElsewhere();
+            case 6 -> {
+                Ref<Tree> nested =
+                        Trees.tree(random.nextInt(TREES), List.of(Trees.tree(random.nextInt(TREES), List.of())));
+                hold(shards.save(call, run.process.encode(nested)));
             }
             default -> {
                 byte[] stray = strays.containsKey(call) ? strays.remove(call) : straysOfEndedEpochs.remove(call);
                 hold(stray == null ? null : shards.save(call, stray));
             }
         }
+    }
+
+    /** Another worker, at another hub, makes a new Ref of content that it has read. Those inside it go by name. */
+    private void storeAgainElsewhere() {
+        Trees other = new Trees(shards.uncached());
+        other.encode(Ref.of(other.decode(run.process.encode(some().getFirst())).get()));
     }
 
     private List<Ref<Tree>> some() {
@@ -152,6 +170,7 @@ class ForgetModelTest {
                 shards.save(call, straysOfEndedEpochs.remove(call));
             }
         }
+        burst = random.nextInt(4);
     }
 
     private void checkAfterCut(int shard) {
