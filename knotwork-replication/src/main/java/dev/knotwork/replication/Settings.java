@@ -33,6 +33,9 @@ record Settings(long segmentBytes, long checkpointBytes, long keptBytes, Thread.
     /** The largest entry with Ratis's fields around it. */
     static final int MAX_RECORD_BYTES = Group.MAX_ENTRY_BYTES + 4096;
 
+    /** Ratis writes zeros this far ahead. Each sync takes them to disk, where the next entry overwrites them. */
+    private static final int PREALLOCATED_BYTES = 16 << 10;
+
     RaftProperties forRatis(Path logDir) {
         RaftProperties properties = new RaftProperties();
         RaftConfigKeys.Rpc.setType(properties, new RaftRpc.Type());
@@ -47,7 +50,7 @@ record Settings(long segmentBytes, long checkpointBytes, long keptBytes, Thread.
         RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(1000));
 
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(segmentBytes));
-        Log.setPreallocatedSize(properties, SizeInBytes.valueOf(256 << 10));
+        Log.setPreallocatedSize(properties, SizeInBytes.valueOf(PREALLOCATED_BYTES));
         Log.setSegmentCacheNumMax(properties, 1);
         Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(MAX_RECORD_BYTES));
         Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_RECORD_BYTES + 8));

@@ -25,7 +25,7 @@ public final class ClusterShape {
     @Option(
             names = "--shards",
             paramLabel = "N",
-            description = "Shards of a new cluster. Default: 1 on up to 4 cores, 2 on up to 8, and otherwise 5.")
+            description = "Shards of a new cluster. Default: one for every 12 cores, and at most 5.")
     @Nullable
     Integer shards;
 

@@ -8,6 +8,14 @@ import java.util.List;
 /** How the nodes of a local cluster share one machine. */
 record Machine(int cores, long megabytes) {
     private static final int MOST_SLOTS = 8;
+
+    /** With the smallest calls, more slots than this wait for their worker's one scheduling thread. */
+    private static final int USUAL_SLOTS = 7;
+
+    /** A shard's thread keeps up with the smallest calls that so many cores can make. */
+    private static final int CORES_PER_SHARD = 12;
+
+    private static final int MOST_SHARDS = 5;
     private static final int FEW_CORES = 4;
     private static final int LEAST_HEAP = 256;
 
@@ -19,14 +27,11 @@ record Machine(int cores, long megabytes) {
 
     /** Each shard is a Raft group with a member in every coordinator, and costs CPU whether or not it is needed. */
     int shards() {
-        if (cores <= FEW_CORES) {
-            return 1;
-        }
-        return cores <= 2 * FEW_CORES ? 2 : 5;
+        return Math.min(Math.ceilDiv(cores, CORES_PER_SHARD), MOST_SHARDS);
     }
 
     int workers() {
-        return workersWith(MOST_SLOTS);
+        return workersWith(USUAL_SLOTS);
     }
 
     int workersWith(int slots) {

@@ -25,7 +25,7 @@ class ClusterFileTest {
         "1,  8,   --hubs=0,      2,   1",
         "2,  24,  --hubs=2,      2,   1",
         "8,  32,  --hubs=0,      2,   4",
-        "32, 128, --hubs=0,      4,   8",
+        "32, 128, --hubs=0,      5,   7",
         "32, 128, --slots=2,     16,  2",
         "32, 128, --workers=100, 100, 1",
     })
@@ -58,7 +58,7 @@ class ClusterFileTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 1", "4, 1", "8, 2", "32, 5"})
+    @CsvSource({"2, 1", "12, 1", "13, 2", "32, 3", "128, 5"})
     void theShardsSuitTheFirstMachineAndStayOnAnother(int cores, int shards) throws IOException {
         ClusterFile.plan(dir, ClusterShape.of("--base-port=7400"), null, new Machine(cores, 8192))
                 .write(dir);
