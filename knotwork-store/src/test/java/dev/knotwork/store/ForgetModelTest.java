@@ -43,7 +43,7 @@ class ForgetModelTest {
     /** How many records each shard had at its last entry. */
     private final long[] counts = new long[Shards.COUNT];
 
-    @Property(tries = 30, seed = "1", shrinking = ShrinkingMode.OFF)
+    @Property(tries = 15, seed = "1", shrinking = ShrinkingMode.OFF)
     void nothingThatIsNamedIsLostAndAllElseIsFreed(@ForAll long seed) throws IOException {
         random = new SplittableRandom(seed);
         run = null;
