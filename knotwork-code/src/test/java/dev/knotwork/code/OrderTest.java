@@ -60,6 +60,7 @@ class OrderTest {
             map call turn | Function<Integer, Boolean> kept = i -> list.add(f(i)); Knotwork.map(ONE, kept);
             map call turn | Knotwork.map(ONE, i -> { int n = f(i); synchronized (list) { return list.add(n); } });
             map call turn | Knotwork.map(ONE, i -> { System.out.print("".repeat(f(i))); return i; });
+            map call turn | Knotwork.map(ONE, i -> { say(f(i)); return i; });
             map tail      | Knotwork.map(ONE, i -> { System.out.print(""); return f(i); });
             map turn      | Function<Integer, Boolean> kept = list::add; Knotwork.map(ONE, kept);
             call fork     | Supplier<Boolean> kept = () -> list.add(f(1)); Knotwork.fork(kept).join();
@@ -80,6 +81,7 @@ class OrderTest {
                         static final List<Integer> ONE = List.of(0);
                         static final ThreadLocal<int[]> LOCAL = ThreadLocal.withInitial(() -> new int[1]);
                         static int last;
+                        static void say(int times) { System.out.print("".repeat(times)); }
                         @Knot static int f(int n) { return n; }
                         static void test() {
                             int[] cells = new int[1]; List<Integer> list = new ArrayList<>(); var count = new AtomicInteger();

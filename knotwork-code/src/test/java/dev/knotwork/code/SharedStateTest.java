@@ -154,7 +154,16 @@ class SharedStateTest {
     }
 
     @Test
-    void soIsOneThatLeavesItsResultInAStaticField() {
+    void aFunctionThatLeavesItsResultsForMainIsRefused() throws Exception {
+        String members = "static final List<String> SEEN = new ArrayList<>();";
+        String body = "SEEN.add(\"a\"); return 1;";
+        assertThat(function(members, "", body).identity()).isNotNull();
+        assertThatThrownBy(function(members, "System.out.println(SEEN);", body)::identity)
+                .hasMessageContaining("changes the field Model.SEEN, which Model.main(String[]) reads");
+    }
+
+    @Test
+    void soIsAClientsLambdaThatDoes() {
         Routine lambda = Sample.of("""
                         static final List<Integer> SEEN = new ArrayList<>();
                         static void main() { BooleanSupplier sent = () -> SEEN.add(1); }""").load(new Recorder()).routine("Model.lambda$main$0()Z");

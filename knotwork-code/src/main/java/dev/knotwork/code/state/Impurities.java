@@ -42,10 +42,9 @@ final class Impurities {
                                     && (write.target().via() == null
                                             || !classes.isBundled(
                                                     write.target().via().owner())))) {
-                throw new KnotworkException(
-                        SharedState.sourceName(Symbol.of(function)) + " can change the content of a Ref"
-                                + SharedState.within(Symbol.of(function), member)
-                                + ". All the calls on a worker share it, so change a copy.");
+                throw new KnotworkException(Wording.sourceName(Symbol.of(function)) + " can change the content of a Ref"
+                        + Wording.within(Symbol.of(function), member)
+                        + ". All the calls on a worker share it, so change a copy.");
             }
         });
     }
@@ -59,7 +58,7 @@ final class Impurities {
                     && summaries.of(lambda).writes.stream()
                             .anyMatch(write -> write.target().root().equals(new Origin.Field(named))
                                     && (write.filler() == null || write.filler().equals(member)))) {
-                throw new KnotworkException(SharedState.sourceName(member) + " changes the field " + named.label()
+                throw new KnotworkException(Wording.sourceName(member) + " changes the field " + named.label()
                         + ". It runs on a" + " worker, so your process would not see that. Return the value instead.");
             }
         }
@@ -84,7 +83,7 @@ final class Impurities {
                     && root instanceof Origin.Field(Symbol field)
                     && Generators.hasFixedSeed(catalog, field.owner())) {
                 throw new KnotworkException(
-                        SharedState.reading(Symbol.of(function), reader, root) + ", a random generator whose"
+                        Wording.reading(Symbol.of(function), reader, root) + ", a random generator whose"
                                 + " numbers depend on the calls that came before. Pass a seed as an argument, and make a"
                                 + " generator from it.");
             }

@@ -83,7 +83,7 @@ public final class SettingGuard {
     public @Nullable KnotworkException refusalOf(Origin.Root read) {
         return objections
                 .computeIfAbsent(read, _ -> Optional.ofNullable(objectionTo(read)))
-                .map(why -> refusal(SharedState.describe(read), why))
+                .map(why -> refusal(Wording.describe(read), why))
                 .orElse(null);
     }
 
@@ -117,7 +117,7 @@ public final class SettingGuard {
     }
 
     private static String setBy(Symbol setter) {
-        return SharedState.sourceName(setter) + " can change. Workers would not see that, so give the library the value"
+        return Wording.sourceName(setter) + " can change. Workers would not see that, so give the library the value"
                 + " itself.";
     }
 

@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
@@ -49,6 +50,7 @@ public final class SharedState {
     private final Map<Origin.Root, Symbol> setByFunctions = new LinkedHashMap<>();
     private final List<Effects.Alias> aliases = new ArrayList<>();
     private final Map<Boolean, Map<Origin.Root, Symbol>> settings = new ConcurrentHashMap<>();
+    private final Map<Origin.Root, List<Symbol>> readBy = new LinkedHashMap<>();
     private boolean surveyed;
     private @Nullable Reach onWorkers;
 
@@ -77,6 +79,7 @@ public final class SharedState {
                 readers.stream()
                         .filter(reader -> late.contains(Symbol.of(reader)))
                         .toList());
+        checkResultsLeft(function, reach, late);
         for (MethodModel reader : readers) {
             Symbol member = Symbol.of(reader);
             for (Origin.Root root : summaries.of(reader).reads) {
@@ -97,9 +100,32 @@ public final class SharedState {
                 }
                 Symbol setter = setByFunctions.get(root);
                 if (setter != null && !sets(reach, late, root)) {
-                    throw new KnotworkException(reading(Symbol.of(function), member, root) + ", which "
+                    throw new KnotworkException(Wording.reading(Symbol.of(function), member, root) + ", which "
                             + setter.label() + " sets. Calls run on different workers and are saved by their arguments"
                             + " alone, so pass the value as an argument.");
+                }
+            }
+        }
+    }
+
+    /** Refuses a function that only fills a static collection or array, which the rest of the program then reads. */
+    private void checkResultsLeft(MethodModel function, Reach reach, Set<Symbol> late) {
+        Set<Origin.Root> readBack = readByAuthors(reach);
+        for (Symbol filler : late.stream()
+                .filter(method -> catalog.authored.contains(method.owner()))
+                .toList()) {
+            for (Effects.Write write : summaries.of(Objects.requireNonNull(reach.methods.get(filler))).writes) {
+                if (write.target().root() instanceof Origin.Field(Symbol field)
+                        && field.descriptor().matches("\\[.*|Ljava/util/.*(List|Set|Map|Queue|Deque|Collection);")
+                        && !readBack.contains(write.target().root())) {
+                    for (Symbol reader : readBy.getOrDefault(write.target().root(), List.of())) {
+                        if (!runsOnWorkers(reader)) {
+                            throw new KnotworkException(Wording.sourceName(Symbol.of(function)) + " changes the field "
+                                    + field.label() + ", which " + Wording.sourceName(reader)
+                                    + " reads. It runs on a worker,"
+                                    + " so your process would not see the change. Return the value instead.");
+                        }
+                    }
                 }
             }
         }
@@ -157,6 +183,8 @@ public final class SharedState {
                                     setByFunctions.putIfAbsent(write.target().root(), by));
                     continue;
                 }
+                effects.reads.forEach(root ->
+                        readBy.computeIfAbsent(root, _ -> new ArrayList<>()).add(by));
                 aliases.addAll(effects.aliases);
                 surveyReflection(method);
                 for (Effects.Write write : effects.writes) {
@@ -292,36 +320,10 @@ public final class SharedState {
 
     private static String explain(Symbol function, Symbol reader, Origin.Root root, Change change) {
         Origin.Root changed = change.write().target().root();
-        return reading(function, reader, root)
-                + ", and " + sourceName(change.by()) + " can change "
-                + (changed.equals(root) ? "it" : describe(changed))
+        return Wording.reading(function, reader, root)
+                + ", and " + Wording.sourceName(change.by()) + " can change "
+                + (changed.equals(root) ? "it" : Wording.describe(changed))
                 + ". Workers do not share static state with your process, so they would not see the change. Pass the"
                 + " value as an argument (in a Ref if it is large), or set it only in its class's initializer.";
-    }
-
-    static String reading(Symbol function, Symbol reader, Origin.Root root) {
-        return sourceName(function) + " reads " + describe(root) + within(function, reader);
-    }
-
-    static String within(Symbol function, Symbol method) {
-        return sourceName(method).equals(sourceName(function)) ? "" : " in " + sourceName(method);
-    }
-
-    static String sourceName(Symbol method) {
-        String label = method.label();
-        return method.name().startsWith("lambda$")
-                ? "a lambda in " + label.replaceFirst("lambda\\$([^$]*).*", "$1")
-                : label.replaceFirst("(.*)\\.<clinit>.*", "the initializer of $1")
-                        .replaceFirst("(.*)\\.$", "@$1");
-    }
-
-    static String describe(Origin.Root root) {
-        return switch (root) {
-            case Origin.Field(Symbol field) -> "the field " + field.label();
-            case Setting setting -> setting.label();
-            case Origin.Property(String name) -> name == null ? "a system property" : "the system property " + name;
-            case Origin.Parameter _, Origin.Variable _, Origin.Local _, Origin.Content _ ->
-                throw new IllegalArgumentException();
-        };
     }
 }

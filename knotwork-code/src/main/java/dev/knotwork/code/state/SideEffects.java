@@ -10,6 +10,7 @@ import dev.knotwork.code.flow.Summaries;
 import dev.knotwork.code.flow.Trace;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.reach.Facts;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,10 +161,27 @@ public final class SideEffects {
     /** Printing is no part of an answer, so it is put in order only where that holds up no call. */
     private boolean printsLast(Listing code, int at) {
         return code.instructions.get(at) instanceof InvokeInstruction print
-                && print.owner().name().equalsString("java/io/PrintStream")
+                && prints(Symbol.of(print.method()))
                 && following(code, at, -1).stream()
                         .noneMatch(later -> code.instructions.get(later) instanceof InvokeInstruction call
-                                && !call.owner().asInternalName().startsWith("java/"));
+                                && mayWait(Symbol.of(call.method())));
+    }
+
+    /** Whether it is a method of a print stream, or a helper that calls one and nothing but the JDK. */
+    private boolean prints(Symbol method) {
+        MethodModel helper = catalog.authored.contains(method.owner()) ? classes.resolve(method) : null;
+        if (helper == null || Classes.isKnot(helper)) {
+            return method.owner().equals("java/io/PrintStream");
+        }
+        Facts facts = catalog.facts(helper);
+        return Stream.of(facts.direct, facts.virtual, facts.handles)
+                        .flatMap(Set::stream)
+                        .allMatch(call -> call.owner().startsWith("java/"))
+                && facts.virtual.stream().anyMatch(this::prints);
+    }
+
+    private boolean mayWait(Symbol method) {
+        return !method.owner().startsWith("java/") && !prints(method);
     }
 
     private static boolean capturesContainer(Lambda lambda) {
