@@ -29,7 +29,7 @@ answering, and to say "still working" from a slow disk.
 | Followers that the commit did not need wait 20 ms for their next batch | 3.4, 2.3, 2.0 | 55 |
 
 The last step needs no choice of favourites. An answer that arrives after a majority already has the entries earns the pause, so the two
-fastest followers never get one.
+fastest followers never get one. It became 100 ms once [entries were further apart](coordinator-cost.md).
 
 We guessed that joining TLS records into fewer system calls would save 15%. Run side by side on tmpfs, it gave 3.85, 2.72 and 2.60
 against 4.19, 2.84 and 2.58. It stays, as packets are dearer between machines than on loopback. We have not measured that.

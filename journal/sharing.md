@@ -15,7 +15,7 @@ eleven results and an acceptance, each is urgent, and so each is likely to get a
 replicas. The cost follows the rate of small calls and not the size of the cluster, and it takes nothing from workers that have machines of
 their own.
 
-I did not trade it away. Lingering 20 ms while the cluster is busy would bring Raft back to about its earlier share, but would add that much
+At first I did not trade it away ([later I did](coordinator-cost.md), in part). Lingering 20 ms while the cluster is busy would bring Raft back to about its earlier share, but would add that much
 to each level of a call, and a call twelve deep would then miss 250 ms.
 
 ## Long calls shut out a small run
