@@ -35,3 +35,9 @@ while the crowd waited, and 0.15 s once it and the flood had gone. We suspected 
 thread used 0.5 s of CPU in 15 s of that phase, so we put the delay down to starved nodes, but did not prove it. Watch for it on separate machines.
 
 Callers that were on the killed worker ask again afterwards, and do not count as attached. That cost 9,172 in the first run, so the crowd is now larger.
+
+## Partitions under the wider load
+
+P4 broke once in the 15 cuts: with every worker cut from the separate hubs, one call stood still for 12.74 s. The workers had moved after 4 s,
+but their calls were now suspects, and went to a child process. That was up 1.2 s later, and started the call 7.5 s after that. A child
+joins as a new worker, so we think that it was referred to the hubs that its parent had just found dead.
