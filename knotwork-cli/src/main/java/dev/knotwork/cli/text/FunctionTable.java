@@ -5,8 +5,8 @@ import java.io.PrintWriter;
 
 /** What each function did in a run. */
 public final class FunctionTable {
-    /** About what the cluster spends to claim, commit and copy one result. */
-    private static final long SAVING_NANOS = 10_000;
+    /** Less than this is not worth saving. On a small, busy machine an empty body alone measures 14 us. */
+    private static final long SAVING_NANOS = 30_000;
 
     /** With fewer executions the overhead does not matter, and the timings are mostly of cold code. */
     private static final long LEAST_EXECUTIONS_FOR_HINT = 10_000;
