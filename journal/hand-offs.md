@@ -38,6 +38,8 @@ The second run at COST 100 met a merge of the store's index, which took 16 CPU-s
 - **Reusing virtual threads.** Not built. Making, mounting and thawing them is about a quarter of the slots' samples, but a body that
   parks needs its own anyway, so we put the gain at 0.4 us. A function's thread-locals and interrupts would reach the next.
 - **`-XX:+UseCondCardMark`.** Slots took 8.3 and 6.4 us with it, and 6.7 and 7.0 without.
+- **Slots at a lower priority**, so that coordinators on the same cores never wait behind them. On 8 busy cores `calibration` reached 53%, then 61% at
+  nice 10, and 59% back at 0. That is no more than the warming of the JVMs, and it was not tried on a quiet machine.
 - **Cheaper keys.** Hashing is 8% of the slots' samples and encoding 7%, so even free ones would save about half a microsecond.
 
 ## Two faults found on the way
