@@ -24,8 +24,9 @@ and the worker was once silent for 4 s, for a reason that we did not find.
 Turning off `autoRead` is Netty's usual way. It also stops heartbeats, so a slow reader would look dead, and two ends could wait for
 each other. `Intake` goes on reading and holds the decoded requests, which are small.
 
-Still open: a hub passes on its workers' commits at once. With dozens of workers that all return large values faster than the disks
-take them, it can reach the shard's limit of 96 MB, which closes the link. That was not tried.
+A hub later got a gate for each shard too, since 80 workers' commits would pass the 96 MB at which a shard closes a link. At 8 MB it
+hid a slow disk from the shard, which stops granting at 16, so it is 24. Five full hubs can still pass the limit together. The gate has a
+scenario test, and was not tried with many real workers. The hub still holds 16 MB for each worker whose values wait for the disk.
 
 ## Also checked against the libraries
 

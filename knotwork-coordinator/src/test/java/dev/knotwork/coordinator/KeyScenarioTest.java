@@ -28,6 +28,7 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,6 +50,28 @@ class KeyScenarioTest extends Scenario {
         neighbour = worker(0);
         say(holder, new Claim(KEY));
         assertThat(holder.take(KeyMessage.class)).containsExactly(new Granted(KEY, Suspicion.NONE));
+    }
+
+    @Test
+    void aHubSendsLargeValuesAtTheShardsPaceAlsoToANewLeader() {
+        startHubs(1);
+        Probe worker = worker(0);
+        byte[] value = new byte[256 * 1024];
+        elect(-1);
+        for (int number = 0; number < 500; number++) {
+            worker.send(new Commit(key(number), value));
+        }
+        network.run(100);
+        shardLog.delay *= 10;
+        AtomicInteger commits = count(Commit.class::isInstance);
+
+        elect(1);
+        network.run(10);
+        assertThat(commits).hasValue(96);
+        network.run(5_000);
+
+        assertThat(commits).hasValue(500);
+        assertThat(worker.take(Saved.class)).hasSize(500);
     }
 
     @Test

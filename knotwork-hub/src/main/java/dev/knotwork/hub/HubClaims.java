@@ -2,6 +2,7 @@ package dev.knotwork.hub;
 
 import static dev.knotwork.protocol.relay.Patience.sendDown;
 
+import dev.knotwork.protocol.CommitGate;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.KeyMessage.Claim;
 import dev.knotwork.protocol.KeyMessage.Commit;
@@ -22,6 +23,7 @@ import dev.knotwork.protocol.relay.Stance;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
 import dev.knotwork.values.Keyed;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +32,12 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     /** What a cached value costs beside its bytes. */
     private static final int ENTRY_BYTES = 64;
 
+    /** Of large commits under way to one shard. It is enough for a slow one to notice, and stop granting. */
+    private static final long SHARD_BYTES = 24 << 20;
+
     private final List<Upstream> shards;
     private final KeyCache<Cached> cache;
+    private final List<CommitGate> gates = new ArrayList<>();
     private long forwarded;
     private long unsavedBytes;
 
@@ -107,12 +113,13 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     void repeat(int shard) {
         // The coordinators may have started over on empty disks, and a cached value would then pass for a durable one.
         cache.clear();
+        gate(shard).clear();
         for (Merged merged : all()) {
             if (merged.key().shard(shards.size()) == shard) {
                 merged.told = Stance.NONE;
                 merged.granted = false;
                 if (merged.commit != null) {
-                    sendUp(merged.commit, 0);
+                    sendUp(gate(shard).admit(merged.commit) ? merged.commit : new Hold(merged.key()), 0);
                 } else {
                     settle(merged, 0);
                 }
@@ -128,6 +135,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     void clear() {
         cache.clear();
         List.copyOf(all()).forEach(this::drop);
+        gates.clear();
         unsavedBytes = 0;
     }
 
@@ -157,7 +165,9 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     @Override
     protected void save(Merged merged, Commit commit, Link from) {
         unsavedBytes += commit.value().length;
-        sendUp(commit, Patience.upFrom(from));
+        if (gate(commit.key().shard(shards.size())).admit(commit)) {
+            sendUp(commit, Patience.upFrom(from));
+        }
     }
 
     @Override
@@ -213,6 +223,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         }
         if (merged.commit != null) {
             unsavedBytes -= merged.commit.value().length;
+            gate(saved.key().shard(shards.size())).end(saved.key());
         }
         // Most results are wanted by their computer alone. A chunk has no holder, so it is always kept.
         if (merged.holder == null || merged.waiters() > 1) {
@@ -225,6 +236,14 @@ final class HubClaims extends Claims<HubClaims.Merged> {
             sendDown(merged.asker, new Wait(merged.key()));
         }
         merged.asker = null;
+    }
+
+    /** Each shard has its own, so that one without a leader holds up no other. */
+    private CommitGate gate(int shard) {
+        while (gates.size() <= shard) {
+            gates.add(new CommitGate(SHARD_BYTES, commit -> sendUp(commit, 0)));
+        }
+        return gates.get(shard);
     }
 
     private void sendUp(KeyMessage message, long patience) {

@@ -17,8 +17,10 @@ public final class CommitGate {
     /** The number of calls in flight bounds smaller ones well enough. */
     private static final int LARGE_BYTES = 4 * 1024;
 
-    private static final long MOST_BYTES = 8 << 20;
+    /** The limit of a worker or a client. */
+    private static final long SENDER_BYTES = 8 << 20;
 
+    private final long mostBytes;
     private final Consumer<Commit> sendLate;
     private final Map<Key, Integer> sent = new HashMap<>();
     private final SequencedMap<Key, Commit> waiting = new LinkedHashMap<>();
@@ -26,6 +28,11 @@ public final class CommitGate {
 
     /** @param sendLate sends a commit that has waited */
     public CommitGate(Consumer<Commit> sendLate) {
+        this(SENDER_BYTES, sendLate);
+    }
+
+    public CommitGate(long mostBytes, Consumer<Commit> sendLate) {
+        this.mostBytes = mostBytes;
         this.sendLate = sendLate;
     }
 
@@ -34,7 +41,7 @@ public final class CommitGate {
         if (commit.value().length < LARGE_BYTES || sent.containsKey(commit.key())) {
             return true;
         }
-        if (bytes >= MOST_BYTES) {
+        if (bytes >= mostBytes) {
             waiting.put(commit.key(), commit);
             return false;
         }
@@ -51,7 +58,7 @@ public final class CommitGate {
         waiting.remove(key);
         Integer size = sent.remove(key);
         bytes -= size == null ? 0 : size;
-        while (bytes < MOST_BYTES && !waiting.isEmpty()) {
+        while (bytes < mostBytes && !waiting.isEmpty()) {
             Commit next = waiting.pollFirstEntry().getValue();
             admit(next);
             sendLate.accept(next);
