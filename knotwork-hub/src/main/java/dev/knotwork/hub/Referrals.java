@@ -52,9 +52,8 @@ final class Referrals {
     /** This hub has been without a leader for too long. */
     void evacuate(@Nullable Directory directory, long outage, long now) {
         List<Address> others = othersAmong(directory == null ? config.coordinators() : directory.coordinators());
-        // A coordinator that this hub reaches is on its side of any cut, and so is probably stranded too. Later tries
-        // go
-        // round them all, as those below may not reach the likeliest either.
+        // A coordinator that this hub reaches is on its side of any cut, and so is probably stranded too. Later
+        // tries go round them all, as those below may not reach the likeliest either.
         boolean firstTry = outage < 2 * STRANDED_NANOS;
         if (firstTry && !others.stream().allMatch(control::reaches)) {
             others.removeIf(control::reaches);

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,12 @@ public final class Uplink {
     /** Where the link leads, until that hub sends this node on. */
     private @Nullable Address address;
 
+    /** Where the last link that opened led. Any thread may read it. */
+    private volatile @Nullable Address lastHub;
+
+    /** It heeds only a referral to one of these, if it was started beside another node. */
+    private @Nullable List<Address> onlyReferrals;
+
     private boolean open;
     private long nextRound;
     private long epoch;
@@ -41,6 +48,19 @@ public final class Uplink {
         this.seeds = seeds;
         this.random = new Random(randomSeed);
         known.addAll(seeds);
+    }
+
+    /**
+     * Starts at a hub that another node on this machine is using, and is not sent on from there to a separate hub. That
+     * node may have found all those out of reach, and finding it out again would take seconds.
+     */
+    public void startAt(Address hub) {
+        untried.add(hub);
+        onlyReferrals = List.of();
+    }
+
+    public Optional<Address> lastHub() {
+        return Optional.ofNullable(lastHub);
     }
 
     public boolean isOpen() {
@@ -56,6 +76,7 @@ public final class Uplink {
 
     public void opened() {
         open = true;
+        lastHub = address;
         failedAt.remove(address);
         untried.clear();
         if (bound) {
@@ -84,13 +105,14 @@ public final class Uplink {
                 known.addAll(seeds);
                 known.addAll(directory.coordinators());
                 known.addAll(directory.hubs());
+                onlyReferrals = onlyReferrals == null ? null : directory.coordinators();
             }
             case NodeMessage.Move move -> {
                 // A hub keeps a worker that comes straight back, whereas another would send it on again.
                 if (address != null) {
                     untried.add(address);
                 }
-                if (!isAvoided(move.hub())) {
+                if (!isAvoided(move.hub()) && (onlyReferrals == null || onlyReferrals.contains(move.hub()))) {
                     untried.add(move.hub());
                 }
                 address = null;

@@ -41,6 +41,18 @@ class UplinkTest {
         assertThat(sentTo(FAR)).isEqualTo(FAR);
     }
 
+    @Test
+    void aNodeStartedBesideAnotherIsSentOnOnlyToCoordinators() {
+        Address beside = Address.parse("b:1");
+        Address coordinator = Address.parse("c:1");
+        uplink.startAt(beside);
+        assertThat(dial()).isEqualTo(beside);
+        uplink.received(wires, new NodeMessage.Directory(List.of(beside, coordinator), List.of(FAR), 1));
+
+        assertThat(sentTo(FAR)).isEqualTo(beside);
+        assertThat(sentTo(coordinator)).isEqualTo(coordinator);
+    }
+
     private Address sentTo(Address hub) {
         uplink.opened();
         uplink.received(wires, new NodeMessage.Move(hub));

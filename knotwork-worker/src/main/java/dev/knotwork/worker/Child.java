@@ -32,12 +32,12 @@ final class Child {
     private volatile long deadline = System.nanoTime() + START_NANOS;
 
     /** Returns once the process has connected. The files by which they meet are gone by then. */
-    Child(List<String> command, boolean oneAtATime, String guilty, Consumer<Answer> onAnswer) throws IOException {
+    Child(ProcessBuilder builder, boolean oneAtATime, String guilty, Consumer<Answer> onAnswer) throws IOException {
         Path folder = Files.createTempDirectory("knotwork");
         try (ServerSocketChannel door = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
             door.bind(UnixDomainSocketAddress.of(folder.resolve(Dock.SOCKET)));
             notebook = new Notebook(folder.resolve(Dock.NOTEBOOK));
-            ProcessBuilder builder = new ProcessBuilder(command).redirectOutput(Redirect.INHERIT);
+            builder.redirectOutput(Redirect.INHERIT);
             builder.redirectError(Redirect.INHERIT).environment().put(Dock.FOLDER, folder.toString());
             builder.environment().put(Dock.ONE_AT_A_TIME, String.valueOf(oneAtATime));
             builder.environment().put(Dock.GUILTY, guilty);

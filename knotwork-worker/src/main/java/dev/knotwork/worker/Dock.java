@@ -1,8 +1,10 @@
 package dev.knotwork.worker;
 
+import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.Uplink;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.values.Key;
 import dev.knotwork.worker.core.Frame;
@@ -14,7 +16,9 @@ import java.net.UnixDomainSocketAddress;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -34,6 +38,9 @@ final class Dock implements Quarantine {
 
     /** The marks of the functions that have a guilty call, separated by spaces. */
     static final String GUILTY = "KNOTWORK_TRIAL_GUILTY";
+
+    /** The hub that its parent uses. */
+    static final String HUB = "KNOTWORK_TRIAL_HUB";
 
     /** The exit status after running out of memory. */
     static final int EXHAUSTED = 71;
@@ -66,8 +73,16 @@ final class Dock implements Quarantine {
                 () -> Runtime.getRuntime().halt(0));
     }
 
+    /** What starts a child beside the worker that has this uplink. */
+    static ProcessBuilder command(List<String> command, Uplink uplink) {
+        ProcessBuilder builder = new ProcessBuilder(command);
+        uplink.lastHub().ifPresent(hub -> builder.environment().put(HUB, hub.toString()));
+        return builder;
+    }
+
     /** Returns null unless this process is such a child. */
-    static @Nullable Dock ofThisProcess(Runnable onArrival) {
+    static @Nullable Dock ofThisProcess(Uplink uplink, Runnable onArrival) {
+        Optional.ofNullable(System.getenv(HUB)).map(Address::parse).ifPresent(uplink::startAt);
         String folder = System.getenv(FOLDER);
         try {
             return folder == null ? null : new Dock(Path.of(folder), onArrival);

@@ -50,7 +50,7 @@ final class SlotEngine implements Engine {
         name = config.name();
         chunks = new Chunks(loop, uplink);
         programs = new Programs(new CachedChunks(chunks));
-        dock = Dock.ofThisProcess(this::wakeScheduler);
+        dock = Dock.ofThisProcess(uplink, this::wakeScheduler);
         String lastWords = System.getenv().getOrDefault(Relaunch.LAST_WORDS, "");
         distrust = new Distrust(config.slots() + Slots.RESERVES, lastWords, System.nanoTime());
         if (dock == null) {
@@ -58,7 +58,9 @@ final class SlotEngine implements Engine {
         }
         Restart.standBy();
         inbox = new Inbox(config.slots() + Slots.RESERVES, this::wakeScheduler);
-        quarantine = dock != null ? dock : new Suspects(config.ownCommand(), distrust, this::finish);
+        quarantine = dock != null
+                ? dock
+                : new Suspects(() -> Dock.command(config.ownCommand(), uplink), distrust, this::finish);
         boolean alone = dock != null && dock.oneAtATime;
         slots = alone
                 ? new Slots(1, 0, this::wakeScheduler)

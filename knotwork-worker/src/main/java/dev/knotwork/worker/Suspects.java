@@ -3,11 +3,11 @@ package dev.knotwork.worker;
 import dev.knotwork.worker.core.Callee;
 import dev.knotwork.worker.core.Frame;
 import dev.knotwork.worker.core.Quarantine;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
 /**
  * Sends a worker's suspects to their {@link Trials}. A run with a guilty call may have hundreds, each of which ends a
@@ -24,7 +24,7 @@ final class Suspects implements Quarantine {
     private final Set<Frame> diverted = ConcurrentHashMap.newKeySet();
 
     /** @param finish takes a frame and its outcome to the scheduler, from any thread */
-    Suspects(List<String> command, Distrust distrust, BiConsumer<Frame, byte[]> finish) {
+    Suspects(Supplier<ProcessBuilder> command, Distrust distrust, BiConsumer<Frame, byte[]> finish) {
         this.distrust = distrust;
         this.finish = finish;
         offenders = new Trials(command, this::ended, this::convicted);

@@ -21,6 +21,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,7 +50,7 @@ final class Trials {
     @SuppressWarnings("ArrayRecordComponent")
     private record Verdict(long mark, byte[] failure) {}
 
-    private final List<String> command;
+    private final Supplier<ProcessBuilder> command;
     private final BiConsumer<Frame, byte[]> finish;
     private final BiConsumer<Trials, Notebook.Note> convicted;
 
@@ -64,7 +65,10 @@ final class Trials {
     private volatile @Nullable Child child;
 
     /** The actions are called from other threads. */
-    Trials(List<String> command, BiConsumer<Frame, byte[]> finish, BiConsumer<Trials, Notebook.Note> convicted) {
+    Trials(
+            Supplier<ProcessBuilder> command,
+            BiConsumer<Frame, byte[]> finish,
+            BiConsumer<Trials, Notebook.Note> convicted) {
         this.convicted = convicted;
         this.command = command;
         this.finish = finish;
@@ -119,7 +123,10 @@ final class Trials {
                     .distinct()
                     .collect(joining(" "));
             Child current = new Child(
-                    command, oneAtATime, guilty, answer -> end(answer.ticket().job(), answer.outcome()));
+                    command.get(),
+                    oneAtATime,
+                    guilty,
+                    answer -> end(answer.ticket().job(), answer.outcome()));
             child = current;
             if (feed(current, oneAtATime)) {
                 current.retire();
