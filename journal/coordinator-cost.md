@@ -47,7 +47,24 @@ Then, with less inlining and spaced entries:
 - **A worker for every 7 cores.** At COST 0 four schedulers were each 87% busy, and ten cores idled.
 - **A shard for every 12 cores.** On 10 busy cores, one shard took 15 us a call less in Raft than five at COST 100, and reached 340,000 calls a
   second against 281,000 at COST 0. Large values were not timed with fewer shards.
-- **16 KB of zeros ahead of the Raft log**, not 256. The disk took 857 bytes a call against 986-1,013, at COST 10 and 100.
+- **16 KB of zeros ahead of the Raft log**, not 256. The disk took 857 bytes a call against 986-1,013, at COST 10 and 100, in runs that a fault in the JVM's flags slowed. The runs below agree.
+
+## Together
+
+All the settings, old and new by turns, in one build on 32 quiet cores. Runs took 10 to 14 s.
+
+| | Old | New |
+| --- | --- | --- |
+| COST 100 | 81.5%, 83.8% | 83.0%, 84.5%, 85.0% |
+| Coordinators' CPU for a call there | 19.9, 17.1 us | 13.7, 12.9, 12.1 us |
+| COST 10, thousands of calls a second | 751, 781 | 792, 844, 827 |
+| COST 0 | 1,094, 1,269 | 1,108, 1,208, 1,132, and 1,010 and 1,070 on memory not yet touched |
+| A saved hop | 1.7 ms | 1.8 ms |
+| A nightly run's loss beside 60 clients | 8.2%, in an earlier sitting | 2.7%, with a median of 60 ms and p99 of 98 |
+
+The gain at COST 100 is about the size of the spread, and COST 0 did not gain at all. There the one disk was busy 79 to 89% of the time, with
+about 1,100 bytes a call, while nine cores idled. So the limit is probably the ten copies of each result, and the index. The run on tmpfs that
+would have proved it was spoilt by the same fault in the flags. At COST 100 the workers' own 12 us or so now weigh as much as the coordinators.
 
 ## Dropped
 
