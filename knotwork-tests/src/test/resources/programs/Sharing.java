@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 public class Sharing {
     static final List<String> KINDS = List.of(
             "sum", "add", "slot", "draw", "reference", "buffer", "iterator", "passed", "field", "stop", "nested",
-            "overtaken", "forks", "alias", "scratch", "format", "memo");
+            "overtaken", "forks", "alias", "scratch", "kept", "format", "memo");
 
     private static final double[] SCRATCH = new double[50_000];
     private static final DecimalFormat FORMAT = new DecimalFormat("0.000", DecimalFormatSymbols.getInstance(Locale.ROOT));
@@ -95,6 +95,7 @@ public class Sharing {
                 Knotwork.map(List.of(1, 2), i -> same(cells, i)).forEach(row -> row[3]++);
             }
             case "scratch" -> list.addAll(Knotwork.map(items, i -> scratch(i)));
+            case "kept" -> list.addAll(Knotwork.map(items, i -> kept(i)));
             case "format" -> {
                 return Knotwork.map(items, i -> format(i));
             }
@@ -137,6 +138,13 @@ public class Sharing {
             sum += (long) Arrays.stream(SCRATCH).sum();
         }
         return sum;
+    }
+
+    @Knot
+    static long kept(int n) {
+        SCRATCH[0] = slow(1000 + n);
+        SCRATCH[1] = slow(2000 + n);
+        return (long) (SCRATCH[0] * 7 + SCRATCH[1]);
     }
 
     @Knot

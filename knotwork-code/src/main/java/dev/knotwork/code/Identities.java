@@ -4,6 +4,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.flow.Origin;
+import dev.knotwork.code.hooks.Scratch;
 import dev.knotwork.code.library.Library;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.Doubt;
@@ -43,7 +44,7 @@ final class Identities {
     private final SharedState state;
     private final Races races;
     private final Set<Symbol> guarded = ConcurrentHashMap.newKeySet();
-    private final Set<Symbol> racy = ConcurrentHashMap.newKeySet();
+    private final Map<Symbol, Scratch> scratch = new ConcurrentHashMap<>();
     private final Map<Doubt, Key> beyond = new EnumMap<>(Doubt.class);
     private final Map<Symbol, String> refusals = new HashMap<>();
 
@@ -65,9 +66,7 @@ final class Identities {
         try {
             state.check(method, reach);
             Set<Origin.Root> reads = state.readByAuthors(reach);
-            if (races.involve(method, reach)) {
-                racy.add(function);
-            }
+            scratch.put(function, races.scratchOf(method, reach));
             Set<String> seenByLibraries = guard.seenByLibraries(reach);
             if (!seenByLibraries.isEmpty()) {
                 guarded.add(function);
@@ -88,8 +87,8 @@ final class Identities {
     }
 
     /** What {@link Races} says of a function whose identity is known. */
-    boolean isRacy(Symbol function) {
-        return racy.contains(function);
+    Scratch scratchOf(Symbol function) {
+        return scratch.getOrDefault(function, Scratch.NONE);
     }
 
     /** Whether the libraries of a function whose identity is known may ask the {@link #guard}. */

@@ -9,6 +9,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.hooks.Scratch;
 import dev.knotwork.code.weave.Emit;
 import dev.knotwork.code.weave.Weaver;
 import dev.knotwork.values.Key;
@@ -33,7 +34,7 @@ final class LoadedRoutine implements Routine {
 
     // Made on first use. Threads that race make equal values, except for the attachment, which is made under a lock.
     private volatile @Nullable Key identity;
-    private volatile @Nullable Boolean racy;
+    private volatile @Nullable Scratch scratch;
     private volatile @Nullable Signature signature;
     private volatile Hooks.@Nullable Body body;
     private volatile @Nullable Object attachment;
@@ -76,11 +77,11 @@ final class LoadedRoutine implements Routine {
     }
 
     @Override
-    public boolean isRacy() {
-        Boolean known = racy;
+    public Scratch scratch() {
+        Scratch known = scratch;
         if (known == null) {
             identity();
-            racy = known = program.identities().isRacy(method);
+            scratch = known = program.identities().scratchOf(method);
         }
         return known;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.Fork;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.hooks.Scratch;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
@@ -49,6 +50,8 @@ class OrderTest {
             map call      | Knotwork.map(ONE, i -> { int sum = 0; for (int n : list) sum += n; return f(sum) + 1; });
             map call      | Knotwork.map(ONE, i -> { count.incrementAndGet(); return f(i) + 1; });
             map call      | Knotwork.map(ONE, i -> new Random(i).nextInt() + f(i));
+            map call      | Knotwork.map(ONE, i -> f(MEMO.computeIfAbsent(i, key -> key)) + 1);
+            map call turn | Knotwork.map(ONE, i -> MEMO.merge(0, f(i), Integer::sum));
             map call turn | Knotwork.map(ONE, i -> f(i) + count.incrementAndGet());
             map call turn | Knotwork.map(ONE, i -> cells[i] = f(i));
             map call turn | Knotwork.map(ONE, i -> list.add(f(i)));
@@ -72,6 +75,8 @@ class OrderTest {
             fork call     | Knotwork.fork(() -> f(cells[0]) + 1).join();
             fork call     | for (int i : ONE) { int[] mine = {0}; mine[0] = i; Knotwork.fork(() -> f(mine[0]) + 1); }
             call fork     | var fork = Knotwork.fork(() -> f(cells[0]) + 1); cells[0] = 1; fork.join();
+            fork call     | ONE.stream().map(i -> Knotwork.fork(() -> f(cells[i]) + 1)).toList().forEach(Fork::join);
+            call fork     | var all = ONE.stream().map(i -> Knotwork.fork(() -> f(cells[i]) + 1)).toList(); cells[0] = 1; all.forEach(Fork::join);
             call fork     | Knotwork.fork(() -> list.add(f(1))).join();
             fork tail     | Knotwork.fork(() -> f(cells[0]++)).join();
             """)
@@ -80,6 +85,7 @@ class OrderTest {
         Sample.test(Sample.of("""
                         static final List<Integer> ONE = List.of(0);
                         static final ThreadLocal<int[]> LOCAL = ThreadLocal.withInitial(() -> new int[1]);
+                        static final Map<Integer, Integer> MEMO = new ConcurrentHashMap<>();
                         static int last;
                         static void say(int times) { System.out.print("".repeat(times)); }
                         @Knot static int f(int n) { return n; }
@@ -91,25 +97,31 @@ class OrderTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            true  | static final double[] X = new double[2]; | X[0] = 1; return X[0];
-            true  | static double x; static void keep(double v) { x = 2 * v; } | keep(1); return x;
-            true  | static final java.text.Format X = new java.text.DecimalFormat(); | return X.format(1);
-            true  | static final Map<Integer, Integer> X = new HashMap<>(); | return X.computeIfAbsent(1, k -> k);
-            false | static final Map<Integer, Integer> X = new ConcurrentHashMap<>(); | return X.computeIfAbsent(1, k -> k);
-            false | static final double[] X = {1}; | return X[0];
-            false | static double[] x; | if (x == null) x = new double[2]; return x[0];
-            false | static long sink; static void burn(long n) { sink ^= n * 3; } | burn(1); return 1;
-            false | static double x; static double x() { if (x == 0) x = 2; return x; } | return x();
-            false | static final Random X = new Random(); | return X.nextInt();
-            true  | static final Random X = new Random(); | X.setSeed(1); return X.nextInt();
-            false | static final java.io.PrintWriter X = new java.io.PrintWriter(System.out); | X.println(); return 1;
-            false | static int calls; | calls++; return 1;
-            false | static final double[] X = new double[2]; | synchronized (X) { X[0] = 1; return X[0]; }
-            false | static final ThreadLocal<int[]> X = ThreadLocal.withInitial(() -> new int[1]); | return ++X.get()[0];
-            false | static final java.util.regex.Pattern X = java.util.regex.Pattern.compile("a"); | return X.matcher("a").find();
+            BRIEF | static final double[] X = new double[2]; | X[0] = 1; return X[0];
+            BRIEF | static double x; static void keep(double v) { x = 2 * v; } | keep(1); return x;
+            BRIEF | static final java.text.Format X = new java.text.DecimalFormat(); | return X.format(1);
+            BRIEF | static final Map<Integer, Integer> X = new HashMap<>(); | return X.computeIfAbsent(1, k -> k);
+            NONE  | static final Map<Integer, Integer> X = new ConcurrentHashMap<>(); | return X.computeIfAbsent(1, k -> k);
+            KEPT  | static final int[] X = new int[2]; | X[0] = g(); X[1] = g(); return X[0] + X[1];
+            KEPT  | static final int[] X = new int[2]; static int h() { return g(); } | X[0] = 1; return h() + X[0];
+            KEPT  | static final StringBuilder X = new StringBuilder(); | X.setLength(0); return X.append(g()).toString();
+            BRIEF | static final int[] X = new int[2]; | if (X[0] == 0) X[0] = g() + g(); return X[0];
+            BRIEF | static final java.text.Format X = new java.text.DecimalFormat(); | return X.format(g()) + X.format(g());
+            NONE  | static final double[] X = {1}; | return X[0];
+            NONE  | static double[] x; | if (x == null) x = new double[2]; return x[0];
+            NONE  | static long sink; static void burn(long n) { sink ^= n * 3; } | burn(1); return 1;
+            NONE  | static double x; static double x() { if (x == 0) x = 2; return x; } | return x();
+            NONE  | static final Random X = new Random(); | return X.nextInt();
+            BRIEF | static final Random X = new Random(); | X.setSeed(1); return X.nextInt();
+            NONE  | static final java.io.PrintWriter X = new java.io.PrintWriter(System.out); | X.println(); return 1;
+            NONE  | static int calls; | calls++; return 1;
+            NONE  | static final double[] X = new double[2]; | synchronized (X) { X[0] = 1; return X[0]; }
+            NONE  | static final ThreadLocal<int[]> X = ThreadLocal.withInitial(() -> new int[1]); | return ++X.get()[0];
+            NONE  | static final java.util.regex.Pattern X = java.util.regex.Pattern.compile("a"); | return X.matcher("a").find();
             """)
-    void bodiesThatShareScratchStateAreKnown(boolean racy, String members, String body) throws Exception {
-        Sample sample = Sample.of(members + " @Knot static Object f() { " + body + " }");
-        assertThat(sample.routine("f").isRacy()).isEqualTo(racy);
+    void bodiesThatShareScratchStateAreKnown(Scratch scratch, String members, String body) throws Exception {
+        Sample sample =
+                Sample.of(members + " @Knot static int g() { return 1; } @Knot static Object f() { " + body + " }");
+        assertThat(sample.routine("f").scratch()).isEqualTo(scratch);
     }
 }

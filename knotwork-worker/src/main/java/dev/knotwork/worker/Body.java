@@ -1,6 +1,7 @@
 package dev.knotwork.worker;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.hooks.Scratch;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Received;
 import dev.knotwork.values.call.Signature;
@@ -60,10 +61,14 @@ final class Body extends Strand {
 
     private static @Nullable Object runAlone(Strand strand, Function function, Received received) throws Throwable {
         function.dispatcher.exclusion.enter(strand);
+        // As a lock holder it does not step aside, and runs its callees itself.
+        int locks = function.routine.scratch() == Scratch.KEPT ? 1 : 0;
+        strand.locks += locks;
         try {
             // Its result may be a scratch buffer, which the next body will fill again.
             return new Encoded(received.encodeResult(function.routine.runBody(received.values())));
         } finally {
+            strand.locks -= locks;
             function.dispatcher.exclusion.leave();
         }
     }
@@ -85,7 +90,7 @@ final class Body extends Strand {
                 Throwable thrown = null;
                 Received received = signature.receive(arguments);
                 try {
-                    result = function.routine.isRacy()
+                    result = function.routine.scratch() != Scratch.NONE
                             ? runAlone(strand, function, received)
                             : function.routine.runBody(received.values());
                 } catch (Throwable own) {

@@ -236,6 +236,16 @@ final class CallEffects {
         return index >= 0 && index < arguments.size() ? arguments.get(index) : Set.of();
     }
 
+    /** A static cache that is made for threads comes to hold the same in any order. */
+    private boolean fillsSharedCache(Symbol method, Set<Origin> receiver) {
+        return thorough
+                && method.name().equals("computeIfAbsent")
+                && receiver.stream()
+                        .allMatch(origin -> origin instanceof Origin.Part(Origin.Field(Symbol field), Symbol via)
+                                && via == null
+                                && ThreadSafety.of(classes, field));
+    }
+
     private Set<Origin> callJdk(Symbol method, boolean isStatic, List<Set<Origin>> arguments, boolean discarded) {
         int changed = JdkCalls.changed(method, isStatic);
         for (int i = 0; i < arguments.size(); i++) {
@@ -243,7 +253,9 @@ final class CallEffects {
                 read(arguments.get(i));
             }
         }
-        change(argument(arguments, changed));
+        if (!fillsSharedCache(method, argument(arguments, changed))) {
+            change(argument(arguments, changed));
+        }
         List<ClassDesc> types = method.type().parameterList();
         for (int i = 0; i < types.size(); i++) {
             Set<Origin> passed = argument(arguments, isStatic ? i : i + 1);

@@ -30,8 +30,7 @@ public interface Routine {
      */
     Key identity();
 
-    /** Whether its code uses static state that is safe only while one such body runs at a time. */
-    boolean isRacy();
+    Scratch scratch();
 
     Signature signature();
 

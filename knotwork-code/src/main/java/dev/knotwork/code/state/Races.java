@@ -5,19 +5,25 @@ import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.flow.Effects;
 import dev.knotwork.code.flow.Generators;
 import dev.knotwork.code.flow.Origin;
+import dev.knotwork.code.flow.ThreadSafety;
+import dev.knotwork.code.hooks.Scratch;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.reach.Facts;
 import dev.knotwork.code.reach.Reach;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.instruction.FieldInstruction;
-import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.OperatorInstruction;
 import java.lang.reflect.AccessFlag;
+import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,11 +31,6 @@ import org.jspecify.annotations.Nullable;
  * on a worker's many.
  */
 public final class Races {
-    /** Also what is only written to, and so is no part of an answer. */
-    private static final Pattern THREAD_SAFE = Pattern.compile("java/(util/concurrent|net|nio/channels)/.*"
-            + "|java/io/(?!String|ByteArray|CharArray)\\w*(Writer|OutputStream|PrintStream)"
-            + "|java/lang/(\\w*ThreadLocal|ScopedValue).*|java/util/Collections\\.synchronized.*");
-
     private final Catalog catalog;
     private final Classes classes;
     private final SideEffects effects;
@@ -41,15 +42,14 @@ public final class Races {
         this.effects = effects;
     }
 
-    /** Whether the bodies of this function must not run beside those of others for which it says so. */
-    public boolean involve(MethodModel function, Reach reach) {
+    public Scratch scratchOf(MethodModel function, Reach reach) {
         List<MethodModel> authored = reach.afterInitialization().stream()
                 .filter(method -> catalog.authored.contains(method.owner()))
                 .map(reach.methods::get)
                 .toList();
         // Authors who take locks have thought of threads, and one more lock could deadlock with theirs.
         if (authored.stream().noneMatch(this::namesState) || authored.stream().anyMatch(Races::locks)) {
-            return false;
+            return Scratch.NONE;
         }
         Effects own = effects.of(function);
         if (unsafe == null) {
@@ -58,7 +58,53 @@ public final class Races {
                 unsafe.addAll(changedUnsafely(effects.of(other)));
             }
         }
-        return !Collections.disjoint(own.reads, unsafe) || !changedUnsafely(own).isEmpty();
+        Set<Origin.Root> changed = changedUnsafely(own);
+        if (changed.isEmpty() && Collections.disjoint(own.reads, unsafe)) {
+            return Scratch.NONE;
+        }
+        changed.removeIf(Races::keepsNothingForLater);
+        boolean kept =
+                ownCode(function).stream().anyMatch(method -> effects.keepsAcross(method, changed, this::mayWait));
+        return kept ? Scratch.KEPT : Scratch.BRIEF;
+    }
+
+    /** A cache holds the same for every body, and a format starts afresh at each use. */
+    private static boolean keepsNothingForLater(Origin.Root root) {
+        return root instanceof Origin.Field(Symbol field) && field.descriptor().matches("L.*(Map|Format);");
+    }
+
+    /** A method, and the authors' helpers and lambdas that it reaches short of another function. */
+    private Set<MethodModel> ownCode(MethodModel start) {
+        Map<Symbol, MethodModel> found = new HashMap<>(Map.of(Symbol.of(start), start));
+        for (Deque<MethodModel> open = new ArrayDeque<>(List.of(start)); !open.isEmpty(); ) {
+            callsOf(open.remove()).map(this::authored).forEach(callee -> {
+                if (callee != null && !Classes.isKnot(callee) && found.putIfAbsent(Symbol.of(callee), callee) == null) {
+                    open.add(callee);
+                }
+            });
+        }
+        return Set.copyOf(found.values());
+    }
+
+    private boolean mayWait(Symbol method) {
+        MethodModel helper = authored(method);
+        return waits(method)
+                || (helper != null
+                        && ownCode(helper).stream().flatMap(this::callsOf).anyMatch(this::waits));
+    }
+
+    private boolean waits(Symbol method) {
+        MethodModel target = authored(method);
+        return target == null ? method.owner().matches("dev/knotwork/(Knotwork|Fork)") : Classes.isKnot(target);
+    }
+
+    private Stream<Symbol> callsOf(MethodModel method) {
+        Facts facts = catalog.facts(method);
+        return Stream.of(facts.direct, facts.virtual, facts.handles).flatMap(Set::stream);
+    }
+
+    private @Nullable MethodModel authored(Symbol method) {
+        return catalog.authored.contains(method.owner()) ? classes.resolve(method) : null;
     }
 
     private Set<Origin.Root> changedUnsafely(Effects function) {
@@ -70,8 +116,8 @@ public final class Races {
                     && function.reads.contains(write.target().root())
                     && !Generators.DRAWN.equals(via)
                     && (!write.replacesRoot() || isScratchVariable(field))
-                    && !isThreadSafe(field)
-                    && (via == null || !catalog.authored.contains(via.owner()) || !isThreadSafe(via))) {
+                    && !ThreadSafety.of(classes, field)
+                    && (via == null || !catalog.authored.contains(via.owner()) || !ThreadSafety.of(classes, via))) {
                 roots.add(write.target().root());
             }
         }
@@ -101,28 +147,6 @@ public final class Races {
                     return true;
                 }
                 read = !writes;
-            }
-        }
-        return false;
-    }
-
-    /** Goes by its declared type, and by the call that gives it its value. */
-    private boolean isThreadSafe(Symbol field) {
-        if (Classes.namedIn(field.descriptor()).stream().anyMatch(THREAD_SAFE.asMatchPredicate())) {
-            return true;
-        }
-        for (MethodModel method : classes.methods(field.owner())) {
-            var code = method.code().map(body -> new Listing(body).instructions).orElse(List.of());
-            for (int at = 1; at < code.size(); at++) {
-                if (code.get(at) instanceof FieldInstruction store
-                        && store.opcode().name().startsWith("PUT")
-                        && Symbol.of(store.field()).equals(field)
-                        && code.get(at - 1) instanceof InvokeInstruction call
-                        && THREAD_SAFE
-                                .matcher(Symbol.of(call.method()).toString())
-                                .matches()) {
-                    return true;
-                }
             }
         }
         return false;

@@ -19,6 +19,7 @@ import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.ThrowInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -144,7 +146,9 @@ public final class SideEffects {
         Trace trace = trace(maker);
         Listing code = new Listing(maker.code().orElseThrow());
         for (Origin.Part used : List.copyOf(trace.step(at).reads())) {
-            if (!joins && used.root() instanceof Origin.Parameter && capturesContainer(lambda)) {
+            if (!joins
+                    && used.root() instanceof Origin.Parameter
+                    && takesContainer(lambda.site().typeSymbol())) {
                 return true; // Its caller gets the fork, and is free to change what it passed.
             }
             for (int later : following(code, at, used.root() instanceof Origin.Local(int made) ? made : -1)) {
@@ -153,6 +157,43 @@ public final class SideEffects {
                                 && (used.root() instanceof Origin.Local || outlivesItem(write.target())))) {
                     return true;
                 }
+            }
+        }
+        return false;
+    }
+
+    /** Whether a method can change one of these, then call something that waits, and then read what it changed. */
+    synchronized boolean keepsAcross(MethodModel method, Set<Origin.Root> roots, Predicate<Symbol> waits) {
+        if (method.code().isEmpty()) {
+            return false;
+        }
+        Trace trace = trace(method);
+        Listing code = new Listing(method.code().orElseThrow());
+        Set<Integer> pauses = new HashSet<>();
+        for (int at = 0; at < code.instructions.size(); at++) {
+            Lambda lambda = Lambda.of(code.instructions.get(at));
+            if (lambda != null
+                    ? waits.test(lambda.target())
+                    : code.instructions.get(at) instanceof InvokeInstruction call
+                            && waits.test(Symbol.of(call.method()))) {
+                pauses.add(at);
+            }
+        }
+        for (Origin.Root root : roots) {
+            Set<Integer> filled = new HashSet<>();
+            trace.steps.forEach((at, step) -> {
+                if (step.writes().stream()
+                        .anyMatch(write -> write.target().root().equals(root))) {
+                    filled.add(at);
+                    filled.addAll(following(code, at, -1));
+                }
+            });
+            if (pauses.stream()
+                    .filter(filled::contains)
+                    .flatMap(pause -> following(code, pause, -1).stream())
+                    .anyMatch(later -> trace.step(later).reads().stream()
+                            .anyMatch(read -> read.root().equals(root)))) {
+                return true;
             }
         }
         return false;
@@ -184,10 +225,10 @@ public final class SideEffects {
         return !method.owner().startsWith("java/") && !prints(method);
     }
 
-    private static boolean capturesContainer(Lambda lambda) {
-        return lambda.site().typeSymbol().parameterList().stream()
+    public static boolean takesContainer(MethodTypeDesc type) {
+        return type.parameterList().stream()
                 .map(ClassDesc::descriptorString)
-                .anyMatch(type -> type.matches("\\[.*|Ljava/util/\\w+;"));
+                .anyMatch(name -> name.matches("\\[.*|Ljava/util/\\w+;"));
     }
 
     /** The instructions that can run after one, short of another. */

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the hook for each {@code map} and {@code fork} of one class, and where its lambdas wait their turn. */
@@ -46,6 +47,11 @@ final class Branching {
     private final SideEffects effects;
     private final Map<Symbol, Set<Integer>> turns = new HashMap<>();
 
+    /** Where each of the class's lambdas is made. */
+    private final Map<Symbol, Site> sites = new HashMap<>();
+
+    private record Site(MethodModel maker, int at, Lambda lambda) {}
+
     Branching(Classes classes, SideEffects effects, ClassModel owner) {
         this.classes = classes;
         this.effects = effects;
@@ -64,6 +70,9 @@ final class Branching {
             for (int at = 0; at < code.instructions.size(); at++) {
                 Lambda lambda = Lambda.of(code.instructions.get(at));
                 MethodModel body = lambda == null ? null : bodyOf(lambda);
+                if (lambda != null) {
+                    sites.put(lambda.target(), new Site(method, at, lambda));
+                }
                 if (lambda != null && body != null && mayBecomeItem(lambda, code, at)) {
                     turns.put(
                             lambda.target(),
@@ -106,8 +115,7 @@ final class Branching {
             return branch.equals("fork") ? Style.IN_ORDER : Style.HERE;
         }
         if (branch.equals("fork")) {
-            boolean joins = calls(maker, Set.of("dev/knotwork/Fork"));
-            if (effects.changes(maker, at) || effects.isOvertaken(maker, at, lambda, joins)) {
+            if (effects.changes(maker, at) || isOvertaken(maker, at, lambda)) {
                 return Style.IN_ORDER;
             }
         } else if (body == null) {
@@ -118,6 +126,22 @@ final class Branching {
             return Style.IN_TURNS;
         }
         return deferring ? Style.DEFERRING : Style.PLAIN;
+    }
+
+    /** A fork that a lambda returns, as in a stream, is judged by what the method around that lambda does next. */
+    private boolean isOvertaken(MethodModel maker, int at, Lambda lambda) {
+        Facts facts = new Facts(classes, maker);
+        if (Stream.concat(facts.virtual.stream(), facts.handles.stream())
+                .anyMatch(call -> call.owner().equals("dev/knotwork/Fork"))) {
+            return effects.isOvertaken(maker, at, lambda, true);
+        }
+        Site site = Facts.isLambda(maker) ? sites.get(Symbol.of(maker)) : null;
+        if (site == null || SideEffects.takesContainer(site.lambda.instantiated())) {
+            return effects.isOvertaken(maker, at, lambda, false);
+        }
+        return effects.isOvertaken(maker, at, lambda, true)
+                || effects.changes(site.maker, site.at)
+                || isOvertaken(site.maker, site.at, site.lambda);
     }
 
     /** Whether a lambda that may reach a branch elsewhere must be marked, as it has no turns that would keep order. */
