@@ -41,3 +41,5 @@ Callers that were on the killed worker ask again afterwards, and do not count as
 P4 broke once in the 15 cuts: with every worker cut from the separate hubs, one call stood still for 12.74 s. The workers had moved after 4 s,
 but their calls were now suspects, and went to a child process. That was up 1.2 s later, and started the call 7.5 s after that. A child
 joins as a new worker, so we think that it was referred to the hubs that its parent had just found dead.
+
+A child now starts at its worker's own hub. At 6ffadd1 the same cut cost 4.2 s, in one run at a machine load near 30.
