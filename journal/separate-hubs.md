@@ -19,8 +19,18 @@ Digests were right, and no call ran twice.
 The host was busier during the last row, so its lower efficiency proves little. What the table does show is that the coordinators
 were hardly relieved: at 13,000 results a second, little of their cost is the hubs'.
 
+A packet on loopback is far cheaper than one between machines, so that cannot test a large cluster. The simulator can, once a frame costs a server's
+thread 26 us. This is `bin/simulate night` with 800 workers at `a77eae3`, one seed, with the number of hubs changed in `Shape`:
+
+| Separate hubs | Capacity used | Busiest hub's thread | Least busy worker, over the mean |
+| --- | --- | --- | --- |
+| 0, so 160 workers on each coordinator | 63.3% | 99% | 58% |
+| 10 (at `ce8de28`) | 90.9% | 79% | 96% |
+| 20 | 91.2% | 50% | 96% |
+
+On 122 real machines, the hub in each coordinator took 15 to 20% of a core for its 24 workers, and the network 40% more.
+
 ## What we chose
 
-No separate hubs by default, since on one machine they only add processes. They remain for large clusters, on the
-[arithmetic of packets](starting-design.md). A packet on loopback is far cheaper than one between machines, so this experiment cannot
-test that case, and the size at which separate hubs start to pay has not been measured.
+No separate hubs by default, since on one machine they only add processes. A hub is one thread, and by those real figures it is full at about 130 workers.
+So a cluster needs separate ones well before 650 workers. The manual says from 250, with one for every 50 to 80.
