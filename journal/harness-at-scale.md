@@ -43,3 +43,12 @@ but their calls were now suspects, and went to a child process. That was up 1.2 
 joins as a new worker, so we think that it was referred to the hubs that its parent had just found dead.
 
 A child now starts at its worker's own hub. At 6ffadd1 the same cut cost 4.2 s, in one run at a machine load near 30.
+
+## On 132 machines
+
+[Guarantees](../docs/guarantees.md#on-separate-machines) has the figures. The delay that we had suspected beside the crowd did not come: while 70,000 callers
+waited and no other fault was on, acceptance took 0.2 s at most.
+
+P4 broke in a way that `--drives` had not shown. A shard leader's disk was held to 20 operations a second. Over 9 s the slowest answers went from 1 s to 7 s, and then
+27 calls stood still for over 10 s and were answered together. The leader never gave up, since its test for a hung disk starts over at each sync of the Raft log. We did not
+find out whether those calls waited behind a queue of syncs or behind a write to the store. Timing a commit from its append to its application would catch both.
