@@ -50,5 +50,5 @@ A child now starts at its worker's own hub. At 6ffadd1 the same cut cost 4.2 s, 
 waited and no other fault was on, acceptance took 0.2 s at most.
 
 P4 broke in a way that `--drives` had not shown. A shard leader's disk was held to 20 operations a second. Over 9 s the slowest answers went from 1 s to 7 s, and then
-27 calls stood still for over 10 s and were answered together. The leader never gave up, since its test for a hung disk starts over at each sync of the Raft log. We did not
-find out whether those calls waited behind a queue of syncs or behind a write to the store. Timing a commit from its append to its application would catch both.
+27 calls stood still for over 10 s and were answered together. The leader never gave up, since its test for a hung disk starts over at each sync of the Raft log. We suspect a
+checkpoint, which syncs several files on the thread that applies entries, but did not prove it. Timing a commit from its append to its application would catch that too.
