@@ -39,3 +39,6 @@ runs dry, and workers start scattering calls, which are urgent. A larger allowan
 
 With 38 and 122 workers, efficiency was 93.4% and 93.2%, where the charged simulator gives 93 to 94% for that many. Slots were busy 99% of the time, which is better
 than simulated, and each worker lost more of its core than simulated. The two errors happen to cancel, so the agreement is partly luck.
+
+With 740 workers, the first attempt gave 91.4% over 132 s, with no change to the product. But a run of 28 s gave only 84.4%, where the simulator says 90.8% for 16 s.
+Most of those workers had been up for about a minute, and the simulator has no compiler. Each hub's thread was a third busy, against 77% simulated.

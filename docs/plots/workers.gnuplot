@@ -4,6 +4,8 @@ $real << END
 38 93.4
 122 91.3
 122 93.2
+740 84.4
+740 91.4
 END
 $simulated << END
 800 90.8
@@ -21,8 +23,8 @@ set key bottom left
 set logscale x
 set xrange [25:1100]
 set yrange [70:100]
-set xtics (38, 122, 800)
+set xtics (38, 122, 740)
 unset mxtics
-plot $real with points title "Separate machines, runs of 24 to 125 s" linecolor "#0072b2" pointtype 7, \
+plot $real with points title "Separate machines, runs of 24 to 132 s" linecolor "#0072b2" pointtype 7, \
      $simulated with points title "Simulated, 16 s" linecolor "#d55e00" pointtype 6, \
      90 title "Goal" linecolor "black" dashtype 2
