@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.knotwork.Ref;
 import dev.knotwork.values.Key;
-import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.content.Content;
 import dev.knotwork.values.content.Manifest;
 import java.io.ByteArrayInputStream;
@@ -106,7 +105,7 @@ class ContentTest {
         IntStream.range(0, 3000).forEach(i -> refs.add(Ref.of(i)));
         refs.add(Ref.of(List.of(Ref.of(random(700_000)))));
         Set<Key> reached = new HashSet<>();
-        Queue<Key> open = new ArrayDeque<>(Outcomes.namedContent(trip.here.encodeResult(refs)));
+        Queue<Key> open = new ArrayDeque<>(Content.namedBy(trip.here.encodeResult(refs)));
         while (!open.isEmpty()) {
             Key key = open.remove();
             Manifest manifest = Content.manifest(store, key);
@@ -115,7 +114,7 @@ class ContentTest {
             open.addAll(manifest.named());
         }
         assertThat(reached).isEqualTo(store.chunks.keySet());
-        assertThat(Outcomes.namedContent(trip.encode("none"))).isEmpty();
+        assertThat(Content.namedBy(trip.encode("none"))).isEmpty();
     }
 
     private static byte[] random(int size) {

@@ -8,6 +8,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.Ref;
 import dev.knotwork.values.call.LostFields;
 import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.values.content.Content;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
@@ -88,7 +89,7 @@ class ExceptionTest {
                 .hasMessage("inner");
         assertThat(copy.getSuppressed()).hasSize(1);
         assertThat(copy.getSuppressed()[0].getCause()).isSameAs(copy);
-        assertThat(Outcomes.namedContent(trip.here.encodeThrown(breach, "f()"))).hasSize(1);
+        assertThat(Content.namedBy(trip.here.encodeThrown(breach, "f()"))).hasSize(1);
     }
 
     @Test

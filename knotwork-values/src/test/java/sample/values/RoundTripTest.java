@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.values.content.Content;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -71,7 +72,7 @@ class RoundTripTest {
     void truncatedBytesGiveAClearError(@ForAll long seed) {
         byte[] bytes = trip.encode(new Samples(seed).any(2));
         byte[] cut = Arrays.copyOf(bytes, new Random(seed).nextInt(bytes.length));
-        if (Outcomes.namedContent(bytes).isEmpty()) {
+        if (Content.namedBy(bytes).isEmpty()) {
             assertThatThrownBy(() -> trip.there.decodeArguments(cut)).isInstanceOf(KnotworkException.class);
         }
         assertThat(trip.there.describeArguments(cut)).isNotEmpty();

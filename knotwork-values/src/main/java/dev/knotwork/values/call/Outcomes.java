@@ -3,7 +3,6 @@ package dev.knotwork.values.call;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.KnotworkException;
-import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ByteSink;
 import dev.knotwork.values.content.ByteSource;
 import dev.knotwork.values.content.ChunkStore;
@@ -137,14 +136,6 @@ public final class Outcomes {
             all.get(at).frames().forEach(frame -> text.add("\tat " + frame));
         }
         return text.toString();
-    }
-
-    /**
-     * The keys of the {@code Manifest}s that an outcome, or a list of arguments, needs. Given a chunk of content
-     * instead, it never throws, but may by chance return keys that name nothing.
-     */
-    public static List<Key> namedContent(byte[] encoded) {
-        return Envelope.names(encoded);
     }
 
     static boolean isCircumstanceItself(Throwable thrown) {
