@@ -99,3 +99,9 @@ method. Starting the whole body over is always safe for a pure function, and cos
 
 It arrived as `null`, and a parent that read it saved a wrong answer. Refusing the exception would break every caller
 that wants only its class and message. So reads of an exception's fields are woven, and the error comes there.
+
+## Where a child connects
+
+A child used to find its hub as any new worker does. When workers were cut from both separate hubs, a suspect's call then stood still for 12.7 s, probably
+because a coordinator referred the child to the hubs that its parent had just given up. Having hubs wait for a worker's first report before referring it would
+have changed every worker's start, so the child now begins at its parent's hub, and follows referrals only to coordinators. The same cut then cost 4.2 s, though on a less busy machine.

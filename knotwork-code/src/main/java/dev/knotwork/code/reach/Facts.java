@@ -39,6 +39,7 @@ import java.lang.invoke.MethodHandleInfo;
 import java.lang.reflect.AccessFlag;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * One method's digest, and what its code names. The digest leaves out debug information and the layout of the constant
@@ -215,5 +216,10 @@ public final class Facts {
         } else {
             types.add(name);
         }
+    }
+
+    /** Every method that it calls or makes a lambda of. */
+    public Stream<Symbol> calls() {
+        return Stream.of(direct, virtual, handles).flatMap(Set::stream);
     }
 }

@@ -9,7 +9,6 @@ import dev.knotwork.code.flow.ThreadSafety;
 import dev.knotwork.code.hooks.Scratch;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.reach.Catalog;
-import dev.knotwork.code.reach.Facts;
 import dev.knotwork.code.reach.Reach;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.instruction.FieldInstruction;
@@ -99,8 +98,7 @@ public final class Races {
     }
 
     private Stream<Symbol> callsOf(MethodModel method) {
-        Facts facts = catalog.facts(method);
-        return Stream.of(facts.direct, facts.virtual, facts.handles).flatMap(Set::stream);
+        return catalog.facts(method).calls();
     }
 
     private @Nullable MethodModel authored(Symbol method) {

@@ -13,7 +13,6 @@ import dev.knotwork.code.reach.Reach;
 import java.lang.classfile.MethodModel;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -66,8 +65,7 @@ public final class SettingGuard {
 
     private Stream<Origin.Root> readBy(MethodModel method) {
         Facts facts = catalog.facts(method);
-        return Stream.of(facts.direct, facts.virtual, facts.handles)
-                .flatMap(Set::stream)
+        return facts.calls()
                 .flatMap(call -> JdkCalls.namedRead(call, null) instanceof Origin.Property any
                         ? Stream.<Origin.Root>of(any)
                         : Setting.readBy(catalog.classes, call, null).stream());

@@ -30,7 +30,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -215,9 +214,7 @@ public final class SideEffects {
             return method.owner().equals("java/io/PrintStream");
         }
         Facts facts = catalog.facts(helper);
-        return Stream.of(facts.direct, facts.virtual, facts.handles)
-                        .flatMap(Set::stream)
-                        .allMatch(call -> call.owner().startsWith("java/"))
+        return facts.calls().allMatch(call -> call.owner().startsWith("java/"))
                 && facts.virtual.stream().anyMatch(this::prints);
     }
 
