@@ -2,7 +2,7 @@ package dev.knotwork.cli;
 
 import dev.knotwork.cli.local.Ports;
 import dev.knotwork.net.Credentials;
-import dev.knotwork.worker.Restart;
+import dev.knotwork.worker.restart.Restart;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -6,11 +6,21 @@ import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.Uplink;
+import dev.knotwork.worker.call.Heap;
+import dev.knotwork.worker.call.Programs;
 import dev.knotwork.worker.core.Engine;
 import dev.knotwork.worker.core.Frame;
 import dev.knotwork.worker.core.Lane;
 import dev.knotwork.worker.core.Quarantine;
 import dev.knotwork.worker.core.Scheduler;
+import dev.knotwork.worker.restart.Restart;
+import dev.knotwork.worker.slot.Inbox;
+import dev.knotwork.worker.slot.RunLane;
+import dev.knotwork.worker.slot.Slots;
+import dev.knotwork.worker.slot.Strand;
+import dev.knotwork.worker.trial.Distrust;
+import dev.knotwork.worker.trial.Dock;
+import dev.knotwork.worker.trial.Suspects;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,13 +31,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs frames as user code on slots, and carries their news back to the scheduler's thread. */
-final class SlotEngine implements Engine {
+final class SlotEngine implements Engine, RunLane.Owner, Slots.Witness {
     private static final long CHORES_NANOS = 100_000_000;
 
-    final Programs programs;
-    final Inbox inbox;
-    final @Nullable Dock dock;
-    final Distrust distrust;
+    private final Programs programs;
+    private final Inbox inbox;
+    private final @Nullable Dock dock;
+    private final Distrust distrust;
 
     private final Loop loop;
     private final Scheduler scheduler;
@@ -40,8 +50,6 @@ final class SlotEngine implements Engine {
     private final AtomicBoolean woken = new AtomicBoolean();
     private final long incarnation = ThreadLocalRandom.current().nextLong();
     private long executionsOfClosedRuns;
-    private @Nullable Thread schedulerThread;
-    private boolean queuedInTurn;
     private long choresAt;
 
     SlotEngine(Loop loop, Uplink uplink, Scheduler scheduler, WorkerConfig config) {
@@ -49,10 +57,9 @@ final class SlotEngine implements Engine {
         this.scheduler = scheduler;
         name = config.name();
         chunks = new Chunks(loop, uplink);
-        programs = new Programs(new CachedChunks(chunks));
+        programs = new Programs(chunks);
         dock = Dock.ofThisProcess(uplink, this::wakeScheduler);
-        String lastWords = System.getenv().getOrDefault(Relaunch.LAST_WORDS, "");
-        distrust = new Distrust(config.slots() + Slots.RESERVES, lastWords, System.nanoTime());
+        distrust = new Distrust(config.slots() + Slots.RESERVES, Restart.lastWords(), System.nanoTime());
         if (dock == null) {
             Restart.whenTheJvmEnds(distrust.lastWords);
         }
@@ -60,15 +67,19 @@ final class SlotEngine implements Engine {
         inbox = new Inbox(config.slots() + Slots.RESERVES, this::wakeScheduler);
         quarantine = dock != null
                 ? dock
-                : new Suspects(() -> Dock.command(config.ownCommand(), uplink), distrust, this::finish);
+                : new Suspects(
+                        () -> Dock.command(config.ownCommand(), uplink),
+                        distrust,
+                        this::finish,
+                        (frame, change) -> ((RunLane) frame.lane()).countBlocked(change));
         boolean alone = dock != null && dock.oneAtATime;
         slots = alone
-                ? new Slots(1, 0, this::wakeScheduler)
-                : new Slots(config.slots(), Slots.RESERVES, this::wakeScheduler);
+                ? new Slots(1, 0, this, this::wakeScheduler)
+                : new Slots(config.slots(), Slots.RESERVES, this, this::wakeScheduler);
     }
 
     /** Ends a frame from a thread that is no strand. */
-    void finish(Frame frame, byte[] outcome) {
+    private void finish(Frame frame, byte[] outcome) {
         inbox.post(Inbox.NO_SLOT, new Inbox.Finished(frame, outcome), true);
     }
 
@@ -80,7 +91,7 @@ final class SlotEngine implements Engine {
 
     @Override
     public void catchUp(long now) {
-        schedulerThread = Thread.currentThread();
+        slots.beginTurn();
         woken.set(false);
         inbox.tellAll(scheduler);
         if (dock != null) {
@@ -100,19 +111,9 @@ final class SlotEngine implements Engine {
         }
     }
 
-    /** A strand was queued. A slot woken at once would drain the queue and sleep again for each strand of a turn. */
-    void queued() {
-        if (Thread.currentThread() == schedulerThread) {
-            queuedInTurn = true;
-        } else {
-            slots.wakeOne();
-        }
-    }
-
     @Override
     public void dispatch() {
-        slots.wakeEnough(queuedInTurn);
-        queuedInTurn = false;
+        slots.wakeEnough();
     }
 
     @Override
@@ -127,12 +128,31 @@ final class SlotEngine implements Engine {
 
     @Override
     public Lane lane(long run) {
-        RunLane lane = new RunLane(this, slots, new RunRecord(run, slots.countWithReserves()));
+        RunLane lane = new RunLane(run, this, slots, inbox, quarantine);
         lanes.add(lane);
         return lane;
     }
 
-    void closed(RunLane lane) {
+    @Override
+    public Strand strandFor(RunLane lane, Frame frame) {
+        return programs.strandFor(lane, frame);
+    }
+
+    @Override
+    public void enter(int slot, Frame frame) {
+        if (dock != null) {
+            dock.note(frame);
+        }
+        distrust.enter(slot, frame);
+    }
+
+    @Override
+    public void leave(int slot) {
+        distrust.leave(slot);
+    }
+
+    @Override
+    public void closed(RunLane lane) {
         lanes.remove(lane);
         executionsOfClosedRuns += lane.record.executions();
     }

@@ -26,4 +26,9 @@ public interface Quarantine {
     default byte @Nullable [] verdict(Key key) {
         return null;
     }
+
+    /** Whether it has taken a granted call's frame, to start it in its lane later. */
+    default boolean holdsBack(Frame body) {
+        return false;
+    }
 }

@@ -1,0 +1,69 @@
+package dev.knotwork.worker.call;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.content.Seal;
+import java.util.concurrent.CompletableFuture;
+
+/** The cluster's content, with the chunks that this worker has read or written of late kept in memory. */
+final class CachedChunks implements ChunkStore {
+    private final ChunkStore cluster;
+    private final Cache<Key, byte[]> durable = Caffeine.newBuilder()
+            .maximumWeight(Heap.CHUNK_CACHE_BYTES)
+            .weigher((Key _, byte[] chunk) -> 100 + chunk.length)
+            .executor(Runnable::run)
+            .build();
+
+    CachedChunks(ChunkStore cluster) {
+        this.cluster = cluster;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> read(Key key) {
+        byte[] chunk = durable.getIfPresent(key);
+        if (chunk != null) {
+            return CompletableFuture.completedFuture(chunk);
+        }
+        // Ref.get reads with no call in between, so this is the only place to see a function catch its failure.
+        UserStrand reader = UserStrand.current();
+        return cluster.read(key).whenComplete((read, failure) -> {
+            if (failure == null) {
+                durable.put(key, read);
+            } else if (reader != null) {
+                reader.inherited(failure.getCause() == null ? failure : failure.getCause());
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<Boolean> has(Key key) {
+        return durable.getIfPresent(key) != null ? CompletableFuture.completedFuture(true) : cluster.has(key);
+    }
+
+    @Override
+    public CompletableFuture<?> write(Key key, byte[] chunk) {
+        if (durable.getIfPresent(key) != null) {
+            return CompletableFuture.completedFuture(chunk);
+        }
+        return cluster.write(key, chunk).thenRun(() -> durable.put(key, chunk));
+    }
+
+    @Override
+    public boolean watch(Seal seal) {
+        UserStrand strand = UserStrand.current();
+        if (strand != null) {
+            strand.frame.watch(seal);
+        }
+        return strand != null;
+    }
+
+    @Override
+    public void fetchFailed(Throwable failure) {
+        UserStrand strand = UserStrand.current();
+        if (strand != null) {
+            strand.tainted(failure);
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package dev.knotwork.worker.call;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.OutputStream;
+import java.io.PrintStream;
+
+/** Sends what a function prints to its run. What any other thread prints goes where it did. */
+public final class Printing extends OutputStream {
+    private final PrintStream original;
+
+    private Printing(PrintStream original) {
+        this.original = original;
+    }
+
+    public static void capture() {
+        System.setOut(new PrintStream(new Printing(System.out), true, UTF_8));
+        System.setErr(new PrintStream(new Printing(System.err), true, UTF_8));
+    }
+
+    @Override
+    public void write(int oneByte) {
+        write(new byte[] {(byte) oneByte}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) {
+        UserStrand strand = UserStrand.current();
+        if (strand == null) {
+            original.write(bytes, offset, length);
+            original.flush();
+        } else {
+            strand.lane.record.print(bytes, offset, length);
+        }
+    }
+}

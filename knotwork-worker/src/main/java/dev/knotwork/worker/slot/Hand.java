@@ -1,0 +1,51 @@
+package dev.knotwork.worker.slot;
+
+import java.util.Queue;
+import org.jctools.queues.SpmcArrayQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A few short steps of one lane, which a slot has taken together. It then meets the other slots at the lane's queues
+ * once for all of them, and its trips to memory for them overlap.
+ */
+final class Hand {
+    static final int MOST_STEPS = 16;
+
+    private final Queue<Strand> strands = new SpmcArrayQueue<>(2 * MOST_STEPS);
+    private final @Nullable Strand[] taken = new Strand[MOST_STEPS];
+
+    /** Keeps the compiler from dropping the reads of {@link Strand#touch}. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
+
+    /** Takes as many steps as suit the lane, and returns the first. Only its slot may call this, when it is empty. */
+    @Nullable
+    Strand fillFrom(RunLane lane) {
+        int count = lane.take(taken);
+        long sum = 0;
+        for (int i = 1; i < count; i++) {
+            Strand strand = taken[i];
+            sum += strand == null ? 0 : strand.touch();
+        }
+        touched = sum;
+        for (int i = 1; i < count; i++) {
+            strands.add(taken[i]);
+            taken[i] = null;
+        }
+        Strand first = taken[0];
+        taken[0] = null;
+        return first;
+    }
+
+    @Nullable
+    Strand next() {
+        return strands.poll();
+    }
+
+    /** Lets other slots have the rest, because its own has met a long step. */
+    void putBack() {
+        for (Strand strand; (strand = strands.poll()) != null; ) {
+            strand.lane.putBack(strand);
+        }
+    }
+}

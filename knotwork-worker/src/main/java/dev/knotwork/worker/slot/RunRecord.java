@@ -1,0 +1,68 @@
+package dev.knotwork.worker.slot;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.Usage;
+import dev.knotwork.protocol.RunMessage;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/** What a worker has to tell about one run: each function's figures, and what the functions printed. */
+public final class RunRecord {
+    /** What is printed beyond this between two reports is dropped. */
+    private static final int MOST_PRINTED_BYTES = 32 * 1024;
+
+    private final long run;
+    private final int slots;
+    private final Map<String, Tally> tallies = new ConcurrentHashMap<>();
+    private final ByteArrayOutputStream printed = new ByteArrayOutputStream();
+    private long droppedBytes;
+    private List<Usage> reported = List.of();
+
+    RunRecord(long run, int slots) {
+        this.run = run;
+        this.slots = slots;
+    }
+
+    public Tally tally(String function) {
+        return tallies.computeIfAbsent(function, _ -> new Tally(this, slots));
+    }
+
+    public synchronized void print(byte[] bytes, int offset, int length) {
+        int kept = Math.min(length, MOST_PRINTED_BYTES - printed.size());
+        printed.write(bytes, offset, kept);
+        droppedBytes += length - kept;
+    }
+
+    /** Adds its figures to a report if they have changed or all are wanted, and sends what was printed. */
+    public void report(boolean evenIfUnchanged, List<Usage> report, Consumer<Message> hub) {
+        List<Usage> usage = tallies.entrySet().stream()
+                .map(entry -> entry.getValue().usage(run, entry.getKey()))
+                .toList();
+        if (evenIfUnchanged || !usage.equals(reported)) {
+            report.addAll(usage);
+        }
+        reported = usage;
+        String text = takePrinted();
+        if (!text.isEmpty()) {
+            hub.accept(new RunMessage.Printed(run, text));
+        }
+    }
+
+    public long executions() {
+        return tallies.values().stream()
+                .mapToLong(tally -> tally.total(Tally.Figure.EXECUTIONS))
+                .sum();
+    }
+
+    private synchronized String takePrinted() {
+        String text = printed.toString(UTF_8) + (droppedBytes == 0 ? "" : "\n[" + droppedBytes + " more bytes]\n");
+        printed.reset();
+        droppedBytes = 0;
+        return text;
+    }
+}

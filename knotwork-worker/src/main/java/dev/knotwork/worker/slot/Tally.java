@@ -1,0 +1,61 @@
+package dev.knotwork.worker.slot;
+
+import dev.knotwork.protocol.NodeMessage.Usage;
+
+/** A worker's totals for one function in one run. */
+public final class Tally {
+    public enum Figure {
+        REQUESTS,
+        EXECUTIONS,
+        NANOS,
+        RESULT_BYTES
+    }
+
+    /** The guess at a call's time until one has ended. */
+    public static final long UNKNOWN_NANOS = 100_000_000;
+
+    private static final long ESTIMATE_NANOS = 1_000_000;
+
+    public final RunRecord run;
+    private final SlotCounters counters;
+
+    /** Requests that brought no work. This and what follows belong to the scheduler's thread. */
+    public long duplicates;
+
+    private long claimNanos = UNKNOWN_NANOS;
+    private long estimateUntil;
+
+    Tally(RunRecord run, int slots) {
+        this.run = run;
+        counters = new SlotCounters(slots);
+    }
+
+    public void add(int slot, Figure figure, long amount) {
+        counters.add(slot, figure.ordinal(), amount);
+    }
+
+    /** The slots' counters are dear to read, so the figure is kept for a moment. */
+    public long claimNanos(long now) {
+        if (now >= estimateUntil) {
+            estimateUntil = now + ESTIMATE_NANOS;
+            long begun = Math.max(1, total(Figure.EXECUTIONS));
+            long nanos = total(Figure.RESULT_BYTES) > 0 ? total(Figure.NANOS) : begun * UNKNOWN_NANOS;
+            claimNanos = nanos / (begun + duplicates);
+        }
+        return claimNanos;
+    }
+
+    Usage usage(long runId, String function) {
+        return new Usage(
+                runId,
+                function,
+                total(Figure.REQUESTS),
+                total(Figure.EXECUTIONS),
+                total(Figure.NANOS),
+                total(Figure.RESULT_BYTES));
+    }
+
+    long total(Figure figure) {
+        return counters.total(figure.ordinal());
+    }
+}
