@@ -51,6 +51,11 @@ final class Appender extends LogAppenderBase {
     /** Whether the thread is parked for want of entries. */
     private volatile boolean hungry;
 
+    /** What the follower last said of itself. */
+    private volatile long applied;
+
+    private volatile boolean resting;
+
     Appender(
             RaftServer.Division division,
             LeaderState leader,
@@ -65,6 +70,14 @@ final class Appender extends LogAppenderBase {
 
     boolean heardWithin(long millis) {
         return getFollower().getLastRpcResponseTime().elapsedTimeMs() < millis;
+    }
+
+    Progress progress() {
+        return new Progress(getFollower().getMatchIndex(), applied);
+    }
+
+    boolean isResting() {
+        return resting;
     }
 
     @Override
@@ -107,6 +120,7 @@ final class Appender extends LogAppenderBase {
     /** The follower may come back with less than it had, so what it acknowledged no longer counts. */
     private void forgetProgress() {
         inStep = false;
+        applied = 0;
         long next = getRaftLog().getNextIndex();
         getFollower().setSnapshotIndex(0); // The only call that lowers the match index.
         getFollower().setNextIndex(next);
@@ -129,6 +143,8 @@ final class Appender extends LogAppenderBase {
         to.write(getLeaderState().newAppendEntriesRequestProto(follower, entries, previous, 0));
         to.awaitReply(follower::updateLastRpcResponseTime);
         AppendEntriesReplyProto reply = to.read(AppendEntriesReplyProto.parser());
+        applied = to.in.readLong();
+        resting = to.in.readBoolean();
         follower.updateLastRpcResponseTime();
         follower.updateCommitIndex(reply.getFollowerCommit());
         switch (reply.getResult()) {

@@ -23,6 +23,7 @@ final class Connection implements Closeable {
         /** A {@link Report} on every group. */
         REPORT,
         VOTE,
+        /** The reply is Ratis's, then the last index applied, and whether the member is resting from the lead. */
         APPEND,
         /** Stand for election now: the leader is handing over. */
         STAND,

@@ -26,12 +26,17 @@ final class Followers {
         return makeMajority(appender -> appender.getFollower().getMatchIndex() >= index);
     }
 
-    /** Whether this follower is answering, and has the log up to this index. */
-    boolean keepsUp(int seat, long index) {
+    Progress progress(int seat) {
         Appender appender = appenders.get(seat);
-        return appender != null
-                && appender.heardWithin(2L * Settings.HEARTBEAT_MILLIS)
-                && appender.getFollower().getMatchIndex() >= Math.max(1, index);
+        return appender != null && appender.heardWithin(2L * Settings.HEARTBEAT_MILLIS)
+                ? appender.progress()
+                : Progress.NONE;
+    }
+
+    /** Whether this follower would take the lead back. */
+    boolean isWilling(int seat) {
+        Appender appender = appenders.get(seat);
+        return appender != null && !appender.isResting();
     }
 
     private boolean makeMajority(Predicate<Appender> test) {

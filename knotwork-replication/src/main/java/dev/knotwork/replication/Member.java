@@ -141,10 +141,13 @@ final class Member implements Group {
                 AppendEntriesRequestProto request = link.read(AppendEntriesRequestProto.parser());
                 leaderLink.set(link);
                 AppendEntriesReplyProto reply = responderFor(cluster).append(request, link);
+                long applied = running().applied().getIndex();
                 if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
                     fetcher.unwant();
                 }
                 reply(link, reply);
+                link.out.writeLong(applied);
+                link.out.writeBoolean(leadership.isResting());
             }
             case BEHIND -> {
                 responderFor(cluster);

@@ -107,10 +107,8 @@ final class RaftNode {
         return driver.getLastAppliedTermIndex();
     }
 
-    /** The last index that is synced here, or -1 if nothing is waiting to be. */
-    long syncingAfter() throws IOException {
-        long synced = division.getRaftLog().getFlushIndex();
-        return synced < last().getIndex() ? synced : -1;
+    Progress progress() {
+        return new Progress(division.getRaftLog().getFlushIndex(), applied().getIndex());
     }
 
     void checkpointIfStale() {

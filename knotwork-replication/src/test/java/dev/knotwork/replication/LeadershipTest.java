@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -55,6 +56,26 @@ class LeadershipTest {
             second.holdReplies(false);
             cluster.append(5);
             assertThat(cluster.acknowledged).hasSize(5);
+        }
+    }
+
+    @Test
+    void aLeaderThatSyncsItsLogButCannotApplyItHandsOverAndIsNotHandedTheLeadBack() throws IOException {
+        try (Coordinators cluster = Coordinators.running(root, 3)) {
+            Ledger slow = cluster.ledger(0);
+            await().until(() -> slow.leading);
+            slow.disk = new CompletableFuture<>();
+            try {
+                var unused = slow.group.append(Ledger.entry(100));
+                await().until(() -> !slow.leading && cluster.leader().isPresent());
+                assertThat(cluster.leader().orElseThrow().numbers()).endsWith(100L);
+            } finally {
+                slow.disk.complete(null);
+            }
+            cluster.awaitAgreement();
+            await().during(Duration.ofMillis(2L * Settings.ELECTION_MAX_MILLIS))
+                    .failFast(() -> slow.leading)
+                    .until(() -> !slow.leading);
         }
     }
 

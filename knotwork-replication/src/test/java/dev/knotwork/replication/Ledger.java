@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** A replica that lists the numbers that its entries begin with, in a file that grows and one that is replaced. */
@@ -21,6 +22,9 @@ final class Ledger implements Replica {
     final AtomicReference<Exception> failNextApply = new AtomicReference<>();
     volatile boolean crashed;
     volatile boolean leading;
+
+    /** Holds up each apply until it is done, as a slow disk would. */
+    volatile CompletableFuture<?> disk = CompletableFuture.completedFuture(null);
 
     private final Path data;
     private final Path head;
@@ -63,7 +67,12 @@ final class Ledger implements Replica {
     }
 
     @Override
-    public synchronized void apply(long index, ByteBuffer entry) throws IOException {
+    public void apply(long index, ByteBuffer entry) throws IOException {
+        disk.join();
+        add(entry);
+    }
+
+    private synchronized void add(ByteBuffer entry) throws IOException {
         switch (failNextApply.getAndSet(null)) {
             case IOException e -> throw e;
             case RuntimeException e -> throw e;
