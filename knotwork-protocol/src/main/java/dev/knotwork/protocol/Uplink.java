@@ -34,9 +34,8 @@ public final class Uplink {
     /** Where the last link that opened led. Any thread may read it. */
     private volatile @Nullable Address lastHub;
 
-    /** It heeds only a referral to one of these, if it was started beside another node. */
-    private @Nullable List<Address> onlyReferrals;
-
+    private List<Address> coordinators = List.of();
+    private boolean shunsSeparateHubs;
     private boolean open;
     private long nextRound;
     private long epoch;
@@ -56,7 +55,7 @@ public final class Uplink {
      */
     public void startAt(Address hub) {
         untried.add(hub);
-        onlyReferrals = List.of();
+        shunsSeparateHubs = true;
     }
 
     public Optional<Address> lastHub() {
@@ -105,14 +104,14 @@ public final class Uplink {
                 known.addAll(seeds);
                 known.addAll(directory.coordinators());
                 known.addAll(directory.hubs());
-                onlyReferrals = onlyReferrals == null ? null : directory.coordinators();
+                coordinators = directory.coordinators();
             }
             case NodeMessage.Move move -> {
                 // A hub keeps a worker that comes straight back, whereas another would send it on again.
                 if (address != null) {
                     untried.add(address);
                 }
-                if (!isAvoided(move.hub()) && (onlyReferrals == null || onlyReferrals.contains(move.hub()))) {
+                if (!isAvoided(move.hub()) && (!shunsSeparateHubs || coordinators.contains(move.hub()))) {
                     untried.add(move.hub());
                 }
                 address = null;
