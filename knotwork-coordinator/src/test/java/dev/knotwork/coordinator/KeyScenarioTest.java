@@ -33,6 +33,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KeyScenarioTest extends Scenario {
     private static final byte[] ONE = {1};
@@ -67,11 +69,48 @@ class KeyScenarioTest extends Scenario {
 
         elect(1);
         network.run(10);
-        assertThat(commits).hasValue(96);
+        assertThat(commits).as("half of 40 MB, with two hubs").hasValue(80);
         network.run(5_000);
 
         assertThat(commits).hasValue(500);
         assertThat(worker.take(Saved.class)).hasSize(500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3_000, 256 * 1024})
+    void manyHubsWaitForASlowShardAndKeepTheirLinks(int valueBytes) {
+        int first = hubs.size();
+        int count = 17;
+        startHubs(count);
+        byte[] value = new byte[valueBytes];
+        int each = (8 << 20) / valueBytes;
+        shardLog.delay *= 10;
+        AtomicInteger commits = count(Commit.class::isInstance);
+        List<Probe> workers =
+                IntStream.range(first, count).mapToObj(this::worker).toList();
+
+        for (int number = 0; number < each * workers.size(); number++) {
+            workers.get(number / each).send(new Commit(key(100 + number), value));
+        }
+        network.run(5_000);
+
+        workers.forEach(worker -> assertThat(worker.take(Saved.class)).hasSize(each));
+        assertThat(commits).as("each is sent once on each hop").hasValue(2 * each * workers.size());
+    }
+
+    @Test
+    void aSmallValuePassesTheLargeOnesThatWaitAtItsHub() {
+        byte[] value = new byte[256 * 1024];
+        shardLog.delay *= 10;
+        IntStream.range(100, 400).forEach(number -> neighbour.send(new Commit(key(number), value)));
+        network.run(5);
+
+        neighbour.send(new Commit(KEY, ONE));
+        network.run(5_000);
+
+        List<Key> order = neighbour.take(Saved.class).stream().map(Saved::key).toList();
+        assertThat(order).hasSize(301);
+        assertThat(order.indexOf(KEY)).isLessThan(100);
     }
 
     @Test

@@ -273,6 +273,7 @@ public final class Hub implements Endpoint {
             return;
         }
         directory = latest;
+        claims.shareAmong(latest.hubs().size());
         control.dialer.dial(latest.coordinators());
         if (shards.size() != latest.shards()) {
             // Every key may have a new home. With new links, each leader is told all again.

@@ -2,7 +2,6 @@ package dev.knotwork.hub;
 
 import static dev.knotwork.protocol.relay.Patience.sendDown;
 
-import dev.knotwork.protocol.CommitGate;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.KeyMessage.Claim;
 import dev.knotwork.protocol.KeyMessage.Commit;
@@ -23,8 +22,8 @@ import dev.knotwork.protocol.relay.Stance;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
 import dev.knotwork.values.Keyed;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the requests of a hub's workers and clients, so that a key's shard sees the hub as one waiter. */
@@ -32,12 +31,9 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     /** What a cached value costs beside its bytes. */
     private static final int ENTRY_BYTES = 64;
 
-    /** Of large commits under way to one shard. It is enough for a slow one to notice, and stop granting. */
-    private static final long SHARD_BYTES = 24 << 20;
-
     private final List<Upstream> shards;
     private final KeyCache<Cached> cache;
-    private final List<CommitGate> gates = new ArrayList<>();
+    private final ShardGates gates = new ShardGates(merged -> sendUp(Objects.requireNonNull(merged.commit), 0));
     private long forwarded;
     private long unsavedBytes;
 
@@ -61,6 +57,9 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         @Nullable
         Link asker;
 
+        /** The size of the commit's value, which is two cache misses away. */
+        int valueBytes;
+
         Merged(Key key) {
             super(key);
         }
@@ -70,6 +69,11 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     HubClaims(List<Upstream> shards, long cacheBytes) {
         this.shards = shards;
         this.cache = new KeyCache<>(cacheBytes, cached -> ENTRY_BYTES + cached.value.length);
+    }
+
+    /** Learns how many hubs send values to the shards. */
+    void shareAmong(int hubs) {
+        gates.shareAmong(hubs);
     }
 
     /** How many claims and watches have gone up. */
@@ -113,13 +117,13 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     void repeat(int shard) {
         // The coordinators may have started over on empty disks, and a cached value would then pass for a durable one.
         cache.clear();
-        gate(shard).clear();
+        gates.clear(shard);
         for (Merged merged : all()) {
-            if (merged.key().shard(shards.size()) == shard) {
+            if (shardOf(merged.key()) == shard) {
                 merged.told = Stance.NONE;
                 merged.granted = false;
                 if (merged.commit != null) {
-                    sendUp(gate(shard).admit(merged.commit) ? merged.commit : new Hold(merged.key()), 0);
+                    sendUp(gates.admit(shard, merged) ? merged.commit : new Hold(merged.key()), 0);
                 } else {
                     settle(merged, 0);
                 }
@@ -164,8 +168,9 @@ final class HubClaims extends Claims<HubClaims.Merged> {
 
     @Override
     protected void save(Merged merged, Commit commit, Link from) {
-        unsavedBytes += commit.value().length;
-        if (gate(commit.key().shard(shards.size())).admit(commit)) {
+        merged.valueBytes = commit.value().length;
+        unsavedBytes += merged.valueBytes;
+        if (gates.admit(shardOf(commit.key()), merged)) {
             sendUp(commit, Patience.upFrom(from));
         }
     }
@@ -222,8 +227,8 @@ final class HubClaims extends Claims<HubClaims.Merged> {
             return;
         }
         if (merged.commit != null) {
-            unsavedBytes -= merged.commit.value().length;
-            gate(saved.key().shard(shards.size())).end(saved.key());
+            unsavedBytes -= merged.valueBytes;
+            gates.end(shardOf(saved.key()), merged);
         }
         // Most results are wanted by their computer alone. A chunk has no holder, so it is always kept.
         if (merged.holder == null || merged.waiters() > 1) {
@@ -238,17 +243,13 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         merged.asker = null;
     }
 
-    /** Each shard has its own, so that one without a leader holds up no other. */
-    private CommitGate gate(int shard) {
-        while (gates.size() <= shard) {
-            gates.add(new CommitGate(SHARD_BYTES, commit -> sendUp(commit, 0)));
-        }
-        return gates.get(shard);
+    private int shardOf(Key key) {
+        return key.shard(shards.size());
     }
 
     private void sendUp(KeyMessage message, long patience) {
         if (!shards.isEmpty()) {
-            shards.get(message.key().shard(shards.size())).send(message, patience);
+            shards.get(shardOf(message.key())).send(message, patience);
         }
     }
 }

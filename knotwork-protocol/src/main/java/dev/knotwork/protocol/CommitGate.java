@@ -9,18 +9,16 @@ import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /**
- * Limits the bytes of large values that one sender has on their way to disk. Values can be made faster than they are
+ * Limits the bytes of large values that a worker or a client has on their way to disk. Values can be made faster than they are
  * saved, and sending all at once, as on a new link, would keep a loop from its heartbeats and overfill every queue.
  * What waits here is in its sender's memory anyway.
  */
 public final class CommitGate {
     /** The number of calls in flight bounds smaller ones well enough. */
-    private static final int LARGE_BYTES = 4 * 1024;
+    public static final int LARGE_BYTES = 4 * 1024;
 
-    /** The limit of a worker or a client. */
-    private static final long SENDER_BYTES = 8 << 20;
+    private static final long MOST_BYTES = 8 << 20;
 
-    private final long mostBytes;
     private final Consumer<Commit> sendLate;
     private final Map<Key, Integer> sent = new HashMap<>();
     private final SequencedMap<Key, Commit> waiting = new LinkedHashMap<>();
@@ -28,11 +26,6 @@ public final class CommitGate {
 
     /** @param sendLate sends a commit that has waited */
     public CommitGate(Consumer<Commit> sendLate) {
-        this(SENDER_BYTES, sendLate);
-    }
-
-    public CommitGate(long mostBytes, Consumer<Commit> sendLate) {
-        this.mostBytes = mostBytes;
         this.sendLate = sendLate;
     }
 
@@ -41,7 +34,7 @@ public final class CommitGate {
         if (commit.value().length < LARGE_BYTES || sent.containsKey(commit.key())) {
             return true;
         }
-        if (bytes >= mostBytes) {
+        if (bytes >= MOST_BYTES) {
             waiting.put(commit.key(), commit);
             return false;
         }
@@ -58,7 +51,7 @@ public final class CommitGate {
         waiting.remove(key);
         Integer size = sent.remove(key);
         bytes -= size == null ? 0 : size;
-        while (bytes < mostBytes && !waiting.isEmpty()) {
+        while (bytes < MOST_BYTES && !waiting.isEmpty()) {
             Commit next = waiting.pollFirstEntry().getValue();
             admit(next);
             sendLate.accept(next);

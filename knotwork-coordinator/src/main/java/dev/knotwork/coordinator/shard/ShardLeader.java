@@ -34,9 +34,6 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     /** With this much waiting for the disk, no more is granted, which slows the workers to the disk's speed. */
     private static final long SLOW_BYTES = 16 << 20;
 
-    /** With this much, a hub that sends more is cut off. It keeps its values, and repeats them on its next link. */
-    private static final long FULL_BYTES = 96 << 20;
-
     private static final long SUSPECT_NANOS = 300_000_000_000L;
     private static final int MAX_SUSPECTS = 200_000;
 
@@ -85,7 +82,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     @Override
     public void received(Link link, Message message) {
         switch (message) {
-            case Commit unused when committer.bytes() > FULL_BYTES -> link.close();
+            case Commit unused when committer.bytes() > SHARD_FULL_BYTES -> link.close();
             case Release release
             when release.suspicion() != Suspicion.NONE -> {
                 markSuspect(release.key(), release.suspicion());

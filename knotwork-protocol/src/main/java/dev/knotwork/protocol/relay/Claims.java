@@ -31,6 +31,9 @@ public abstract class Claims<P extends Pending> {
     /** How long a holder has to repeat its claims, after it changes hub or its shard changes leader. */
     public static final long HEARING_NANOS = 1_000_000_000;
 
+    /** With this much waiting for its disk, a shard cuts off a hub that sends more, which must then repeat itself. */
+    public static final long SHARD_FULL_BYTES = 96 << 20;
+
     private final KeyTable<P> table = new KeyTable<>();
     private final ArrayDeque<Reservation<P>> reservations = new ArrayDeque<>();
     private final HotKeys hot = new HotKeys();

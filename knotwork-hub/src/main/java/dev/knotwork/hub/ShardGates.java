@@ -1,0 +1,88 @@
+package dev.knotwork.hub;
+
+import dev.knotwork.hub.HubClaims.Merged;
+import dev.knotwork.protocol.CommitGate;
+import dev.knotwork.protocol.relay.Claims;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+
+/**
+ * Keeps the commits that a hub has on their way to each shard within its share of what a shard will take.
+ *
+ * <p>Each shard has its own gates, so that one without a leader holds up no other. Small values count too, since a hub
+ * has very many. They have a gate apart, so that they do not queue behind another run's large ones.
+ */
+final class ShardGates {
+    /** For one gate of every hub together. Both leave room for the values that cross a limit, and for idle hubs. */
+    private static final long SHARED_BYTES = Claims.SHARD_FULL_BYTES * 5 / 12;
+
+    /** For one gate. It is enough for a slow shard to notice, and stop granting. */
+    private static final long MOST_BYTES = 24 << 20;
+
+    /** What a shard counts for a commit beside its value, at most. */
+    private static final int HEAD_BYTES = 25;
+
+    private static final class Gate {
+        final SequencedSet<Merged> waiting = new LinkedHashSet<>();
+        long bytes;
+    }
+
+    private final List<Gate> gates = new ArrayList<>();
+    private final Consumer<Merged> sendLate;
+    private long limit = MOST_BYTES;
+
+    /** @param sendLate sends a commit that has waited */
+    ShardGates(Consumer<Merged> sendLate) {
+        this.sendLate = sendLate;
+    }
+
+    void shareAmong(int hubs) {
+        limit = Math.min(MOST_BYTES, SHARED_BYTES / Math.max(1, hubs));
+    }
+
+    /** Returns whether the caller should send the key's commit now. If not, it is sent later. */
+    boolean admit(int shard, Merged merged) {
+        Gate gate = gate(shard, merged.valueBytes);
+        if (gate.bytes >= limit) {
+            gate.waiting.add(merged);
+            return false;
+        }
+        gate.bytes += HEAD_BYTES + merged.valueBytes;
+        return true;
+    }
+
+    /** A key that was offered to {@link #admit} is saved, perhaps through another hub. */
+    void end(int shard, Merged merged) {
+        Gate gate = gate(shard, merged.valueBytes);
+        if (gate.waiting.isEmpty() || !gate.waiting.remove(merged)) {
+            gate.bytes -= HEAD_BYTES + merged.valueBytes;
+        }
+        while (gate.bytes < limit && !gate.waiting.isEmpty()) {
+            Merged next = gate.waiting.removeFirst();
+            gate.bytes += HEAD_BYTES + next.valueBytes;
+            sendLate.accept(next);
+        }
+    }
+
+    /** Forgets one shard's commits, which are about to be repeated to its new leader. */
+    void clear(int shard) {
+        for (int i = 2 * shard; i < Math.min(2 * shard + 2, gates.size()); i++) {
+            gates.set(i, new Gate());
+        }
+    }
+
+    void clear() {
+        gates.clear();
+    }
+
+    private Gate gate(int shard, int valueBytes) {
+        int index = 2 * shard + (valueBytes < CommitGate.LARGE_BYTES ? 0 : 1);
+        while (gates.size() <= index) {
+            gates.add(new Gate());
+        }
+        return gates.get(index);
+    }
+}
