@@ -12,7 +12,7 @@ import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.replication.Replica;
-import dev.knotwork.replication.Replication;
+import dev.knotwork.replication.member.Replication;
 import dev.knotwork.store.ResultStore;
 import java.io.IOException;
 import java.nio.file.FileStore;

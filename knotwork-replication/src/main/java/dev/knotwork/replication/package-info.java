@@ -1,5 +1,5 @@
 /**
- * Raft groups on the coordinators. Others see only {@code Replication}, {@code Group} and {@code Replica}.
+ * Raft groups on the coordinators. Others see only {@code member.Replication}, {@code Group} and {@code Replica}.
  *
  * <ul>
  *   <li>Life cycle: a {@code Member} runs one {@code RaftNode} after another on its {@code MemberFolder}.
@@ -8,6 +8,8 @@
  *       {@code Responder} answers once it is synced, and {@code ReplicaDriver} applies it.
  *   <li>Falling behind: a {@code Fetcher} brings a peer's state by a {@code CheckpointCopy}.
  * </ul>
+ *
+ * <p>Dependencies run from {@code member} through {@code raft} and {@code admission} to {@code folder} and {@code link}.
  */
 @NullMarked
 package dev.knotwork.replication;

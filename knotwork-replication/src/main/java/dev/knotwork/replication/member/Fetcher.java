@@ -1,0 +1,140 @@
+package dev.knotwork.replication.member;
+
+import dev.knotwork.replication.link.Connection;
+import dev.knotwork.replication.raft.CheckpointCopy;
+import dev.knotwork.replication.raft.MemberContext;
+import java.io.IOException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a {@link CheckpointCopy} in the background, so that the member goes on answering its leader and voting. */
+final class Fetcher {
+    private static final Logger LOG = LoggerFactory.getLogger(Fetcher.class);
+
+    /** A leader repeats its word several times a second, for as long as the member is behind. */
+    private static final long WANTED_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** After so many tries that bring nothing, start again from the present leader. A new leader alone is no reason. */
+    private static final int PATIENCE = 10;
+
+    private static final int RETRY_MILLIS = 500;
+
+    private final MemberContext context;
+    private final Semaphore copying;
+    private final Runnable onDone;
+    private volatile int leader = -1;
+    private volatile long wantedNanos;
+    private volatile boolean cancelled;
+    private volatile @Nullable Thread thread;
+    private volatile @Nullable Connection link;
+    private volatile @Nullable TermIndex fetched;
+
+    /** @param copying lets one group copy at a time, which bounds the extra disk space */
+    Fetcher(MemberContext context, Semaphore copying, Runnable onDone) {
+        this.context = context;
+        this.copying = copying;
+        this.onDone = onDone;
+    }
+
+    /** The leader in this seat can no longer bring the member up to date from its log. */
+    void want(int seat) {
+        wantedNanos = System.nanoTime();
+        leader = seat;
+    }
+
+    /** A leader's log does continue the member's, after all. */
+    void unwant() {
+        if (isBusy()) {
+            leader = -1;
+            interrupt();
+        }
+    }
+
+    boolean isBusy() {
+        return leader >= 0;
+    }
+
+    /** Starts a copy if one is wanted, and returns its place in the log once it is ready to install. */
+    @Nullable
+    TermIndex poll() throws InterruptedException {
+        Thread running = thread;
+        if (running == null && leader >= 0) {
+            cancelled = false;
+            thread = context.spawn("fetch", this::run);
+        } else if (running != null && !running.isAlive() && fetched == null) {
+            cancel();
+        }
+        return fetched;
+    }
+
+    /** Stops the copy, and removes whatever of it was not installed. */
+    void cancel() throws InterruptedException {
+        interrupt();
+        Thread running = thread;
+        if (running != null) {
+            running.join();
+        }
+        thread = null;
+        fetched = null;
+        leader = -1;
+        try {
+            context.folder().discardIncoming();
+        } catch (IOException e) {
+            LOG.warn("Cannot remove an unfinished copy of {}", context.name(), e);
+        }
+    }
+
+    private void interrupt() {
+        cancelled = true;
+        Connection current = link;
+        if (current != null) {
+            current.close();
+        }
+    }
+
+    private void run() {
+        try {
+            for (int seat; (seat = leader) >= 0 && isWanted(); ) {
+                if (copying.tryAcquire(RETRY_MILLIS, TimeUnit.MILLISECONDS)) {
+                    try {
+                        copyFrom(seat);
+                    } finally {
+                        copying.release();
+                    }
+                }
+            }
+        } catch (IOException | InterruptedException e) {
+            LOG.warn("Cannot copy {}", context.name(), e);
+        }
+        onDone.run();
+    }
+
+    private void copyFrom(int seat) throws IOException, InterruptedException {
+        LOG.info(
+                "{} is behind the log. Copying it from {}.",
+                context.name(),
+                context.seats().address(seat));
+        CheckpointCopy copy = new CheckpointCopy(context);
+        for (int failures = 0; failures < PATIENCE && isWanted(); ) {
+            long before = copy.receivedBytes();
+            try (Connection opened = context.transport().connect(seat)) {
+                link = opened;
+                if (!cancelled) {
+                    fetched = copy.fetch(opened, seat);
+                }
+            } catch (IOException e) {
+                failures = copy.receivedBytes() > before ? 0 : failures + 1;
+                LOG.warn("The copy of {} broke off: {}", context.name(), e.toString());
+                Thread.sleep(RETRY_MILLIS);
+            }
+        }
+    }
+
+    private boolean isWanted() {
+        return !cancelled && fetched == null && System.nanoTime() - wantedNanos < WANTED_NANOS;
+    }
+}

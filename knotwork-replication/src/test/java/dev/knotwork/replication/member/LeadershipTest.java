@@ -1,0 +1,105 @@
+package dev.knotwork.replication.member;
+
+import static dev.knotwork.replication.member.Coordinators.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.knotwork.replication.Group;
+import dev.knotwork.replication.link.Timing;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LeadershipTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void leadersSpreadAndSpreadAgainAfterARestart() throws IOException {
+        try (Coordinators cluster = new Coordinators(root, 3, 4)) {
+            cluster.start(0, 1, 2);
+            awaitSpread(cluster);
+            cluster.append(20);
+            cluster.crash(0);
+            cluster.append(20);
+            cluster.start(0);
+            awaitSpread(cluster);
+            cluster.append(20);
+            cluster.awaitAgreement();
+            assertThat(cluster.status(1, 0).members()).isEqualTo(cluster.addresses);
+            assertThat(cluster.status(1, 0).applied()).isGreaterThan(60);
+        }
+    }
+
+    @Test
+    void aLeaderThatHearsNoRepliesStepsDownThoughAppendsKeepComing() throws IOException {
+        try (Coordinators cluster = new Coordinators(root, 3, 1);
+                Relay first = new Relay(cluster, 1);
+                Relay second = new Relay(cluster, 2)) {
+            cluster.start(0, 1, 2);
+            await().until(() -> cluster.ledger(0) != null && cluster.ledger(0).leading);
+            first.holdReplies(true);
+            second.holdReplies(true);
+            Ledger leader = cluster.ledger(0);
+            CompletableFuture<?> unheard = leader.group.append(Ledger.entry(0));
+            await().until(() -> {
+                var unused = leader.group.append(Ledger.entry(0));
+                return !leader.leading;
+            });
+            await().until(unheard::isDone);
+            assertThat(unheard).isCompletedExceptionally();
+
+            first.holdReplies(false);
+            second.holdReplies(false);
+            cluster.append(5);
+            assertThat(cluster.acknowledged).hasSize(5);
+        }
+    }
+
+    @Test
+    void aLeaderThatSyncsItsLogButCannotApplyItHandsOverAndIsNotHandedTheLeadBack() throws IOException {
+        try (Coordinators cluster = Coordinators.running(root, 3)) {
+            Ledger slow = cluster.ledger(0);
+            await().until(() -> slow.leading);
+            slow.disk = new CompletableFuture<>();
+            try {
+                var unused = slow.group.append(Ledger.entry(100));
+                await().until(() -> !slow.leading && cluster.leader().isPresent());
+                assertThat(cluster.leader().orElseThrow().numbers()).endsWith(100L);
+            } finally {
+                slow.disk.complete(null);
+            }
+            cluster.awaitAgreement();
+            await().during(Duration.ofMillis(2L * Timing.ELECTION_MAX_MILLIS))
+                    .failFast(() -> slow.leading)
+                    .until(() -> !slow.leading);
+        }
+    }
+
+    @Test
+    void aFollowerRefusesAppendsAndTheLargestEntryGoesThrough() throws IOException {
+        try (Coordinators cluster = Coordinators.running(root, 3)) {
+            await().until(() -> cluster.ledger(0).leading);
+            assertThat(cluster.ledger(1).group.append(Ledger.entry(0))).isCompletedExceptionally();
+            Group leader = cluster.ledger(0).group;
+            assertThatThrownBy(() -> leader.append(new byte[Group.MAX_ENTRY_BYTES + 1]))
+                    .isInstanceOf(IllegalArgumentException.class);
+            leader.append(Arrays.copyOf(Ledger.entry(1000), Group.MAX_ENTRY_BYTES))
+                    .join();
+            cluster.awaitAgreement();
+            assertThat(cluster.ledger(2).numbers()).endsWith(1000L);
+        }
+    }
+
+    private static void awaitSpread(Coordinators cluster) {
+        await().until(() -> IntStream.range(0, 4)
+                .allMatch(group -> cluster.addresses
+                        .get(group % 3)
+                        .equals(cluster.status(2, group).leader())));
+    }
+}

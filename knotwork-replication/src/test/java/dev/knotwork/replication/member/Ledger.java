@@ -1,0 +1,112 @@
+package dev.knotwork.replication.member;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
+import dev.knotwork.replication.Group;
+import dev.knotwork.replication.Replica;
+import dev.knotwork.replication.folder.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** A replica that lists the numbers that its entries begin with, in a file that grows and one that is replaced. */
+final class Ledger implements Replica {
+    static final int ENTRY_BYTES = 1024;
+
+    final Group group;
+    final AtomicReference<Exception> failNextApply = new AtomicReference<>();
+    volatile boolean crashed;
+    volatile boolean leading;
+
+    /** Holds up each apply until it is done, as a slow disk would. */
+    volatile CompletableFuture<?> disk = CompletableFuture.completedFuture(null);
+
+    private final Path data;
+    private final Path head;
+    private final long openedAt;
+    private final List<Long> numbers = new ArrayList<>();
+    private int saved;
+
+    Ledger(Path dir, Group group) throws IOException {
+        this.group = group;
+        data = Files.createDirectories(dir.resolve("data")).resolve("entries");
+        head = dir.resolve("head");
+        if (!Files.exists(head)) {
+            openedAt = -1;
+            return;
+        }
+        Properties fields = Disk.readFields(head);
+        openedAt = Long.parseLong(fields.getProperty("index"));
+        saved = Integer.parseInt(fields.getProperty("count"));
+        ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(data));
+        for (int i = 0; i < saved; i++) {
+            numbers.add(bytes.getLong(i * ENTRY_BYTES));
+        }
+    }
+
+    static byte[] entry(long number) {
+        ByteBuffer entry = ByteBuffer.allocate(ENTRY_BYTES);
+        while (entry.hasRemaining()) {
+            entry.putLong(number);
+        }
+        return entry.array();
+    }
+
+    synchronized List<Long> numbers() {
+        return List.copyOf(numbers);
+    }
+
+    @Override
+    public long openedAt() {
+        return openedAt;
+    }
+
+    @Override
+    public void apply(long index, ByteBuffer entry) throws IOException {
+        disk.join();
+        add(entry);
+    }
+
+    private synchronized void add(ByteBuffer entry) throws IOException {
+        switch (failNextApply.getAndSet(null)) {
+            case IOException e -> throw e;
+            case RuntimeException e -> throw e;
+            case null, default -> numbers.add(entry.getLong());
+        }
+    }
+
+    @Override
+    public synchronized List<Part> checkpoint(long index) throws IOException {
+        if (crashed) {
+            throw new IOException("The process is gone");
+        }
+        try (var out = Files.newOutputStream(data, CREATE, APPEND)) {
+            for (; saved < numbers.size(); saved++) {
+                out.write(entry(numbers.get(saved)));
+            }
+        }
+        Disk.writeFields(head, Map.of("index", index, "count", saved));
+        return List.of(new Part(data, Files.size(data)), new Part(head.getFileName(), Files.size(head)));
+    }
+
+    @Override
+    public void leading(long term) {
+        leading = true;
+    }
+
+    @Override
+    public void following() {
+        leading = false;
+    }
+
+    @Override
+    public void close() {}
+}
