@@ -64,10 +64,15 @@ final class Liveness {
                         + timeline.when(wait.until())));
         List<Event> told = Stream.concat(history.of(TOLD).stream(), history.of(FAILED).stream())
                 .toList();
-        for (Timeline.Outage outage : timeline.outages()) {
+        for (Timeline.Spell outage : timeline.outages()) {
             if (outage.to() - outage.from() >= TELL_MILLIS
                     && told.stream().noneMatch(event -> event.at() >= outage.from() && event.at() <= outage.to())) {
                 violations.add("no caller was told of the outage " + timeline.when(outage.from()));
+            }
+        }
+        for (Timeline.Spell slow : timeline.slowSpells()) {
+            if (!progressesLateIn(slow)) {
+                violations.add("no new result came in the second half of the slow spell " + timeline.when(slow.from()));
             }
         }
         String longest = waits.stream()
@@ -125,6 +130,18 @@ final class Liveness {
         return new Verdict("P5", delays.length > 0, evidence, violations);
     }
 
+    /** Leaders that keep deposing each other would save nothing. Each probe is a call that has not been made before. */
+    private boolean progressesLateIn(Timeline.Spell slow) {
+        long middle = (slow.from() + slow.to()) / 2;
+        return history.of(RECEIVED).stream()
+                .filter(it -> it.at() >= middle && it.at() < slow.to() && it.since() > slow.from())
+                .anyMatch(it -> isProbe(Call.parse(it.call())));
+    }
+
+    private static boolean isProbe(Call call) {
+        return call.kind() == Kind.HOLD || call.kind() == Kind.RELAY;
+    }
+
     /** A sound call that ends in an error has not finished, and neither has one that is never accepted or turned down. */
     private boolean isUnfinished(List<Event> request) {
         if (has(request, ABANDONED)) {
@@ -154,7 +171,7 @@ final class Liveness {
         Map<Long, List<Event>> probes = new HashMap<>();
         for (List<Event> events : history.calls()) {
             Call call = Call.parse(events.getFirst().call());
-            if (call.kind() == Kind.HOLD || call.kind() == Kind.RELAY) {
+            if (isProbe(call)) {
                 events.stream()
                         .filter(it -> it.type() == ACCEPTED || it.type() == STARTED || it.type() == RECEIVED)
                         .forEach(probes.computeIfAbsent(call.id(), _ -> new ArrayList<>())::add);

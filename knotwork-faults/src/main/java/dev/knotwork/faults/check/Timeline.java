@@ -2,46 +2,65 @@ package dev.knotwork.faults.check;
 
 import static dev.knotwork.faults.record.Event.Type.HEALED;
 import static dev.knotwork.faults.record.Event.Type.OUTAGE;
+import static dev.knotwork.faults.record.Event.Type.SLOWED;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.faults.record.Event;
 import dev.knotwork.faults.record.History;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** When the load began, and when the cluster was declared to lack what progress needs. */
 final class Timeline {
-    record Outage(long from, long to) {}
+    record Spell(long from, long to) {}
 
     private final long began;
-    private final List<Outage> outages = new ArrayList<>();
+    private final List<Spell> outages;
+    private final List<Spell> slowSpells;
+    private final List<Spell> excused;
 
     Timeline(History history) {
         began = history.beginning().at();
-        List<Event> healed = history.of(HEALED);
-        for (Event outage : history.of(OUTAGE)) {
-            Event end = healed.stream()
-                    .filter(event -> event.at() >= outage.at())
-                    .findFirst()
-                    .orElseThrow(() -> new KnotworkException("The outage " + when(outage.at())
-                            + " never ends. Heal the cluster, and note that, before the load ends."));
-            outages.add(new Outage(outage.at(), end.at()));
-        }
+        outages = spells(history, OUTAGE);
+        slowSpells = spells(history, SLOWED);
+        excused = Stream.concat(outages.stream(), slowSpells.stream())
+                .sorted(Comparator.comparingLong(Spell::from))
+                .toList();
     }
 
-    List<Outage> outages() {
+    private List<Spell> spells(History history, Event.Type type) {
+        List<Event> healed = history.of(HEALED);
+        List<Spell> spells = new ArrayList<>();
+        for (Event start : history.of(type)) {
+            Event end = healed.stream()
+                    .filter(event -> event.at() >= start.at())
+                    .findFirst()
+                    .orElseThrow(() -> new KnotworkException("The outage " + when(start.at())
+                            + " never ends. Heal the cluster, and note that, before the load ends."));
+            spells.add(new Spell(start.at(), end.at()));
+        }
+        return spells;
+    }
+
+    List<Spell> outages() {
         return outages;
     }
 
-    /** The longest stretch between two times that no outage interrupts. */
+    List<Spell> slowSpells() {
+        return slowSpells;
+    }
+
+    /** The longest stretch between two times that no outage or slow spell interrupts. */
     long longestUnexcused(long from, long to) {
         long longest = 0;
         long start = from;
-        for (Outage outage : outages) {
-            if (outage.from() < to && outage.to() > start) {
-                longest = Math.max(longest, outage.from() - start);
-                start = outage.to();
+        for (Spell spell : excused) {
+            if (spell.from() < to && spell.to() > start) {
+                longest = Math.max(longest, spell.from() - start);
+                start = spell.to();
             }
         }
         return Math.max(longest, to - start);

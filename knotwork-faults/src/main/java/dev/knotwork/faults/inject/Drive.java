@@ -33,6 +33,11 @@ final class Drive {
         freezer = medium.freeze();
     }
 
+    /** Lets a stalled drive do one write, since its loop device sends the medium one at a time. */
+    void step() throws IOException {
+        medium.admitWaitingWrites();
+    }
+
     void resume() throws IOException, InterruptedException {
         Process process = freezer;
         if (process != null) {

@@ -7,7 +7,9 @@ import static dev.knotwork.faults.record.Event.Type.FAULT;
 import static dev.knotwork.faults.record.Event.Type.HEALED;
 import static dev.knotwork.faults.record.Event.Type.LOW_DISK;
 import static dev.knotwork.faults.record.Event.Type.OUTAGE;
+import static dev.knotwork.faults.record.Event.Type.SLOWED;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Comparator.comparing;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.local.LocalNode;
@@ -37,6 +39,14 @@ final class DriveFaults {
     private static final int BETWEEN_STALLS_MILLIS = 20;
     private static final Duration TO_APPEAR = Duration.ofSeconds(90);
 
+    /** Long enough for two checkpoints of each group. */
+    private static final Duration CRAWL = Duration.ofSeconds(40);
+
+    /** The time for each write to the drive. An append and its sync take three or four. */
+    private static final Duration CRAWL_WRITE = Duration.ofMillis(Long.getLong("crawl", 125));
+
+    private static final Duration CREEP_WRITE = Duration.ofMillis(750);
+
     /** Half the reserve of a drive. */
     private static final long LOW_BYTES = 200 << 20;
 
@@ -55,7 +65,10 @@ final class DriveFaults {
     /** @param all the coordinators, a leader first */
     void inject(Fault fault, List<LocalNode> all, Status status) throws IOException, InterruptedException {
         List<LocalNode> victims = switch (fault) {
-            case POWER_ALL, POWER_AFTER_CHECKPOINT, SLOW_THEN_POWER -> all;
+            case POWER_ALL, POWER_AFTER_CHECKPOINT, SLOW_THEN_POWER, CRAWL_ALL -> all;
+            case CRAWL_SHARD, CREEP_SHARD -> leaders(all, status).subList(1, 2);
+            case CRAWL_CONTROL, CREEP_CONTROL -> leaders(all, status).subList(0, 1);
+            case CRAWL_TWO, CREEP_TWO -> leaders(all, status).subList(0, 2);
             case POWER_TWO, FULL_DISKS -> all.subList(0, 2);
             case SLOW_TWO ->
                 all.reversed().stream()
@@ -89,6 +102,13 @@ final class DriveFaults {
                 Thread.sleep(LONG_OUTAGE);
                 each(victims, Drive::resume);
             }
+            case CRAWL_SHARD, CRAWL_CONTROL, CRAWL_TWO -> crawl(victims, CRAWL_WRITE);
+            case CREEP_SHARD, CREEP_CONTROL, CREEP_TWO -> crawl(victims, CREEP_WRITE);
+            case CRAWL_ALL -> {
+                notes.accept(SLOWED, "");
+                crawl(victims, CRAWL_WRITE);
+                notes.accept(HEALED, "the drives are fast again");
+            }
             case LOW_DISK -> fill(victims, LOW_BYTES);
             case FULL_DISKS -> fill(victims, 0);
             default -> throw new IllegalArgumentException(fault.toString());
@@ -97,6 +117,27 @@ final class DriveFaults {
         for (LocalNode node : all) {
             requireUndamaged(node);
         }
+    }
+
+    /** The leader of control first, and then the others that lead a shard. */
+    private static List<LocalNode> leaders(List<LocalNode> all, Status status) {
+        List<String> shards = status.shards().stream().map(Status.Shard::leader).toList();
+        return all.stream()
+                .sorted(comparing((LocalNode node) -> !node.name().equals(status.controlLeader()))
+                        .thenComparing(node -> !shards.contains(node.name())))
+                .toList();
+    }
+
+    /** The drives never stop, so a check for a hung one does not see them. */
+    private void crawl(List<LocalNode> victims, Duration write) throws IOException, InterruptedException {
+        beside(load::writeHeavily, () -> {
+            each(victims, Drive::stall);
+            for (Instant end = Instant.now().plus(CRAWL); Instant.now().isBefore(end); ) {
+                Thread.sleep(write);
+                each(victims, Drive::step);
+            }
+            each(victims, Drive::resume);
+        });
     }
 
     private void stallInBursts(List<LocalNode> victims, Duration time) throws IOException, InterruptedException {

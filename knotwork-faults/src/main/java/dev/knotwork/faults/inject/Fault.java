@@ -56,6 +56,18 @@ public enum Fault {
     SLOW_THEN_POWER,
     /** A leader's drive finishes no sync for a long time. */
     HANG_DISK,
+    /** Under heavy writes, the drive of one that leads only a shard takes about half a second for a sync. */
+    CRAWL_SHARD,
+    /** The same for the leader of control. */
+    CRAWL_CONTROL,
+    /** Both at once. */
+    CRAWL_TWO,
+    /** All five, so that no leader is better than another. */
+    CRAWL_ALL,
+    /** Like {@link #CRAWL_SHARD}, at about three seconds for a sync. */
+    CREEP_SHARD,
+    CREEP_CONTROL,
+    CREEP_TWO,
     /** A leader's disk has less room than its reserve. */
     LOW_DISK,
     /** Two coordinators' disks have no room at all. */

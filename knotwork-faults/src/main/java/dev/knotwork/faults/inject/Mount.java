@@ -9,6 +9,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,8 @@ import java.nio.file.Path;
 final class Mount {
     private static final int O_RDONLY = 0;
     private static final long EXT4_IOC_SHUTDOWN = 0x8004587DL;
+    private static final long FIFREEZE = 0xC0045877L;
+    private static final long FITHAW = 0xC0045878L;
     private static final int WITHOUT_FLUSHING = 2;
 
     /** It thaws when its input ends, so also if the harness is killed, and at the latest after a minute. */
@@ -73,6 +76,12 @@ final class Mount {
             throw new IOException("Cannot freeze " + dir + ": " + said);
         }
         return freezer;
+    }
+
+    /** While it is frozen, lets the writes that wait go through. The thaw is too brief for those that follow them. */
+    void admitWaitingWrites() throws IOException {
+        call(IOCTL, descriptor, FITHAW, MemorySegment.NULL);
+        call(IOCTL, descriptor, FIFREEZE, MemorySegment.NULL);
     }
 
     /** From now on nothing reaches the image. */

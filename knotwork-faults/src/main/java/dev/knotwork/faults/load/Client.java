@@ -21,6 +21,8 @@ import dev.knotwork.faults.workload.Call;
 import dev.knotwork.faults.workload.Functions;
 import dev.knotwork.faults.workload.Multitudes;
 import dev.knotwork.faults.workload.World;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +58,23 @@ final class Client implements AutoCloseable {
         } catch (KnotworkException e) {
             request.recordError(e);
             return Optional.empty();
+        }
+    }
+
+    /** A stream does not say when a call is accepted. But once one is answered, no outage may end it. */
+    void stream(List<Call> calls) {
+        Deque<Request> open = new ArrayDeque<>(calls.stream().map(Request::new).toList());
+        open.forEach(request -> request.record(SENT, ""));
+        World in = world;
+        try {
+            cluster.map(calls, call -> Functions.outcome(in, call), (_, outcome) -> {
+                if (open.size() == calls.size()) {
+                    open.forEach(request -> request.record(ACCEPTED, ""));
+                }
+                open.remove().record(RECEIVED, outcome);
+            });
+        } catch (KnotworkException e) {
+            open.forEach(request -> request.recordError(e));
         }
     }
 

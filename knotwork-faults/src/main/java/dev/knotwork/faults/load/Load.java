@@ -28,9 +28,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Keeps a cluster busy until it is closed, with a spell of overload now and then. */
 public final class Load implements AutoCloseable {
@@ -39,6 +41,7 @@ public final class Load implements AutoCloseable {
     private static final int PROBES = 4;
     private static final int SLOTS_PER_PROBE = 8;
     private static final int SLOTS_PER_DEEP_TREE = 100;
+    private static final int STREAM = 64;
     private static final int FLOODERS = 1024;
     private static final int FLOODERS_PER_SLOT = 8;
 
@@ -50,6 +53,9 @@ public final class Load implements AutoCloseable {
 
     /** A larger fleet accepts more of each flood, so floods are rarer there, or the record would grow too fast. */
     private static final Duration BETWEEN_FLOODS_PER_SLOT = Duration.ofMillis(150);
+
+    private static final Duration BETWEEN_HUGE = Duration.ofMillis(400);
+    private static final int HUGE_UNDER_WAY = 16;
 
     private static final Duration BAD_MOMENT = Duration.ofSeconds(1);
 
@@ -114,6 +120,7 @@ public final class Load implements AutoCloseable {
         repeat(Duration.ofSeconds(1), () -> cancelBesideAnother(random));
         repeat(Duration.ofSeconds(1), this::failForAMoment);
         repeat(Duration.ofSeconds(1), this::enterCycle);
+        repeat(Duration.ofSeconds(1), this::stream);
         Duration perSlot = BETWEEN_FLOODS_PER_SLOT.multipliedBy(world.slots());
         Client flooder = clients.getLast();
         repeat(Collections.max(List.of(BETWEEN_FLOODS, perSlot)), () -> flood(flooder));
@@ -131,7 +138,7 @@ public final class Load implements AutoCloseable {
         for (int i = 0; i <= world.slots() / SLOTS_PER_DEEP_TREE; i++) {
             repeat(Duration.ofMillis(200), () -> call(trees, new Call(Kind.DEEP, 2 * singles.incrementAndGet())));
         }
-        repeat(Duration.ofDays(1), new Crowds(target, crowds)::gather);
+        once(new Crowds(target, crowds)::gather);
         return Crowds.TIME;
     }
 
@@ -157,6 +164,15 @@ public final class Load implements AutoCloseable {
         if (request.isPresent()) {
             request.get().await();
         }
+    }
+
+    /** Others have had the first half of its calls, and are about to ask for the rest. */
+    private void stream() {
+        long next = steps.get();
+        clients.get(1)
+                .stream(LongStream.range(Math.max(0, next - STREAM / 2), next + STREAM / 2)
+                        .mapToObj(id -> new Call(Kind.DRAW, id))
+                        .toList());
     }
 
     private void submitAndLeave() {
@@ -246,6 +262,19 @@ public final class Load implements AutoCloseable {
         }
     }
 
+    /** Asks for up to 10 MB of new results a second until it is interrupted, so that logs roll and checkpoints come. */
+    public void writeHeavily() throws InterruptedException {
+        Semaphore underWay = new Semaphore(HUGE_UNDER_WAY);
+        while (true) {
+            underWay.acquire();
+            once(() -> {
+                call(clients.getFirst(), new Call(Kind.HUGE, singles.incrementAndGet()));
+                underWay.release();
+            });
+            Thread.sleep(BETWEEN_HUGE);
+        }
+    }
+
     /** Saves results that no load asks for, small and large, for {@code forget} to free. Later ones name some of their content. */
     public static void saveUnwanted(Target target) {
         try (Cluster cluster = target.connect(_ -> {})) {
@@ -257,6 +286,10 @@ public final class Load implements AutoCloseable {
 
     private interface Step {
         void take() throws InterruptedException;
+    }
+
+    private void once(Step step) {
+        repeat(Duration.ofDays(1), step);
     }
 
     private void repeat(Duration pause, Step step) {

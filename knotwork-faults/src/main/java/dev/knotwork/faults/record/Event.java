@@ -50,7 +50,9 @@ public record Event(long at, Type type, long since, String request, String call,
         FORGOT,
         /** From now on, a majority of coordinators with a worker may be lacking. */
         OUTAGE,
-        /** The outage is over. */
+        /** From now on, a majority of coordinators may have slow disks. Calls may be slow, but must not stop. */
+        SLOWED,
+        /** The outage or the slowness is over. */
         HEALED
     }
 

@@ -22,6 +22,8 @@ public record Call(Kind kind, long id) {
         TREE,
         /** A pure function of a {@code Ref} that its caller made. */
         INPUT,
+        /** A pure function whose result is 4 MB. */
+        HUGE,
         /** Holds its slot for a while, so that a lost worker is likely to be in one. */
         HOLD,
         /** A parent that waits for a {@link #HOLD}. */

@@ -48,6 +48,7 @@ public final class Functions {
         return switch (call.kind()) {
             case TREE -> tree(world.salt(), TREE_DEPTH, call.id());
             case INPUT -> checksum(input(world, call));
+            case HUGE -> describe(ballast(world.salt() + call.id()));
             case DEEP -> Multitudes.deep(world, true, call.id());
             default -> impure(world, call);
         };
@@ -65,7 +66,7 @@ public final class Functions {
     /** The right answer to a pure call. Outside a cluster, this is plain Java on one machine. */
     public static Optional<String> expected(World world, Call call) {
         return switch (call.kind()) {
-            case TREE, INPUT -> Optional.of(outcome(world, call));
+            case TREE, INPUT, HUGE -> Optional.of(outcome(world, call));
             case DEEP -> Optional.of(describe(Multitudes.deep(world, false, call.id())));
             default -> Optional.empty();
         };

@@ -18,6 +18,7 @@ import static dev.knotwork.faults.record.Event.Type.RECEIVED;
 import static dev.knotwork.faults.record.Event.Type.REFUSED;
 import static dev.knotwork.faults.record.Event.Type.REREAD;
 import static dev.knotwork.faults.record.Event.Type.SENT;
+import static dev.knotwork.faults.record.Event.Type.SLOWED;
 import static dev.knotwork.faults.record.Event.Type.STARTED;
 import static dev.knotwork.faults.record.Event.Type.TOLD;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -299,6 +300,19 @@ class CheckerTest {
 
         add(3000, ALIVE, "CROWD:5000", "");
         assertThat(verdicts().get(7).result()).isEqualTo(Verdict.Result.HELD);
+    }
+
+    @Test
+    void letsCallsBeSlowButNotStopWhileAllDisksAreSlow() {
+        add(900, SLOWED, "", "");
+        add(40_000, HEALED, "", "");
+        reassignAfter(15_000);
+        assertThat(broken()).containsExactly("P4");
+
+        run(25_000, "HOLD:3", "a");
+        ask(20_000, "HOLD:3", 38_000, "a");
+        reread("HOLD:3", "a");
+        assertThat(broken()).isEmpty();
     }
 
     private void crowd(String call, int callers) {
