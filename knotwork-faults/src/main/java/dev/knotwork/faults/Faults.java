@@ -10,6 +10,7 @@ import dev.knotwork.faults.inject.Injector;
 import dev.knotwork.faults.inject.Nodes;
 import dev.knotwork.faults.load.Load;
 import dev.knotwork.faults.load.Reread;
+import dev.knotwork.faults.record.Event;
 import dev.knotwork.faults.record.Recorder;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -134,8 +135,11 @@ public final class Faults implements Callable<Integer> {
         Random random = new Random(seed);
         Injector injector = new Injector(nodes, load, random, (type, text) -> {
             new Recorder(record).note(type, text);
-            System.out.printf(
-                    "%4d s  %-6s  %s%n", Duration.between(began, Instant.now()).toSeconds(), type, text);
+            if (type != Event.Type.LED) {
+                System.out.printf(
+                        "%4d s  %-6s  %s%n",
+                        Duration.between(began, Instant.now()).toSeconds(), type, text);
+            }
         });
         try {
             try (load) {

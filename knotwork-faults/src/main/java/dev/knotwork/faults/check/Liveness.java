@@ -6,6 +6,7 @@ import static dev.knotwork.faults.record.Event.Type.ACCEPTED;
 import static dev.knotwork.faults.record.Event.Type.CANCELLED;
 import static dev.knotwork.faults.record.Event.Type.ERRED;
 import static dev.knotwork.faults.record.Event.Type.FAILED;
+import static dev.knotwork.faults.record.Event.Type.LED;
 import static dev.knotwork.faults.record.Event.Type.LOW_DISK;
 import static dev.knotwork.faults.record.Event.Type.MADE;
 import static dev.knotwork.faults.record.Event.Type.RECEIVED;
@@ -25,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** P4 and P5. */
@@ -33,6 +35,9 @@ final class Liveness {
 
     /** In an outage of this length, callers must have been told. */
     private static final long TELL_MILLIS = 15_000;
+
+    /** Enough for an election on slow disks, and for the pause between two looks. */
+    private static final long LEADERLESS_MILLIS = 15_000;
 
     /** How long a disk stays low. */
     private static final long LOW_DISK_MILLIS = 16_000;
@@ -70,11 +75,7 @@ final class Liveness {
                 violations.add("no caller was told of the outage " + timeline.when(outage.from()));
             }
         }
-        for (Timeline.Spell slow : timeline.slowSpells()) {
-            if (!progressesLateIn(slow)) {
-                violations.add("no new result came in the second half of the slow spell " + timeline.when(slow.from()));
-            }
-        }
+        timeline.slowSpells().forEach(slow -> checkProgress(slow, violations));
         String longest = waits.stream()
                 .max(Comparator.comparingLong(Wait::millis))
                 .map(wait -> seconds(wait.millis()) + ", ending " + timeline.when(wait.until()))
@@ -130,12 +131,26 @@ final class Liveness {
         return new Verdict("P5", delays.length > 0, evidence, violations);
     }
 
-    /** Leaders that keep deposing each other would save nothing. Each probe is a call that has not been made before. */
-    private boolean progressesLateIn(Timeline.Spell slow) {
+    /** No time limit can hold while every commit needs a slow disk. But leaders must stay, and new results must come. */
+    private void checkProgress(Timeline.Spell slow, List<String> violations) {
         long middle = (slow.from() + slow.to()) / 2;
-        return history.of(RECEIVED).stream()
+        if (history.of(RECEIVED).stream()
                 .filter(it -> it.at() >= middle && it.at() < slow.to() && it.since() > slow.from())
-                .anyMatch(it -> isProbe(Call.parse(it.call())));
+                .noneMatch(it -> isProbe(Call.parse(it.call())))) {
+            violations.add("no new result came in the second half of the slow spell " + timeline.when(slow.from()));
+        }
+        long[] led = LongStream.concat(
+                        LongStream.of(slow.from(), slow.to()),
+                        history.of(LED).stream().mapToLong(Event::at))
+                .filter(at -> at >= slow.from() && at <= slow.to())
+                .sorted()
+                .toArray();
+        for (int i = 1; i < led.length; i++) {
+            if (led[i] - led[i - 1] > LEADERLESS_MILLIS) {
+                violations.add("some group had no leader for " + seconds(led[i] - led[i - 1]) + ", ending "
+                        + timeline.when(led[i]));
+            }
+        }
     }
 
     private static boolean isProbe(Call call) {

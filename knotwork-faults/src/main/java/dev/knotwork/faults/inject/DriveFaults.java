@@ -5,6 +5,7 @@ import static dev.knotwork.faults.inject.Injector.LONG_OUTAGE;
 import static dev.knotwork.faults.inject.Injector.LOST;
 import static dev.knotwork.faults.record.Event.Type.FAULT;
 import static dev.knotwork.faults.record.Event.Type.HEALED;
+import static dev.knotwork.faults.record.Event.Type.LED;
 import static dev.knotwork.faults.record.Event.Type.LOW_DISK;
 import static dev.knotwork.faults.record.Event.Type.OUTAGE;
 import static dev.knotwork.faults.record.Event.Type.SLOWED;
@@ -43,9 +44,11 @@ final class DriveFaults {
     private static final Duration CRAWL = Duration.ofSeconds(40);
 
     /** The time for each write to the drive. An append and its sync take three or four. */
-    private static final Duration CRAWL_WRITE = Duration.ofMillis(Long.getLong("crawl", 125));
+    private static final Duration CRAWL_WRITE = Duration.ofMillis(125);
 
     private static final Duration CREEP_WRITE = Duration.ofMillis(750);
+
+    private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(2);
 
     /** Half the reserve of a drive. */
     private static final long LOW_BYTES = 200 << 20;
@@ -67,7 +70,8 @@ final class DriveFaults {
         List<LocalNode> victims = switch (fault) {
             case POWER_ALL, POWER_AFTER_CHECKPOINT, SLOW_THEN_POWER, CRAWL_ALL -> all;
             case CRAWL_SHARD, CREEP_SHARD -> leaders(all, status).subList(1, 2);
-            case CRAWL_CONTROL, CREEP_CONTROL -> leaders(all, status).subList(0, 1);
+            case CRAWL_CONTROL, CREEP_CONTROL, CRAWL_MINIMUM ->
+                leaders(all, status).subList(0, 1);
             case CRAWL_TWO, CREEP_TWO -> leaders(all, status).subList(0, 2);
             case POWER_TWO, FULL_DISKS -> all.subList(0, 2);
             case SLOW_TWO ->
@@ -104,10 +108,11 @@ final class DriveFaults {
             }
             case CRAWL_SHARD, CRAWL_CONTROL, CRAWL_TWO -> crawl(victims, CRAWL_WRITE);
             case CREEP_SHARD, CREEP_CONTROL, CREEP_TWO -> crawl(victims, CREEP_WRITE);
-            case CRAWL_ALL -> {
-                notes.accept(SLOWED, "");
-                crawl(victims, CRAWL_WRITE);
-                notes.accept(HEALED, "the drives are fast again");
+            case CRAWL_ALL -> crawlWithoutRelief(victims);
+            case CRAWL_MINIMUM -> {
+                nodes.end("KILL", leaders(all, status).subList(3, 5));
+                Thread.sleep(LOST.dividedBy(2));
+                crawlWithoutRelief(victims);
             }
             case LOW_DISK -> fill(victims, LOW_BYTES);
             case FULL_DISKS -> fill(victims, 0);
@@ -138,6 +143,26 @@ final class DriveFaults {
             }
             each(victims, Drive::resume);
         });
+    }
+
+    private void crawlWithoutRelief(List<LocalNode> victims) throws IOException, InterruptedException {
+        notes.accept(SLOWED, "");
+        beside(this::watchLeaders, () -> crawl(victims, CRAWL_WRITE));
+        notes.accept(HEALED, "the drives are fast again");
+    }
+
+    private void watchLeaders() throws IOException, InterruptedException {
+        while (true) {
+            try {
+                if (nodes.target().status().shards().stream()
+                        .noneMatch(shard -> shard.leader().isEmpty())) {
+                    notes.accept(LED, "");
+                }
+            } catch (KnotworkException noControlLeader) {
+                // The record then lacks a note for this time.
+            }
+            Thread.sleep(BETWEEN_LOOKS);
+        }
     }
 
     private void stallInBursts(List<LocalNode> victims, Duration time) throws IOException, InterruptedException {

@@ -64,6 +64,8 @@ public enum Fault {
     CRAWL_TWO,
     /** All five, so that no leader is better than another. */
     CRAWL_ALL,
+    /** The leader of control, while two others are down, so that every commit and election needs that drive. */
+    CRAWL_MINIMUM,
     /** Like {@link #CRAWL_SHARD}, at about three seconds for a sync. */
     CREEP_SHARD,
     CREEP_CONTROL,

@@ -169,10 +169,9 @@ public final class Load implements AutoCloseable {
     /** Others have had the first half of its calls, and are about to ask for the rest. */
     private void stream() {
         long next = steps.get();
-        clients.get(1)
-                .stream(LongStream.range(Math.max(0, next - STREAM / 2), next + STREAM / 2)
-                        .mapToObj(id -> new Call(Kind.DRAW, id))
-                        .toList());
+        clients.get(1).stream(LongStream.range(Math.max(0, next - STREAM / 2), next + STREAM / 2)
+                .mapToObj(id -> new Call(Kind.DRAW, id))
+                .toList());
     }
 
     private void submitAndLeave() {

@@ -50,8 +50,10 @@ public record Event(long at, Type type, long since, String request, String call,
         FORGOT,
         /** From now on, a majority of coordinators with a worker may be lacking. */
         OUTAGE,
-        /** From now on, a majority of coordinators may have slow disks. Calls may be slow, but must not stop. */
+        /** From now on, every majority of coordinators may have a slow disk. Calls may be slow, but must not stop. */
         SLOWED,
+        /** Every group had a leader. It is noted only while disks are slow. */
+        LED,
         /** The outage or the slowness is over. */
         HEALED
     }

@@ -10,6 +10,7 @@ import static dev.knotwork.faults.record.Event.Type.FAILED;
 import static dev.knotwork.faults.record.Event.Type.FAULT;
 import static dev.knotwork.faults.record.Event.Type.FORGOT;
 import static dev.knotwork.faults.record.Event.Type.HEALED;
+import static dev.knotwork.faults.record.Event.Type.LED;
 import static dev.knotwork.faults.record.Event.Type.LOW_DISK;
 import static dev.knotwork.faults.record.Event.Type.MADE;
 import static dev.knotwork.faults.record.Event.Type.OUTAGE;
@@ -305,6 +306,8 @@ class CheckerTest {
     @Test
     void letsCallsBeSlowButNotStopWhileAllDisksAreSlow() {
         add(900, SLOWED, "", "");
+        add(14_000, LED, "", "");
+        add(28_000, LED, "", "");
         add(40_000, HEALED, "", "");
         reassignAfter(15_000);
         assertThat(broken()).containsExactly("P4");
@@ -313,6 +316,9 @@ class CheckerTest {
         ask(20_000, "HOLD:3", 38_000, "a");
         reread("HOLD:3", "a");
         assertThat(broken()).isEmpty();
+
+        events.removeIf(event -> event.at() == 28_000);
+        assertThat(broken()).containsExactly("P4");
     }
 
     private void crowd(String call, int callers) {
