@@ -7,7 +7,7 @@ import dev.knotwork.replication.raft.MemberContext;
 import dev.knotwork.replication.raft.Progress;
 import dev.knotwork.replication.raft.RaftNode;
 import java.io.IOException;
-import java.util.OptionalInt;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -37,7 +37,7 @@ final class Leadership {
 
     Leadership(MemberContext context) {
         this.context = context;
-        pace = new Pace(context.seats().count());
+        pace = freshPace(context);
     }
 
     /** Whether this member has lately been too slow to lead. It may still be elected, but is not handed the lead back. */
@@ -76,11 +76,11 @@ final class Leadership {
             LOG.info("Leading {} in term {}", context.name(), term);
             ledTerm = term;
             ledSinceNanos = now;
-            pace = new Pace(context.seats().count());
+            pace = freshPace(context);
             awaitPreferred(now, own);
         }
         Followers followers = node.followers();
-        OptionalInt faster = pace.review(own, followers::progress);
+        Optional<Integer> faster = pace.review(own, followers::progress);
         boolean handingOver = now - handOverNanos <= SETTLE_NANOS;
         // Appends fail during a handover too, which must be left to finish.
         if ((failedTerm.get() == term && !handingOver)
@@ -91,7 +91,7 @@ final class Leadership {
             restedNanos = now + REST_NANOS;
             handOverNanos = now;
             // Ratis hands over only once it has applied an entry of its own term.
-            node.handOver(node.info().isLeaderReady() ? faster.getAsInt() : null);
+            node.handOver(node.info().isLeaderReady() ? faster.get() : null);
             LOG.warn("Giving up the lead of {}: this disk is slower than those of its followers", context.name());
         } else if (preferredHasKeptUp(now, own, followers) && !handingOver) {
             handOverNanos = now;
@@ -110,6 +110,11 @@ final class Leadership {
             awaitPreferred(now, own);
         }
         return keptUp;
+    }
+
+    /** Groups favour different seats, so that those of one slow coordinator do not all go to the same other. */
+    private static Pace freshPace(MemberContext context) {
+        return new Pace(context.seats(), context.name().hashCode());
     }
 
     private void awaitPreferred(long now, Progress own) {

@@ -1,14 +1,18 @@
 package dev.knotwork.replication.member;
 
+import dev.knotwork.replication.link.Seats;
 import dev.knotwork.replication.raft.Progress;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.OptionalInt;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.IntFunction;
 
 /**
  * Finds a follower that would lead faster. An answer waits for the leader's own sync and apply, so its disk holds up the
- * whole group. A leader is compared with its followers, and not with a clock: if all disks are slow, a change of leader
- * only adds to the wait.
+ * whole group. But an election needs a majority of quick disks, and without one the group would be left with no leader.
+ * So a leader is compared with its followers, and not with a clock, and gives way only to a majority.
  *
  * <p>Time is counted in reviews, so that a pause of the whole process counts once.
  */
@@ -19,37 +23,41 @@ final class Pace {
     /** Seven reviews in a row, which is two seconds. */
     private static final int LIMIT = 7 * PENALTY;
 
+    private final Seats seats;
+    private final int favourite;
     private final Progress[] before;
     private final int[] scores;
 
-    Pace(int seats) {
-        before = new Progress[seats];
+    /** Among equal followers, the first from this seat on is named. */
+    Pace(Seats seats, int favourite) {
+        this.seats = seats;
+        this.favourite = favourite;
+        before = new Progress[seats.count()];
         Arrays.fill(before, Progress.NONE);
-        scores = new int[seats];
+        scores = new int[seats.count()];
     }
 
     /**
      * Notes whether the leader has come as far as each follower had at the last review.
      *
-     * @return once a follower has kept ahead, the seat of the one that is furthest on. The count then starts again.
+     * @return once a majority has kept ahead, the seat of the one that has applied most. The count then starts again.
      */
-    OptionalInt review(Progress own, IntFunction<Progress> followers) {
-        boolean outpaced = false;
-        int best = 0;
-        for (int seat = 0; seat < scores.length; seat++) {
+    Optional<Integer> review(Progress own, IntFunction<Progress> followers) {
+        List<Integer> faster = new ArrayList<>();
+        for (int turn = 0; turn < seats.count(); turn++) {
+            int seat = Math.floorMod(favourite + turn, seats.count());
             Progress now = followers.apply(seat);
             boolean ahead = !own.reaches(before[seat]) && !own.reaches(now);
-            scores[seat] = ahead ? scores[seat] + PENALTY : Math.max(0, scores[seat] - 1);
-            outpaced |= scores[seat] >= LIMIT;
+            scores[seat] = Math.clamp(scores[seat] + (ahead ? PENALTY : -1L), 0, LIMIT);
             before[seat] = now;
-            if (now.total() > before[best].total()) {
-                best = seat;
+            if (scores[seat] == LIMIT) {
+                faster.add(seat);
             }
         }
-        if (!outpaced) {
-            return OptionalInt.empty();
+        if (faster.size() < seats.majority()) {
+            return Optional.empty();
         }
         Arrays.fill(scores, 0);
-        return OptionalInt.of(best);
+        return faster.stream().max(Comparator.comparingLong(seat -> before[seat].applied()));
     }
 }

@@ -41,6 +41,7 @@ final class Appender extends LogAppenderBase {
     private static final int LINGER_MILLIS = 100;
     private static final int RETRY_MILLIS = 100;
     private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(Timing.HEARTBEAT_MILLIS);
+    private static final long PROMPT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final MemberContext context;
     private final Followers followers;
@@ -59,6 +60,9 @@ final class Appender extends LogAppenderBase {
 
     private volatile boolean resting;
 
+    /** When the follower last said that it was still waiting for its disk. */
+    private volatile long slowNanos = System.nanoTime() - PROMPT_NANOS;
+
     Appender(
             RaftServer.Division division,
             LeaderState leader,
@@ -73,6 +77,11 @@ final class Appender extends LogAppenderBase {
 
     boolean heardWithin(long millis) {
         return getFollower().getLastRpcResponseTime().elapsedTimeMs() < millis;
+    }
+
+    /** Whether the follower is answering, and has lately synced each batch within a heartbeat, so that it could vote. */
+    boolean isPrompt() {
+        return heardWithin(2L * Timing.HEARTBEAT_MILLIS) && System.nanoTime() - slowNanos > PROMPT_NANOS;
     }
 
     Progress progress() {
@@ -144,7 +153,10 @@ final class Appender extends LogAppenderBase {
         List<LogEntryProto> entries = inStep ? batch(next, end) : List.of();
         context.request(to, Op.APPEND);
         to.write(getLeaderState().newAppendEntriesRequestProto(follower, entries, previous, 0));
-        to.awaitReply(follower::updateLastRpcResponseTime);
+        to.awaitReply(() -> {
+            follower.updateLastRpcResponseTime();
+            slowNanos = System.nanoTime();
+        });
         AppendEntriesReplyProto reply = to.read(AppendEntriesReplyProto.parser());
         applied = to.in.readLong();
         resting = to.in.readBoolean();
