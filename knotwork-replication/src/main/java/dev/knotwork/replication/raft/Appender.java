@@ -41,7 +41,7 @@ final class Appender extends LogAppenderBase {
     private static final int LINGER_MILLIS = 100;
     private static final int RETRY_MILLIS = 100;
     private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(Timing.HEARTBEAT_MILLIS);
-    private static final long PROMPT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long DOUBT_NANOS = 4 * HEARTBEAT_NANOS;
 
     private final MemberContext context;
     private final Followers followers;
@@ -60,8 +60,11 @@ final class Appender extends LogAppenderBase {
 
     private volatile boolean resting;
 
-    /** When the follower last said that it was still waiting for its disk. */
-    private volatile long slowNanos = System.nanoTime() - PROMPT_NANOS;
+    /**
+     * Until when the follower's disk counts as slow. Each wait adds to it, and only a quick batch takes from it, since a
+     * stuck leader sends none and any disk then looks sound.
+     */
+    private volatile long doubtNanos = System.nanoTime();
 
     Appender(
             RaftServer.Division division,
@@ -81,7 +84,7 @@ final class Appender extends LogAppenderBase {
 
     /** Whether the follower is answering, and has lately synced each batch within a heartbeat, so that it could vote. */
     boolean isPrompt() {
-        return heardWithin(2L * Timing.HEARTBEAT_MILLIS) && System.nanoTime() - slowNanos > PROMPT_NANOS;
+        return heardWithin(2L * Timing.HEARTBEAT_MILLIS) && System.nanoTime() - doubtNanos >= 0;
     }
 
     Progress progress() {
@@ -153,10 +156,7 @@ final class Appender extends LogAppenderBase {
         List<LogEntryProto> entries = inStep ? batch(next, end) : List.of();
         context.request(to, Op.APPEND);
         to.write(getLeaderState().newAppendEntriesRequestProto(follower, entries, previous, 0));
-        to.awaitReply(() -> {
-            follower.updateLastRpcResponseTime();
-            slowNanos = System.nanoTime();
-        });
+        awaitSync(to, !entries.isEmpty());
         AppendEntriesReplyProto reply = to.read(AppendEntriesReplyProto.parser());
         applied = to.in.readLong();
         resting = to.in.readBoolean();
@@ -184,6 +184,17 @@ final class Appender extends LogAppenderBase {
                 onFollowerTerm(reply.getTerm());
                 throw new RefusedException("The follower is in term " + reply.getTerm());
             }
+        }
+    }
+
+    private void awaitSync(Connection to, boolean writes) throws IOException {
+        long sent = System.nanoTime();
+        to.awaitReply(() -> {
+            getFollower().updateLastRpcResponseTime();
+            doubtNanos = Math.max(doubtNanos, System.nanoTime()) + DOUBT_NANOS;
+        });
+        if (writes && System.nanoTime() - sent < HEARTBEAT_NANOS) {
+            doubtNanos = Math.min(doubtNanos, sent + DOUBT_NANOS);
         }
     }
 
