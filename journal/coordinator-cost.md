@@ -63,8 +63,7 @@ All the settings, old and new by turns, in one build on 32 quiet cores. Runs too
 | A nightly run's loss beside 60 clients | 8.2%, in an earlier sitting | 2.7%, with a median of 60 ms and p99 of 98 |
 
 The gain at COST 100 is about the size of the spread, and COST 0 did not gain at all. There the one disk was busy 79 to 89% of the time, with
-about 1,100 bytes a call, while nine cores idled. So the limit is probably the ten copies of each result, and the index. The run on tmpfs that
-would have proved it was spoilt by the same fault in the flags. At COST 100 the workers' own 12 us or so now weigh as much as the coordinators.
+about 1,100 bytes a call, while nine cores idled. So the limit is probably the ten copies of each result, and the index. At COST 100 the workers' own 12 us or so now weigh as much as the coordinators.
 
 ## Dropped
 
@@ -74,7 +73,20 @@ would have proved it was spoilt by the same fault in the flags. At COST 100 the 
   23, but touching a gigabyte for the first time rose from 0.6 s to 2.7, and whole runs showed no gain.
 - **Three times the patience for small calls.** It saved about 2 us a call at COST 0, but left 14 cores idle: 935,000 calls a second against 1,027,000.
 
-## Not tried
+## Writing each result once
 
-Writing each result once, by making the store the Raft log. It would halve the disk's load, but the store would have to hold entries that
-are not yet committed, and take them back. Sharing one sync among the shards would need a log of our own in place of Ratis's.
+Making the store the Raft log would halve the disk's load. To learn what that could gain at most, we put all five folders on tmpfs, which removes both
+halves. One cluster each, on 32 quiet cores at `052bff0`, with runs of 7 to 17 s:
+
+| | Disk | tmpfs |
+| --- | --- | --- |
+| COST 0, thousands of calls a second | 1,348 and 1,248 | 1,518 and 1,535 |
+| COST 10 | 929 | 1,025 |
+| COST 100 | 83.3% | 82.8% |
+| `vectors`, percent of its bound | 54 | 67 |
+
+So the disk does limit COST 0, by about 15%, and half of its load is worth perhaps half of that. No goal that is missed at COST 10, at COST 100 or in `vectors` would be met even with
+no disk. In return the store would have to hold entries that are not yet committed, and take them back, where now all that is in it is true. We did not build it.
+
+Followers could also skip the test for an earlier value, on the leader's word that there is none, which would save about 1 us a call. That test is the one rule that
+gives the right answer, and a retried entry can be applied twice, so it stays. Sharing one sync among the shards would need a log of our own in place of Ratis's.
