@@ -34,6 +34,20 @@ final class Blocks {
         return bytes.getLong(block + entry * ENTRY_BYTES + Integer.BYTES) & (Positions.LIMIT - 1);
     }
 
+    /** The first of a lone block's entries whose hash is not less than this, or else their number. */
+    static int firstFrom(ByteBuffer block, int entries, long hash) {
+        int low = 0;
+        for (int high = entries; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (hash(block, 0, middle) < hash) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
     static void seal(ByteBuffer bytes, int block, long runId, long number) {
         bytes.putInt(block + CHECKSUM, checksum(bytes, block, runId, number));
     }

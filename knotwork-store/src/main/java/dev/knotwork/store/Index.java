@@ -14,14 +14,15 @@ import org.jspecify.annotations.Nullable;
  * runs. Every method is for a writer or a reader of the {@link Guard}, and only a writer changes anything.
  */
 final class Index implements Closeable {
-    /** How many searches to {@link #prefetch} before making them. */
-    static final int PREFETCH_WINDOW = 64;
+    /** How many searches to prefetch before making them. */
+    static final int WINDOW = 64;
 
     private static final int FIRST_CAPACITY = 4096;
 
     private final Guard guard;
     private final Limits limits;
     private final Log log;
+    private final Screen screen = new Screen();
 
     private RecentTable filling;
     private @Nullable RecentTable spilling;
@@ -34,7 +35,11 @@ final class Index implements Closeable {
         this.guard = guard;
         this.limits = limits;
         this.log = log;
-        filling = new RecentTable(Math.min(FIRST_CAPACITY, limits.recentKeys()), indexedTo);
+        filling = smallTable(indexedTo);
+    }
+
+    private RecentTable smallTable(long start) {
+        return new RecentTable(Math.min(FIRST_CAPACITY, limits.recentKeys()), start);
     }
 
     /** The key's value, if it has a record at or after a log position. */
@@ -43,7 +48,9 @@ final class Index implements Closeable {
     }
 
     /** The same, for a record that is also before another position. */
-    byte @Nullable [] find(Key key, long from, long to) throws IOException {
+    byte @Nullable [] find(Key key, long from, long before) throws IOException {
+        // A batch is indexed just before it is appended.
+        long to = Math.min(before, log.end());
         long hash = Hashes.of(key);
         byte[] value = read(filling.positions(hash), key, from, to);
         if (value == null && spilling != null) {
@@ -59,18 +66,29 @@ final class Index implements Closeable {
     }
 
     /** Starts the cache misses of some searches together. The loops are tight so that the processor sees far ahead. */
-    void prefetch(long[] hashes, int from, int to) {
-        long sum = filling.touch(hashes, from, to) + (spilling == null ? 0 : spilling.touch(hashes, from, to));
-        for (int i = from; i < to; i++) {
-            for (IndexRun run : runs[Hashes.partition(hashes[i])]) {
-                sum += run.summary().touch(hashes[i]);
+    void prefetch(long[] hashes) {
+        prefetchRecent(hashes, 0, hashes.length);
+        long sum = 0;
+        for (long hash : hashes) {
+            for (IndexRun run : runs[Hashes.partition(hash)]) {
+                sum += run.summary().touch(hash);
             }
         }
         consume(sum);
     }
 
+    /** The same, for the tables alone. */
+    void prefetchRecent(long[] hashes, int from, int to) {
+        consume(filling.touch(hashes, from, to) + (spilling == null ? 0 : spilling.touch(hashes, from, to)));
+    }
+
+    /** See {@link Screen#test}. For the writer. */
+    boolean[] screen(long[] hashes, int count) {
+        return screen.test(hashes, count, runs);
+    }
+
     /** Java cannot prefetch, but it can read into a branch that the processor runs past and the compiler must keep. */
-    private static void consume(long read) {
+    static void consume(long read) {
         if (read == Long.MIN_VALUE) {
             Thread.onSpinWait();
         }
@@ -93,9 +111,12 @@ final class Index implements Closeable {
                         || position - filling.start() > limits.recentLogBytes());
     }
 
-    /** Starts a new table at this log position. The last one must have finished spilling. */
+    /**
+     * Starts a new table at this log position. The last one must have finished spilling. The new one starts small, and
+     * as a rule grows into the old one's memory, which is much cheaper than having the system fault in as much again.
+     */
     void startSpill(long position) {
-        RecentTable fresh = spare == null ? new RecentTable(filling.capacity(), position) : spare.reusedFrom(position);
+        RecentTable fresh = spare == null ? smallTable(position) : spare.reusedFrom(position);
         spare = null;
         guard.swap(() -> {
             spilling = filling;
@@ -117,33 +138,45 @@ final class Index implements Closeable {
         });
     }
 
-    /** Indexes the batch at this log position. */
+    /** Indexes a batch that is in the log already, at this position. */
     void add(Frame batch, long position) {
-        reserve(batch.count());
         ByteBuffer body = batch.body();
-        long[] hashes = new long[PREFETCH_WINDOW];
-        int[] offsets = new int[PREFETCH_WINDOW];
-        for (int at = 0; at < body.limit(); ) {
-            int count = 0;
-            for (; count < PREFETCH_WINDOW && at < body.limit(); count++, at += Records.size(body, at)) {
-                hashes[count] = Records.hash(body, at);
-                offsets[count] = at;
-            }
-            consume(filling.touch(hashes, 0, count));
-            for (int i = 0; i < count; i++) {
-                filling.add(hashes[i], position + Frame.HEADER_BYTES + offsets[i]);
-            }
+        for (int at = 0; at < body.limit(); at += Records.size(body, at)) {
+            add(Records.hash(body, at), position + Frame.HEADER_BYTES + at);
         }
     }
 
-    private void reserve(int count) {
+    void add(long hash, long position) {
+        filling.add(hash, position);
+    }
+
+    /** Adds the entry unless one of the tables has its hash. */
+    boolean addUnlessRecent(long hash, long position) {
+        return (spilling == null || spilling.positions(hash).length == 0) && filling.addIfUnknown(hash, position);
+    }
+
+    /** Where the filling table has this hash, be that in the log or beyond its end. */
+    long[] newestPositions(long hash) {
+        return filling.positions(hash);
+    }
+
+    /** Makes room for so many entries to be added. */
+    void reserve(int count) {
         RecentTable old = filling;
-        if (old.count() + count > old.capacity()) {
-            RecentTable grown =
-                    old.grownTo(Math.max(old.count() + count, Math.min(4 * old.capacity(), limits.recentKeys())));
-            guard.swap(() -> filling = grown);
-            old.close();
+        int needed = old.count() + count;
+        if (needed <= old.capacity()) {
+            return;
         }
+        RecentTable grown;
+        if (spare != null && spare.capacity() >= needed) {
+            grown = spare.reusedFrom(old.start());
+            spare = null;
+        } else {
+            grown = new RecentTable(Math.max(needed, Math.min(4 * old.capacity(), limits.recentKeys())), old.start());
+        }
+        grown.addAll(old);
+        guard.swap(() -> filling = grown);
+        old.close();
     }
 
     /** Adds its partition's newest run. There must be no reader. */

@@ -34,10 +34,11 @@ record IndexRun(Info info, Path file, FileChannel channel, Summary summary) impl
         // Entries with equal hashes may lie across blocks.
         for (long number = summary.firstBlockFor(hash); summary.firstHash(number) <= hash; number++) {
             ByteBuffer block = read(number, ByteBuffer.allocate(Blocks.BYTES));
-            for (int entry = 0, entries = entriesIn(number); entry < entries; entry++) {
-                if (Blocks.hash(block, 0, entry) == hash) {
-                    positions = Positions.plus(positions, Blocks.position(block, 0, entry));
-                }
+            int entries = entriesIn(number);
+            for (int entry = Blocks.firstFrom(block, entries, hash);
+                    entry < entries && Blocks.hash(block, 0, entry) == hash;
+                    entry++) {
+                positions = Positions.plus(positions, Blocks.position(block, 0, entry));
             }
         }
         return positions;

@@ -12,8 +12,8 @@ import java.util.function.Consumer;
  * those that point at forgotten results. One thread runs it, and only that thread adds or closes runs.
  */
 final class Merger implements Closeable {
-    /** A run is merged with those after it once it is no more than this many times their size. */
-    private static final int RATIO = 2;
+    /** From this many entries on, a run may well have left the page cache. */
+    private static final long LARGE_RUN = 2_000_000;
 
     /** With this many runs in a partition, merging goes before spilling, and so in the end before applying. */
     private static final int MAX_RUNS = 12;
@@ -75,7 +75,7 @@ final class Merger implements Closeable {
         long newer = 0;
         for (int i = runs.size() - 1; i >= 0; i--) {
             IndexRun.Info run = runs.get(i).info();
-            if (run.count() <= RATIO * newer) {
+            if (newer >= dueAt(run.count())) {
                 due = runs.subList(i, runs.size());
             } else if (due.isEmpty() && run.oldest() < log.floor()) {
                 due = List.of(runs.get(i));
@@ -85,20 +85,31 @@ final class Merger implements Closeable {
         return due;
     }
 
+    /**
+     * How many newer entries make a run due to be merged with them. Small runs wait until about four can become one,
+     * which spares most of the writing. Large ones must be few, since each sends some absent keys to the disk.
+     */
+    private static long dueAt(long entries) {
+        return entries < LARGE_RUN ? entries * 5 / 2 : entries / 2;
+    }
+
     private void spill(RecentTable table) throws IOException {
+        Entries entries = new Entries(table.count() / (Hashes.PARTITIONS - 1));
         for (int partition = 0; partition < Hashes.PARTITIONS; partition++) {
-            RecentTable.Entries entries = table.sorted(partition);
-            if (entries.length() > 0) {
+            entries.clear();
+            table.collect(partition, entries);
+            if (entries.size() > 0) {
+                entries.sort();
                 made.add(write(entries));
             }
         }
         install(index::finishSpill);
     }
 
-    private IndexRun write(RecentTable.Entries entries) throws IOException {
-        try (RunWriter writer = new RunWriter(folder, nextId.getAndIncrement(), entries.length() / 2)) {
-            for (int i = 0; i < entries.length(); i += 2) {
-                writer.add(entries.pairs()[i], entries.pairs()[i + 1]);
+    private IndexRun write(Entries entries) throws IOException {
+        try (RunWriter writer = new RunWriter(folder, nextId.getAndIncrement(), entries.size())) {
+            for (int i = 0; i < entries.size(); i++) {
+                writer.add(entries.hash(i), entries.position(i));
             }
             return writer.finish();
         }

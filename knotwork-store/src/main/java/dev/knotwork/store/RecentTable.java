@@ -5,7 +5,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
-import java.util.Arrays;
 
 /**
  * The newest part of the index: a table from hash to log position, outside the heap, with one writer and any number of
@@ -18,6 +17,8 @@ final class RecentTable implements AutoCloseable {
     static final int BYTES_PER_KEY = 28;
 
     private static final VarHandle LONG = JAVA_LONG.varHandle();
+
+    /** It is in no partition. */
     private static final long EMPTY = -1;
 
     private final Arena arena = Arena.ofShared();
@@ -55,6 +56,23 @@ final class RecentTable implements AutoCloseable {
         while (hashAt(slot) != EMPTY) {
             slot = next(slot);
         }
+        put(slot, hash, position);
+    }
+
+    /** Adds it unless another entry has its hash. */
+    boolean addIfUnknown(long hash, long position) {
+        long slot = Hashes.scale(hash, slots);
+        for (long found = hashAt(slot); found != EMPTY; found = hashAt(slot)) {
+            if (found == hash) {
+                return false;
+            }
+            slot = next(slot);
+        }
+        put(slot, hash, position);
+        return true;
+    }
+
+    private void put(long slot, long hash, long position) {
         memory.set(JAVA_LONG, slot * SLOT_BYTES + Long.BYTES, position);
         LONG.setRelease(memory, slot * SLOT_BYTES, ~hash);
         count++;
@@ -82,17 +100,15 @@ final class RecentTable implements AutoCloseable {
         return sum;
     }
 
-    RecentTable grownTo(int newCapacity) {
-        RecentTable grown = new RecentTable(newCapacity, start);
-        for (long slot = 0; slot < slots; slot++) {
-            if (hashAt(slot) != EMPTY) {
-                grown.add(hashAt(slot), positionAt(slot));
+    void addAll(RecentTable other) {
+        for (long slot = 0; slot < other.slots; slot++) {
+            if (other.hashAt(slot) != EMPTY) {
+                add(other.hashAt(slot), other.positionAt(slot));
             }
         }
-        return grown;
     }
 
-    /** Empties it for another turn, which is cheaper than having the system fault in new memory. */
+    /** Empties it for another turn. */
     RecentTable reusedFrom(long newStart) {
         memory.fill((byte) 0);
         start = newStart;
@@ -100,35 +116,17 @@ final class RecentTable implements AutoCloseable {
         return this;
     }
 
-    /** One partition's entries, by an insertion sort in which few of them move, and none far. */
-    Entries sorted(int partition) {
-        long[] pairs = new long[2 * (count / (Hashes.PARTITIONS - 1) + 1)];
-        int length = 0;
+    /** Puts one partition's entries in the list, nearly sorted. */
+    void collect(int partition, Entries into) {
         long first = Hashes.scale(Hashes.firstOf(partition), slots);
         long last = Hashes.scale(Hashes.firstOf(partition + 1) - 1, slots);
         // Probing may have pushed entries past the partition's last slot, and around the table's end.
         for (long i = first, slot = first; i < first + slots && (i <= last || hashAt(slot) != EMPTY); i++) {
             long hash = hashAt(slot);
-            if (hash != EMPTY && Hashes.partition(hash) == partition) {
-                if (length == pairs.length) {
-                    pairs = Arrays.copyOf(pairs, 2 * length);
-                }
-                int at = length;
-                for (; at > 0 && pairs[at - 2] > hash; at -= 2) {
-                    pairs[at] = pairs[at - 2];
-                    pairs[at + 1] = pairs[at - 1];
-                }
-                pairs[at] = hash;
-                pairs[at + 1] = positionAt(slot);
-                length += 2;
-            }
+            into.addIf(Hashes.partition(hash) == partition, hash, positionAt(slot));
             slot = next(slot);
         }
-        return new Entries(pairs, length);
     }
-
-    /** Hashes and positions, alternating, in the first {@code length} places. */
-    record Entries(long[] pairs, int length) {}
 
     private long hashAt(long slot) {
         return ~(long) LONG.getAcquire(memory, slot * SLOT_BYTES);

@@ -51,7 +51,7 @@ public final class ResultStore implements Closeable {
         log = new Log(folder, guard, limits, manifest);
         index = new Index(guard, limits, log, manifest.indexedTo());
         sieve = new Sieve(index);
-        retirement = new Retirement(log, index, this::append, manifest);
+        retirement = new Retirement(log, index, this::save, manifest);
         merger = new Merger(folder, guard, log, index, manifest);
         merging = new Background("store-merge", this::merge, this::fail);
         syncing = new Background("store-sync", log::sync, this::fail);
@@ -89,7 +89,9 @@ public final class ResultStore implements Closeable {
         }
         try (LogReader reader = log.reader(manifest.indexedTo())) {
             for (Frame batch = reader.next(); batch != null; batch = reader.next()) {
-                addToIndex(batch, reader.position() - batch.size());
+                long position = reader.position() - batch.size();
+                makeRoom(batch, position);
+                index.add(batch, position);
             }
         }
         if (!manifest.runs().isEmpty()) {
@@ -107,7 +109,7 @@ public final class ResultStore implements Closeable {
     public byte @Nullable [] get(Key key) throws IOException {
         guard.beginRead();
         try {
-            index.prefetch(new long[] {Hashes.of(key)}, 0, 1);
+            index.prefetch(new long[] {Hashes.of(key)});
             return index.find(key, retirement.end());
         } finally {
             guard.endRead();
@@ -141,7 +143,7 @@ public final class ResultStore implements Closeable {
         Arrays.setAll(hashes, i -> Hashes.of(keys.get(i)));
         guard.beginRead();
         try {
-            index.prefetch(hashes, 0, hashes.length);
+            index.prefetch(hashes);
         } finally {
             guard.endRead();
         }
@@ -165,12 +167,6 @@ public final class ResultStore implements Closeable {
         });
     }
 
-    private List<Key> save(Frame batch) throws IOException {
-        Sieve.Sifted sifted = sieve.sift(batch, retirement.end());
-        append(sifted.winners());
-        return sifted.lost();
-    }
-
     private List<Key> forget(Directive directive) throws IOException {
         retirement.apply(directive);
         if (directive.kind() == Frame.Kind.CUT) {
@@ -181,27 +177,28 @@ public final class ResultStore implements Closeable {
         return List.of();
     }
 
-    private void append(Frame batch) throws IOException {
-        if (batch.count() == 0) {
-            return;
-        }
+    private List<Key> save(Frame batch) throws IOException {
         long position = log.end();
-        log.append(batch);
-        addToIndex(batch, position);
+        makeRoom(batch, position);
+        Sieve.Sifted sifted = sieve.sift(batch, position, retirement.end());
+        if (sifted.winners().count() > 0) {
+            log.append(sifted.winners());
+        }
         if (position - syncRequestedAt >= Disk.SYNC_BYTES) {
             syncRequestedAt = position;
             syncing.request();
         }
+        return sifted.lost();
     }
 
-    private void addToIndex(Frame batch, long position) throws IOException {
+    private void makeRoom(Frame batch, long position) throws IOException {
         if (index.isFull(batch.count(), position)) {
             guard.await(() -> index.spilling() == null || failure != null);
             requireSound();
             index.startSpill(position);
             merging.request();
         }
-        index.add(batch, position);
+        index.reserve(batch.count());
     }
 
     /**

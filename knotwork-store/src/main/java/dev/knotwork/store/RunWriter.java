@@ -17,6 +17,7 @@ final class RunWriter implements Closeable {
     private final FileChannel channel;
     private final Summary summary;
     private final ByteBuffer blocks = Blocks.buffer();
+    private final long[] hashes = new long[Blocks.ENTRIES];
     private long number;
     private int block;
     private int entry;
@@ -31,10 +32,7 @@ final class RunWriter implements Closeable {
     }
 
     void add(long hash, long position) throws IOException {
-        if (entry == 0) {
-            summary.setFirstHash(number, hash);
-        }
-        summary.add(hash);
+        hashes[entry] = hash;
         oldest = Math.min(oldest, position);
         Blocks.put(blocks, block, entry++, hash, position);
         if (entry == Blocks.ENTRIES) {
@@ -43,6 +41,8 @@ final class RunWriter implements Closeable {
     }
 
     private void endBlock() throws IOException {
+        summary.setFirstHash(number, hashes[0]);
+        summary.add(hashes, entry);
         Blocks.seal(blocks, block, id, number++);
         entry = 0;
         block += Blocks.BYTES;
@@ -57,8 +57,7 @@ final class RunWriter implements Closeable {
 
     /** Syncs the file, and hands it over. */
     IndexRun finish() throws IOException {
-        IndexRun.Info info =
-                new IndexRun.Info(id, Hashes.partition(summary.firstHash(0)), number * Blocks.ENTRIES + entry, oldest);
+        long count = number * Blocks.ENTRIES + entry;
         if (entry > 0) {
             endBlock();
         }
@@ -66,6 +65,7 @@ final class RunWriter implements Closeable {
         summary.write(channel, id);
         channel.force(false);
         finished = true;
+        IndexRun.Info info = new IndexRun.Info(id, Hashes.partition(summary.firstHash(0)), count, oldest);
         return new IndexRun(info, file, channel, summary);
     }
 

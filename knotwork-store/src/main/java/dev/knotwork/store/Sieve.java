@@ -4,75 +4,122 @@ import dev.knotwork.values.Key;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 
-/** Takes the losing records out of a batch: those whose key is in the store, or comes earlier in the batch. */
+/**
+ * Takes the losing records out of a batch: those whose key is in the store, or comes earlier in the batch. It indexes
+ * each winner on the way, while the search has its slot in the processor's cache. The winners must be the next thing
+ * appended to the log, and no reader finds them until then.
+ */
 final class Sieve {
     /** @param winners the batch itself, unless a record lost */
     record Sifted(Frame winners, List<Key> lost) {}
 
     private final Index index;
 
-    // Scratch for one batch: where each record starts, its hash, and a hash set of record numbers plus one.
+    // Scratch for one batch: where each record starts, and its hash.
     private int[] offsets = new int[0];
     private long[] hashes = new long[0];
-    private int[] seen = new int[0];
 
     Sieve(Index index) {
         this.index = index;
     }
 
-    /** @param since records before this log position do not count */
-    Sifted sift(Frame batch, long since) throws IOException {
-        ByteBuffer body = batch.body();
+    /**
+     * The index must have room for the whole batch.
+     *
+     * @param position the end of the log
+     * @param since records before this log position do not count
+     */
+    Sifted sift(Frame batch, long position, long since) throws IOException {
         int count = batch.count();
-        int mask = 8 * Integer.highestOneBit(count + 1) - 1;
-        if (offsets.length <= count || seen.length <= mask) {
-            offsets = new int[mask / 4 + 1];
-            hashes = new long[offsets.length];
-            seen = new int[mask + 1];
+        parse(batch.body(), count);
+        boolean[] mayBeOld = index.screen(hashes, count);
+        Pass pass = new Pass(batch, position + Frame.HEADER_BYTES, since);
+        for (int from = 0; from < count; from += Index.WINDOW) {
+            int to = Math.min(count, from + Index.WINDOW);
+            index.prefetchRecent(hashes, from, to);
+            pass.judge(from, to, mayBeOld);
         }
-        Arrays.fill(seen, 0, mask + 1, 0);
-        for (int i = 0; i < count; i++) {
-            hashes[i] = Records.hash(body, offsets[i]);
-            offsets[i + 1] = offsets[i] + Records.size(body, offsets[i]);
+        return pass.outcome();
+    }
+
+    private void parse(ByteBuffer body, int count) {
+        if (offsets.length <= count) {
+            offsets = new int[2 * count + 1];
+            hashes = new long[offsets.length];
+        }
+        for (int i = 0, at = 0; i < count; i++) {
+            hashes[i] = Records.hash(body, at);
+            at += Records.size(body, at);
+            offsets[i + 1] = at;
+        }
+    }
+
+    /** One batch, as far as it has been judged. */
+    private final class Pass {
+        private final Frame batch;
+        private final long start;
+        private final long since;
+        private final List<Key> lost = new ArrayList<>();
+
+        /** The winners so far are the first {@link #kept} bytes. It is the batch's own body until a record loses. */
+        private ByteBuffer winners;
+
+        private int kept;
+
+        /** @param start the log position that the first winner will have */
+        Pass(Frame batch, long start, long since) {
+            this.batch = batch;
+            this.start = start;
+            this.since = since;
+            winners = batch.body();
         }
 
-        List<Key> lost = new ArrayList<>();
-        BitSet losers = new BitSet(0);
-        for (int from = 0; from < count; from += Index.PREFETCH_WINDOW) {
-            int to = Math.min(count, from + Index.PREFETCH_WINDOW);
-            index.prefetch(hashes, from, to);
+        void judge(int from, int to, boolean[] mayBeOld) throws IOException {
             for (int i = from; i < to; i++) {
-                if (cameEarlier(body, i, mask) || index.find(Records.key(body, offsets[i]), since) != null) {
-                    losers.set(i);
-                    lost.add(Records.key(body, offsets[i]));
+                if ((!mayBeOld[i] && index.addUnlessRecent(hashes[i], start + kept)) || addIfAbsent(i)) {
+                    keep(i);
+                } else {
+                    drop(i);
                 }
             }
         }
-        return new Sifted(lost.isEmpty() ? batch : without(batch, losers), lost);
-    }
 
-    private boolean cameEarlier(ByteBuffer body, int record, int mask) {
-        int slot = (int) Hashes.scale(hashes[record], mask + 1L);
-        for (; seen[slot] != 0; slot = (slot + 1) & mask) {
-            int other = seen[slot] - 1;
-            if (hashes[other] == hashes[record]
-                    && Records.key(body, offsets[other]).equals(Records.key(body, offsets[record]))) {
-                return true;
+        /** For a hash that the index may know, where only the whole key can tell. */
+        private boolean addIfAbsent(int record) throws IOException {
+            Key key = Records.key(batch.body(), offsets[record]);
+            for (long position : index.newestPositions(hashes[record])) {
+                if (position >= start && key.equals(Records.key(winners, (int) (position - start)))) {
+                    return false;
+                }
             }
+            if (index.find(key, since) != null) {
+                return false;
+            }
+            index.add(hashes[record], start + kept);
+            return true;
         }
-        seen[slot] = record + 1;
-        return false;
-    }
 
-    private Frame without(Frame batch, BitSet losers) {
-        ByteBuffer body = ByteBuffer.allocate(batch.body().limit());
-        for (int i = losers.nextClearBit(0); i < batch.count(); i = losers.nextClearBit(i + 1)) {
-            body.put(batch.body().slice(offsets[i], offsets[i + 1] - offsets[i]));
+        private void keep(int record) {
+            int size = offsets[record + 1] - offsets[record];
+            if (kept != offsets[record]) {
+                winners.put(kept, batch.body(), offsets[record], size);
+            }
+            kept += size;
         }
-        return Frame.of(batch.kind(), batch.count() - losers.cardinality(), batch.time(), body.flip());
+
+        private void drop(int record) {
+            if (lost.isEmpty()) {
+                winners = ByteBuffer.allocate(batch.body().limit()).put(0, batch.body(), 0, kept);
+            }
+            lost.add(Records.key(batch.body(), offsets[record]));
+        }
+
+        Sifted outcome() {
+            int count = batch.count() - lost.size();
+            return new Sifted(
+                    lost.isEmpty() ? batch : Frame.of(batch.kind(), count, batch.time(), winners.limit(kept)), lost);
+        }
     }
 }

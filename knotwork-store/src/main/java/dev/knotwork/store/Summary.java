@@ -36,6 +36,8 @@ final class Summary implements AutoCloseable {
         lines = lines(keys);
         blocks = Blocks.count(keys);
         memory = channel.map(FileChannel.MapMode.PRIVATE, blocks * Blocks.BYTES, memoryBytes(keys), arena);
+        // A page that is read before it is written faults twice, and the second fault interrupts all the other cores.
+        memory.fill((byte) 0);
     }
 
     private static long lines(long keys) {
@@ -50,11 +52,22 @@ final class Summary implements AutoCloseable {
         return memoryBytes(keys) + TRAILER_BYTES;
     }
 
-    void add(long hash) {
-        long line = line(hash);
-        long bits = bits(hash);
-        for (int word = 0; word < LINE_BYTES; word += Long.BYTES, bits >>>= 6) {
-            memory.set(WORD, line + word, memory.get(WORD, line + word) | (1L << bits));
+    /** Neighbours in order of hash share a line, so their bits are gathered first and stored together. */
+    void add(long[] hashes, int count) {
+        long[] words = new long[LINE_BYTES / Long.BYTES];
+        for (int i = 0; i < count; ) {
+            long line = line(hashes[i]);
+            for (; i < count && line(hashes[i]) == line; i++) {
+                long bits = bits(hashes[i]);
+                for (int word = 0; word < words.length; word++) {
+                    words[word] |= 1L << (bits >>> (6 * word));
+                }
+            }
+            for (int word = 0; word < words.length; word++) {
+                long at = line + (long) word * Long.BYTES;
+                memory.set(WORD, at, memory.get(WORD, at) | words[word]);
+                words[word] = 0;
+            }
         }
     }
 

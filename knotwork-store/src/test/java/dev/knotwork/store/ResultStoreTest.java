@@ -69,6 +69,25 @@ class ResultStoreTest {
     }
 
     @Test
+    void winnersThatMoveUpBehindALoserStillBeatLaterRecords() throws IOException {
+        try (ResultStore store = ResultStore.open(dir, TINY)) {
+            // All these keys share a hash, and their values differ in length.
+            int[] numbers = {1, 1, 5, 2, 5, 1, 3, 2};
+            Batch batch = new Batch();
+            for (int i = 0; i < numbers.length; i++) {
+                batch.add(new Key(numbers[i], numbers[i]), value(10L + i));
+            }
+
+            assertThat(store.apply(0, ByteBuffer.wrap(batch.finish(0))))
+                    .containsExactly(new Key(1, 1), new Key(5, 5), new Key(1, 1), new Key(2, 2));
+            assertThat(store.get(new Key(1, 1))).isEqualTo(value(10));
+            assertThat(store.get(new Key(5, 5))).isEqualTo(value(12));
+            assertThat(store.get(new Key(2, 2))).isEqualTo(value(13));
+            assertThat(store.get(new Key(3, 3))).isEqualTo(value(16));
+        }
+    }
+
+    @Test
     void refusesWhatIsPastItsLimits() throws IOException {
         assertThatThrownBy(() -> new Batch().add(key(0), new byte[Batch.MAX_VALUE_BYTES + 1]))
                 .hasMessageContaining("in chunks");
@@ -121,6 +140,12 @@ class ResultStoreTest {
                     byte[] found = store.get(key(number));
                     if (found != null || number >= forgotten.get()) {
                         assertThat(found).isEqualTo(value(number));
+                    }
+                    // This one is indexed a moment before it is in the log.
+                    long arriving = saved.get();
+                    found = store.get(key(arriving));
+                    if (found != null) {
+                        assertThat(found).isEqualTo(value(arriving));
                     }
                     assertThat(store.content(chunk)).as("kept content").isEqualTo(value(0));
                 }

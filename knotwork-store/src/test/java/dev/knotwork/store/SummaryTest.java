@@ -20,7 +20,7 @@ class SummaryTest {
     void passesAllItsKeysAndFewOthersInUnderTwoBytesEach(@TempDir Path dir) throws IOException {
         try (FileChannel channel = FileChannel.open(dir.resolve("run"), CREATE, READ, WRITE);
                 Summary summary = new Summary(channel, KEYS)) {
-            hashes(1).forEach(summary::add);
+            summary.add(hashes(1).toArray(), KEYS);
 
             assertThat(hashes(1).filter(summary::mayHold).count()).isEqualTo(KEYS);
             assertThat(hashes(2).filter(summary::mayHold).count()).isLessThan(KEYS / 300);
