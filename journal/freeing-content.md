@@ -22,7 +22,7 @@ its JVM again. The cluster is never closed, since only the moment has to be quie
 
 ## Why it is safe
 
-`store/Forgetting` has the three steps. After the epoch begins, a name can come from a result that is not retired, which the trace reads,
+`store/forget/Forgetting` has the three steps. After the epoch begins, a name can come from a result that is not retired, which the trace reads,
 or from storing content, which makes a new copy of whatever is retired. Each way around that has its own guard.
 
 | Race | Guard |

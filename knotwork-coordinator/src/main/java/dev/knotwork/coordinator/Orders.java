@@ -9,7 +9,7 @@ import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Query;
 import dev.knotwork.protocol.NodeMessage.Reply;
-import dev.knotwork.store.ShardOrder;
+import dev.knotwork.store.forget.ShardOrder;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

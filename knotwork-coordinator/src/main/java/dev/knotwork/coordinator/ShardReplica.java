@@ -5,10 +5,10 @@ import dev.knotwork.coordinator.shard.Shard;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.replication.Group;
 import dev.knotwork.replication.Replica;
-import dev.knotwork.store.Forget;
-import dev.knotwork.store.Marks;
 import dev.knotwork.store.ResultStore;
-import dev.knotwork.store.ShardOrder;
+import dev.knotwork.store.forget.Forget;
+import dev.knotwork.store.forget.Marks;
+import dev.knotwork.store.forget.ShardOrder;
 import dev.knotwork.values.Key;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -135,7 +135,7 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
 
     /** Blocks until it is applied here. */
     <A> A carryOut(ShardOrder<A> order) throws IOException {
-        return new Forget(store, this, InstantSource.system(), FORGET_STEP_BYTES).carryOut(order);
+        return store.forget(this, InstantSource.system(), FORGET_STEP_BYTES).carryOut(order);
     }
 
     @Override

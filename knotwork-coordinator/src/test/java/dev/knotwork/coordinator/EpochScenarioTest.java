@@ -17,8 +17,8 @@ import dev.knotwork.protocol.RunMessage.Close;
 import dev.knotwork.protocol.RunMessage.Open;
 import dev.knotwork.protocol.RunMessage.Opened;
 import dev.knotwork.protocol.WorkMessage.Runs;
-import dev.knotwork.store.Forget;
-import dev.knotwork.store.ShardOrder;
+import dev.knotwork.store.forget.Forget;
+import dev.knotwork.store.forget.ShardOrder;
 import dev.knotwork.values.Key;
 import java.io.IOException;
 import java.time.InstantSource;
@@ -199,7 +199,7 @@ class EpochScenarioTest extends Scenario implements Forget.Leader {
     }
 
     private void give(ShardOrder<?> order) throws IOException {
-        new Forget(store(), this, InstantSource.system(), 1 << 20).carryOut(order);
+        store().forget(this, InstantSource.system(), 1 << 20).carryOut(order);
     }
 
     @Override

@@ -23,7 +23,7 @@ import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Demand;
-import dev.knotwork.store.Batch;
+import dev.knotwork.store.log.Batch;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
 import java.io.IOException;

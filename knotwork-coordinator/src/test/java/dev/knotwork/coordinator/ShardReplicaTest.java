@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.knotwork.replication.Group;
 import dev.knotwork.replication.GroupStatus;
-import dev.knotwork.store.Batch;
 import dev.knotwork.store.ResultStore;
+import dev.knotwork.store.log.Batch;
 import dev.knotwork.values.Key;
 import java.io.IOException;
 import java.io.UncheckedIOException;

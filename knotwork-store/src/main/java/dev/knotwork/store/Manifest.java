@@ -1,5 +1,11 @@
 package dev.knotwork.store;
 
+import dev.knotwork.store.base.CorruptStoreException;
+import dev.knotwork.store.base.Format;
+import dev.knotwork.store.forget.Marks;
+import dev.knotwork.store.forget.Retirement;
+import dev.knotwork.store.index.RunInfo;
+import dev.knotwork.store.log.SegmentInfo;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -28,8 +34,8 @@ record Manifest(
         long retiredTo,
         long traceTo,
         Marks marks,
-        List<Segment.Info> segments,
-        List<IndexRun.Info> runs) {
+        List<SegmentInfo> segments,
+        List<RunInfo> runs) {
     static final Manifest EMPTY = new Manifest(-1, 0, 0, 0, 0, 0, 0, Marks.NONE, List.of(), List.of());
 
     byte[] encode() {
@@ -46,12 +52,12 @@ record Manifest(
         out.putLong(marks.ticket()).putLong(marks.retiredBefore());
         out.putLong(marks.epoch()).putLong(marks.sweptBefore());
         out.putInt(segments.size());
-        for (Segment.Info segment : segments) {
+        for (SegmentInfo segment : segments) {
             out.putLong(segment.start()).putLong(segment.length());
             out.putLong(segment.count()).putLong(segment.newest()).putLong(segment.names() ? 1 : 0);
         }
         out.putInt(runs.size());
-        for (IndexRun.Info run : runs) {
+        for (RunInfo run : runs) {
             out.putLong(run.id()).putLong(run.partition()).putLong(run.count()).putLong(run.oldest());
         }
         return out.putInt(Format.checksum(out, 0, out.position())).array();
@@ -73,11 +79,11 @@ record Manifest(
                 in.getLong(),
                 in.getLong(),
                 new Marks(in.getLong(), in.getLong(), in.getLong(), in.getLong()),
-                Stream.generate(() -> new Segment.Info(
+                Stream.generate(() -> new SegmentInfo(
                                 in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getLong() != 0))
                         .limit(in.getInt())
                         .toList(),
-                Stream.generate(() -> new IndexRun.Info(in.getLong(), (int) in.getLong(), in.getLong(), in.getLong()))
+                Stream.generate(() -> new RunInfo(in.getLong(), (int) in.getLong(), in.getLong(), in.getLong()))
                         .limit(in.getInt())
                         .toList());
     }

@@ -1,10 +1,30 @@
 package dev.knotwork.store;
 
+import dev.knotwork.store.base.CorruptStoreException;
+import dev.knotwork.store.base.Disk;
+import dev.knotwork.store.base.Folder;
+import dev.knotwork.store.base.Guard;
+import dev.knotwork.store.base.Hashes;
+import dev.knotwork.store.base.Limits;
+import dev.knotwork.store.base.Pace;
+import dev.knotwork.store.forget.Forget;
+import dev.knotwork.store.forget.Forgetting;
+import dev.knotwork.store.forget.Marks;
+import dev.knotwork.store.forget.Retirement;
+import dev.knotwork.store.index.Index;
+import dev.knotwork.store.index.Merger;
+import dev.knotwork.store.index.Sieve;
+import dev.knotwork.store.log.Batch;
+import dev.knotwork.store.log.Frame;
+import dev.knotwork.store.log.Log;
+import dev.knotwork.store.log.LogReader;
+import dev.knotwork.store.log.SegmentInfo;
 import dev.knotwork.values.Key;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,23 +36,15 @@ import org.jspecify.annotations.Nullable;
  * <p>{@link #apply} and {@link #checkpoint} take turns. Any thread may call the rest meanwhile. Damage is
  * reported as a {@link CorruptStoreException}, never as a value or as absence. After a failed write, all later writes
  * fail. After {@link #close}, calls throw {@link java.nio.channels.ClosedChannelException}. Interrupt a thread in here
- * only in {@link #scan} or {@link #verify}, or to close: elsewhere it closes files that all threads share.
+ * only in {@link #verify}, or to close: elsewhere it closes files that all threads share.
  */
 public final class ResultStore implements Closeable {
     /** The first bytes of a file in the folder. They do not change while the file exists. */
     public record Part(Path file, long length) {}
 
-    /** Receives the results of a {@link #scan}. */
-    interface Visitor {
-        /**
-         * @param savedMillis the time by which {@link Forget} judges the result
-         * @return whether to go on
-         */
-        boolean visit(Key key, byte[] value, long savedMillis) throws IOException;
-    }
-
     private final Guard guard = new Guard();
     private final Folder folder;
+    private final Checkpoints checkpoints;
     private final Log log;
     private final Index index;
     private final Sieve sieve;
@@ -46,13 +58,15 @@ public final class ResultStore implements Closeable {
     private volatile boolean forgotten;
     private volatile @Nullable Throwable failure;
 
-    private ResultStore(Folder folder, Limits limits, Manifest manifest) {
+    private ResultStore(Folder folder, Checkpoints checkpoints, Limits limits, Manifest manifest) {
         this.folder = folder;
-        log = new Log(folder, guard, limits, manifest);
+        this.checkpoints = checkpoints;
+        log = new Log(folder, guard, limits, manifest.end(), manifest.clock());
         index = new Index(guard, limits, log, manifest.indexedTo());
         sieve = new Sieve(index);
-        retirement = new Retirement(log, index, this::save, manifest);
-        merger = new Merger(folder, guard, log, index, manifest);
+        retirement = new Retirement(
+                guard, log, index, this::save, manifest.marks(), manifest.retiredTo(), manifest.traceTo());
+        merger = new Merger(folder, guard, log, index, manifest.nextRunId());
         merging = new Background("store-merge", this::merge, this::fail);
         syncing = new Background("store-sync", log::sync, this::fail);
         openedAt = manifest.index();
@@ -71,8 +85,9 @@ public final class ResultStore implements Closeable {
 
     static ResultStore open(Path dir, Limits limits) throws IOException {
         Folder folder = new Folder(dir);
-        Manifest manifest = folder.recover();
-        ResultStore store = new ResultStore(folder, limits, manifest);
+        Checkpoints checkpoints = new Checkpoints(folder);
+        Manifest manifest = checkpoints.recover();
+        ResultStore store = new ResultStore(folder, checkpoints, limits, manifest);
         try {
             store.write(() -> store.load(manifest));
             return store;
@@ -84,9 +99,7 @@ public final class ResultStore implements Closeable {
 
     private List<Key> load(Manifest manifest) throws IOException {
         log.load(manifest.segments());
-        for (IndexRun.Info run : manifest.runs()) {
-            index.add(IndexRun.open(folder.run(run.id()), run));
-        }
+        index.load(folder, manifest.runs());
         try (LogReader reader = log.reader(manifest.indexedTo())) {
             for (Frame batch = reader.next(); batch != null; batch = reader.next()) {
                 long position = reader.position() - batch.size();
@@ -131,12 +144,6 @@ public final class ResultStore implements Closeable {
         return retirement.marks();
     }
 
-    /** How much of the log is retired, and not yet cut. */
-    public long retiredBytes() {
-        long floor = log.floor();
-        return retirement.end() - floor;
-    }
-
     /** Makes a {@link #get} of each of a few dozen keys cheaper, by letting their cache misses overlap. */
     public void prefetch(List<Key> keys) throws IOException {
         long[] hashes = new long[keys.size()];
@@ -162,12 +169,12 @@ public final class ResultStore implements Closeable {
             applied = entryIndex;
             return switch (frame.kind()) {
                 case RESULTS, NAMING_RESULTS -> save(frame);
-                case RETIRE, FENCE, KEEP, CUT -> forget(Directive.of(frame));
+                case RETIRE, FENCE, KEEP, CUT -> follow(frame);
             };
         });
     }
 
-    private List<Key> forget(Directive directive) throws IOException {
+    private List<Key> follow(Frame directive) throws IOException {
         retirement.apply(directive);
         if (directive.kind() == Frame.Kind.CUT) {
             forgotten = true;
@@ -193,7 +200,7 @@ public final class ResultStore implements Closeable {
 
     private void makeRoom(Frame batch, long position) throws IOException {
         if (index.isFull(batch.count(), position)) {
-            guard.await(() -> index.spilling() == null || failure != null);
+            guard.await(() -> !index.isSpilling() || failure != null);
             requireSound();
             index.startSpill(position);
             merging.request();
@@ -212,8 +219,7 @@ public final class ResultStore implements Closeable {
         return write(() -> {
             applied = entryIndex;
             log.sync();
-            List<IndexRun.Info> runs = index.runs().stream().map(IndexRun::info).toList();
-            List<Part> parts = folder.commit(new Manifest(
+            List<Part> parts = checkpoints.commit(new Manifest(
                     entryIndex,
                     log.end(),
                     log.clock(),
@@ -223,41 +229,24 @@ public final class ResultStore implements Closeable {
                     retirement.traceTo(),
                     marks(),
                     log.infos(),
-                    runs));
+                    index.infos()));
             forgotten = false;
             merging.request();
             return parts;
         });
     }
 
-    /** Visits the results, retired or not, oldest first, up to the last that was applied before this call. */
-    void scan(Visitor visitor) throws IOException {
-        try (LogReader reader = log.reader(log.floor())) {
-            for (Frame batch = reader.next(); batch != null; batch = reader.next()) {
-                ByteBuffer body = batch.body();
-                for (int at = 0; at < body.limit(); at += Records.size(body, at)) {
-                    if (!visitor.visit(Records.key(body, at), Records.value(body, at), batch.time())) {
-                        return;
-                    }
-                }
-            }
-        }
+    /**
+     * What carries out the orders of a {@link Forgetting}, while this replica leads.
+     *
+     * @param stepBytes about how much of the log one order reads
+     */
+    public Forget forget(Forget.Leader leader, InstantSource calendar, long stepBytes) {
+        return new Forget(retirement, log, leader, calendar, stepBytes);
     }
 
-    /** See {@link Retirement#needsKeeping}. */
-    boolean needsKeeping(Key key) throws IOException {
-        guard.beginRead();
-        try {
-            return retirement.needsKeeping(key);
-        } finally {
-            guard.endRead();
-        }
-    }
-
-    /** Lists names in what is not retired. */
-    ShardOrder.Page trace(ShardOrder.Place from, Tracer tracer) throws IOException {
-        long start = retirement.end();
-        return tracer.page(log, from.batch() < start ? new ShardOrder.Place(start, 0) : from, retirement.traceTo());
+    Log log() {
+        return log;
     }
 
     /** Whether files of forgotten results wait for a checkpoint to free them. */
@@ -267,20 +256,15 @@ public final class ResultStore implements Closeable {
 
     /** Reads and checks everything on disk, no faster than this. It takes long, so give it a thread of its own. */
     public void verify(long bytesPerSecond) throws IOException {
-        Scrubber scrubber = new Scrubber(bytesPerSecond);
-        scrubber.verify(index, guard);
-        scrubber.verify(log);
-        folder.readManifest();
+        Pace pace = new Pace(bytesPerSecond);
+        index.verify(pace);
+        log.verify(pace);
+        checkpoints.readManifest();
     }
 
     /** How many results it holds. Those that are retired count until they are cut. */
     public long count() {
-        return log.infos().stream().mapToLong(Segment.Info::count).sum();
-    }
-
-    /** The size of all its files, with those that await deletion. */
-    long diskBytes() {
-        return folder.bytes();
+        return log.infos().stream().mapToLong(SegmentInfo::count).sum();
     }
 
     private void merge() throws IOException {

@@ -9,6 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.knotwork.store.ResultStore.Part;
+import dev.knotwork.store.base.CorruptStoreException;
+import dev.knotwork.store.base.Format;
+import dev.knotwork.store.log.Frame;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.Ref;
 import dev.knotwork.store.Trees.Tree;
+import dev.knotwork.store.forget.Forget;
 import dev.knotwork.values.Key;
 import java.io.IOException;
 import java.util.ArrayList;

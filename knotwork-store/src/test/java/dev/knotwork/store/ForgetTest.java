@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.knotwork.Ref;
 import dev.knotwork.store.Trees.Tree;
+import dev.knotwork.store.forget.Forget;
+import dev.knotwork.store.forget.ShardOrder;
 import dev.knotwork.values.Key;
 import java.io.IOException;
 import java.util.List;

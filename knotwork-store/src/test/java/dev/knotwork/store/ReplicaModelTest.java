@@ -4,6 +4,9 @@ import static dev.knotwork.store.Samples.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.store.ResultStore.Part;
+import dev.knotwork.store.base.Limits;
+import dev.knotwork.store.forget.Directives;
+import dev.knotwork.store.log.Batch;
 import dev.knotwork.values.Key;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -123,13 +126,13 @@ class ReplicaModelTest {
             }
         }
         model.values().removeIf(saved -> saved.time < before);
-        Samples.forgetting(entries.size() + 1L, before, keep)
+        Directives.forgetting(entries.size() + 1L, before, keep)
                 .forEach(bytes -> entries.add(new Entry(bytes, List.of())));
     }
 
     private void compare(ResultStore store) throws IOException {
         Map<Key, Saved> scanned = new HashMap<>();
-        store.scan((key, value, time) -> scanned.put(key, new Saved(ByteBuffer.wrap(value), time)) == null);
+        store.log().scan((key, value, time) -> scanned.put(key, new Saved(ByteBuffer.wrap(value), time)) == null);
         assertThat(scanned).isEqualTo(model);
         assertThat(store.count()).isEqualTo(model.size());
         store.prefetch(LongStream.range(0, KEYS).mapToObj(Samples::key).toList());

@@ -9,6 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.knotwork.store.base.Hashes;
+import dev.knotwork.store.base.Limits;
+import dev.knotwork.store.forget.Directives;
+import dev.knotwork.store.log.Batch;
 import dev.knotwork.values.Key;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -105,9 +109,9 @@ class ResultStoreTest {
             fill(store, 0, 20_000);
             AtomicLong index = new AtomicLong(20_000);
             store.checkpoint(index.get());
-            assertThat(store.diskBytes()).isGreaterThan(1_500_000);
+            assertThat(Samples.diskBytes(dir)).isGreaterThan(1_500_000);
 
-            for (byte[] entry : Samples.forgetting(1, 19_900, Set.of(key(7)))) {
+            for (byte[] entry : Directives.forgetting(1, 19_900, Set.of(key(7)))) {
                 store.apply(index.incrementAndGet(), ByteBuffer.wrap(entry));
             }
 
@@ -115,7 +119,7 @@ class ResultStoreTest {
             await().pollInSameThread().untilAsserted(() -> {
                 store.checkpoint(index.get());
                 // What is left fits in one index block for each partition, and a small log.
-                assertThat(store.diskBytes()).isLessThan(Hashes.PARTITIONS * Blocks.BYTES + 20_000);
+                assertThat(Samples.diskBytes(dir)).isLessThan(Hashes.PARTITIONS * 4096 + 20_000);
             });
             assertThat(store.get(key(7))).isEqualTo(value(7));
             assertThat(store.get(key(8))).isNull();
@@ -164,7 +168,7 @@ class ResultStoreTest {
                     if (first % 20_000 == 0) {
                         forgotten.set(first / 2);
                         long index = first;
-                        for (byte[] entry : Samples.forgetting(first, first / 2, Set.of(chunk))) {
+                        for (byte[] entry : Directives.forgetting(first, first / 2, Set.of(chunk))) {
                             store.apply(++index, ByteBuffer.wrap(entry));
                         }
                         store.checkpoint(index);

@@ -1,7 +1,10 @@
 package dev.knotwork.store;
 
 import dev.knotwork.store.ResultStore.Part;
+import dev.knotwork.store.base.Limits;
+import dev.knotwork.store.log.Batch;
 import dev.knotwork.values.Key;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -9,7 +12,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
@@ -45,14 +47,9 @@ final class Samples {
         }
     }
 
-    /** The entries that drop all from before a time but some keys. Each call needs a higher ticket. */
-    static List<byte[]> forgetting(long ticket, long before, Set<Key> keep) {
-        return Stream.of(
-                        Directive.retire(ticket, before),
-                        Directive.keep(ticket, List.copyOf(keep)),
-                        Directive.cut(ticket, before, 0))
-                .map(Directive::toEntry)
-                .toList();
+    static long diskBytes(Path dir) {
+        // File, unlike Files, takes a file that has just gone for empty.
+        return Stream.of(dir.toFile().listFiles()).mapToLong(File::length).sum();
     }
 
     /** Does what a member that catches up does. */

@@ -4,6 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.store.forget.Forget;
+import dev.knotwork.store.forget.Forgetting;
+import dev.knotwork.store.forget.ShardOrder;
+import dev.knotwork.store.log.Batch;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
 import java.io.IOException;
@@ -176,7 +180,8 @@ final class Shards implements Forgetting.Cluster, ChunkStore, AutoCloseable {
             }
         };
         try {
-            return new Forget(leader, log, InstantSource.fixed(Instant.ofEpochMilli(now)), stepBytes).carryOut(order);
+            return leader.forget(log, InstantSource.fixed(Instant.ofEpochMilli(now)), stepBytes)
+                    .carryOut(order);
         } catch (IOException e) {
             if (!"deposed".equals(e.getMessage())) {
                 throw e;

@@ -3,6 +3,7 @@ package dev.knotwork.store;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.knotwork.store.log.Batch;
 import dev.knotwork.values.Key;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -61,7 +62,7 @@ public final class StoreBenchmark {
                     read(Math.max(0, saved - 200_000), saved, 500_000),
                     read(0, saved / 2, 100_000),
                     (residentBytes() - emptyBytes) >> 20,
-                    store.diskBytes() >> 20);
+                    Samples.diskBytes(dir) >> 20);
         }
         long beyond = Math.max(0, residentBytes() - emptyBytes - memoryBytes);
         System.out.printf("Memory beyond the budget: %.2f bytes a key%n", (double) beyond / saved);

@@ -5,7 +5,7 @@ import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.KeyMessage.Commit;
 import dev.knotwork.protocol.KeyMessage.Saved;
 import dev.knotwork.replication.Group;
-import dev.knotwork.store.Batch;
+import dev.knotwork.store.log.Batch;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

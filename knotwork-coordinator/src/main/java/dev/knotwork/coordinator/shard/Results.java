@@ -1,6 +1,6 @@
 package dev.knotwork.coordinator.shard;
 
-import dev.knotwork.store.Marks;
+import dev.knotwork.store.forget.Marks;
 import dev.knotwork.values.Key;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

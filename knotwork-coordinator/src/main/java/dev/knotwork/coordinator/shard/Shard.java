@@ -11,7 +11,7 @@ import dev.knotwork.protocol.NodeMessage.Polled;
 import dev.knotwork.protocol.NodeMessage.ShardReport;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.replication.Group;
-import dev.knotwork.store.Marks;
+import dev.knotwork.store.forget.Marks;
 import java.io.UncheckedIOException;
 import java.time.InstantSource;
 import java.util.List;

@@ -19,7 +19,7 @@ import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.relay.Claims;
 import dev.knotwork.protocol.relay.Pending;
 import dev.knotwork.replication.Group;
-import dev.knotwork.store.Marks;
+import dev.knotwork.store.forget.Marks;
 import dev.knotwork.values.Key;
 import java.time.InstantSource;
 import java.util.LinkedHashMap;

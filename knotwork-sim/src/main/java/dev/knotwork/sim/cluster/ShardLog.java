@@ -1,7 +1,7 @@
 package dev.knotwork.sim.cluster;
 
 import dev.knotwork.coordinator.shard.Results;
-import dev.knotwork.store.Batch;
+import dev.knotwork.store.log.Batch;
 import dev.knotwork.values.Key;
 import java.nio.ByteBuffer;
 import java.util.HashMap;

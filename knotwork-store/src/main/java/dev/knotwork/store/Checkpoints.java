@@ -1,0 +1,110 @@
+package dev.knotwork.store;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.stream.Collectors.toSet;
+
+import dev.knotwork.store.ResultStore.Part;
+import dev.knotwork.store.base.CorruptStoreException;
+import dev.knotwork.store.base.Disk;
+import dev.knotwork.store.base.Folder;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Commits {@link Manifest}s, and returns the folder to the last one. */
+final class Checkpoints {
+    private final Folder folder;
+    private final Path dir;
+    private long sequence;
+
+    Checkpoints(Folder folder) {
+        this.folder = folder;
+        dir = folder.dir();
+    }
+
+    /** Finds the last checkpoint, or makes the first, and deletes whatever it does not name. */
+    Manifest recover() throws IOException {
+        createDurably(dir);
+        List<String> names;
+        try (Stream<Path> files = Files.list(dir)) {
+            names = files.map(file -> file.getFileName().toString())
+                    .filter(Folder::isOwnName)
+                    .sorted()
+                    .toList();
+        }
+        if (names.isEmpty()) {
+            commit(Manifest.EMPTY);
+            return Manifest.EMPTY;
+        }
+        String newest = names.reversed().stream()
+                .filter(name -> name.startsWith(Folder.MANIFEST))
+                .findFirst()
+                .orElseThrow(() -> new CorruptStoreException(dir + " has data but no manifest"));
+        sequence = HexFormat.fromHexDigitsToLong(newest.substring(Folder.MANIFEST.length()));
+        Manifest manifest = readManifest();
+        // The last process may have died between renaming this manifest and syncing the rename.
+        Disk.syncDirectory(dir);
+        Set<Path> named = files(pin(manifest));
+        names.stream().map(dir::resolve).filter(file -> !named.contains(file)).forEach(folder::retire);
+        folder.sweep();
+        return manifest;
+    }
+
+    private static void createDurably(Path dir) throws IOException {
+        Path parent = dir.getParent();
+        if (parent != null && !Files.isDirectory(dir)) {
+            createDurably(parent);
+            Files.createDirectories(dir);
+            Disk.syncDirectory(parent);
+        }
+    }
+
+    /** Makes this the checkpoint that opening returns to. The contents of its files must be synced already. */
+    synchronized List<Part> commit(Manifest manifest) throws IOException {
+        Path draft = dir.resolve("draft");
+        try (FileChannel channel = FileChannel.open(draft, CREATE, TRUNCATE_EXISTING, WRITE)) {
+            Disk.write(channel, ByteBuffer.wrap(manifest.encode()));
+            channel.force(false);
+        }
+        if (!folder.hasPinned(files(dataParts(manifest)))) {
+            Disk.syncDirectory(dir);
+        }
+        Files.move(draft, folder.manifest(sequence + 1), ATOMIC_MOVE);
+        Disk.syncDirectory(dir);
+        folder.retire(folder.manifest(sequence++));
+        return pin(manifest);
+    }
+
+    private List<Part> pin(Manifest manifest) throws IOException {
+        List<Part> parts = dataParts(manifest);
+        parts.add(new Part(folder.manifest(sequence), Files.size(folder.manifest(sequence))));
+        folder.pin(files(parts));
+        return parts;
+    }
+
+    private List<Part> dataParts(Manifest manifest) {
+        List<Part> parts = new ArrayList<>();
+        manifest.segments().forEach(segment -> parts.add(new Part(folder.segment(segment.start()), segment.length())));
+        manifest.runs().forEach(run -> parts.add(new Part(folder.run(run.id()), run.fileBytes())));
+        return parts;
+    }
+
+    private static Set<Path> files(List<Part> parts) {
+        return parts.stream().map(Part::file).collect(toSet());
+    }
+
+    synchronized Manifest readManifest() throws IOException {
+        Path file = folder.manifest(sequence);
+        return Manifest.decode(file, Files.readAllBytes(file));
+    }
+}

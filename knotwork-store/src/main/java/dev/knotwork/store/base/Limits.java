@@ -1,0 +1,25 @@
+package dev.knotwork.store.base;
+
+/**
+ * The sizes at which a store moves things on.
+ *
+ * @param tailBytes how much of the newest log is also kept in memory
+ * @param recentKeys how many keys are indexed in memory before they spill to disk
+ * @param recentLogBytes how much log those keys may span, which bounds what a restart reads
+ * @param segmentBytes the length at which a new log file starts
+ */
+public record Limits(long tailBytes, int recentKeys, long recentLogBytes, long segmentBytes) {
+    /** Keeps a table of recent keys at most 4/7 full, where a miss seldom leaves its cache line. */
+    public static final int TABLE_BYTES_PER_KEY = 28;
+
+    private static final long MIB = 1024 * 1024;
+
+    /** A quarter for the tail, and the rest for two tables: one fills while the other spills. */
+    public static Limits forMemory(long memoryBytes) {
+        if (memoryBytes < MIB) {
+            throw new IllegalArgumentException("A store needs at least 1 MiB of memory, not " + memoryBytes + " bytes");
+        }
+        long keys = Math.min(memoryBytes / 8 * 3 / TABLE_BYTES_PER_KEY, 1 << 25);
+        return new Limits(memoryBytes / 4, (int) keys, 512 * MIB, 128 * MIB);
+    }
+}

@@ -1,0 +1,178 @@
+package dev.knotwork.store.forget;
+
+import dev.knotwork.store.forget.ShardOrder.Step;
+import dev.knotwork.store.log.Log;
+import dev.knotwork.values.Key;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Gatherers;
+
+/**
+ * Carries out the {@link ShardOrder}s of a {@link Forgetting} at one shard's leader. All changes go through the log, so they
+ * are alike on every replica. Each order begins by appending, which shows that this replica is not behind.
+ */
+public final class Forget {
+    /** The message of a failure that trying again will not cure. */
+    public static final String OVERTAKEN = "Another forget has taken over";
+
+    /** Keeping a result copies it, and applying one entry should copy no more than about 64 MB. */
+    private static final int KEYS_PER_ENTRY = 256;
+
+    /** A page ends at one name for this many bytes of a step, which makes it some megabytes at most. */
+    private static final int STEP_BYTES_PER_NAME = 16 * 1024;
+
+    /** The shard's leader. */
+    public interface Leader {
+        /** Appends an entry to the replicated log, and returns once it is applied to the store in hand. */
+        void append(byte[] entry) throws IOException;
+
+        /** Returns once nothing that a hub of an earlier epoch than the store's has sent can still be appended. */
+        void shutOutOldHubs();
+    }
+
+    private final Retirement retirement;
+    private final Log log;
+    private final Leader leader;
+    private final InstantSource calendar;
+    private final long stepBytes;
+
+    public Forget(Retirement retirement, Log log, Leader leader, InstantSource calendar, long stepBytes) {
+        this.retirement = retirement;
+        this.log = log;
+        this.leader = leader;
+        this.calendar = calendar;
+        this.stepBytes = stepBytes;
+    }
+
+    public <A> A carryOut(ShardOrder<A> order) throws IOException {
+        Object answer = switch (order) {
+            case ShardOrder.Look _ -> look();
+            case ShardOrder.Retire retire -> retire(retire);
+            case ShardOrder.Fence fence -> fence(fence.ticket());
+            case ShardOrder.Trace trace -> trace(trace);
+            case ShardOrder.Keep keep -> keep(keep);
+            case ShardOrder.Cut cut -> cut(cut);
+        };
+        return order.answerType().cast(answer);
+    }
+
+    private ShardOrder.State look() throws IOException {
+        leader.append(Directive.keep(0, List.of()).toEntry());
+        return state();
+    }
+
+    private ShardOrder.State retire(ShardOrder.Retire order) throws IOException {
+        append(Directive.retire(order.ticket(), order.before()));
+        return state();
+    }
+
+    private ShardOrder.State fence(long ticket) throws IOException {
+        append(Directive.fence(ticket));
+        leader.shutOutOldHubs();
+        // This one comes after the last commit of an old hub, and so brings that into the trace.
+        append(Directive.fence(ticket));
+        return state();
+    }
+
+    private ShardOrder.Page trace(ShardOrder.Trace order) throws IOException {
+        confirm(order.ticket());
+        long start = retirement.end();
+        ShardOrder.Place from = order.from().batch() < start ? new ShardOrder.Place(start, 0) : order.from();
+        Tracer tracer = new Tracer(stepBytes, Math.toIntExact(1 + stepBytes / STEP_BYTES_PER_NAME));
+        ShardOrder.Page page = tracer.page(log, from, retirement.traceTo());
+        // Another forgetting may have cut what this one had yet to read.
+        requireHeld(order.ticket());
+        return page;
+    }
+
+    private ShardOrder.State keep(ShardOrder.Keep order) throws IOException {
+        confirm(order.ticket());
+        List<Key> retired = new ArrayList<>();
+        for (Key key : order.keys()) {
+            if (retirement.needsKeeping(key)) {
+                retired.add(key);
+            }
+        }
+        copy(order.ticket(), retired);
+        return state();
+    }
+
+    /** It goes in steps from the oldest on, since what it keeps takes twice its room until the step ends. */
+    private Step cut(ShardOrder.Cut order) throws IOException {
+        confirm(order.ticket());
+        long before = retirement.marks().retiredBefore();
+        Survey survey = new Survey(before, order.sweptBefore());
+        log.scan(survey);
+        copy(order.ticket(), survey.kept);
+        append(Directive.cut(order.ticket(), survey.cut, order.sweptBefore()));
+        return new Step(survey.results, survey.resultBytes, survey.freedBytes, survey.keptBytes, survey.cut == before);
+    }
+
+    private void copy(long ticket, List<Key> keys) throws IOException {
+        for (List<Key> some :
+                keys.stream().gather(Gatherers.windowFixed(KEYS_PER_ENTRY)).toList()) {
+            append(Directive.keep(ticket, some));
+        }
+    }
+
+    private void confirm(long ticket) throws IOException {
+        append(Directive.keep(ticket, List.of()));
+    }
+
+    private void append(Directive directive) throws IOException {
+        leader.append(directive.toEntry());
+        requireHeld(directive.ticket());
+    }
+
+    private void requireHeld(long ticket) throws IOException {
+        if (retirement.marks().ticket() != ticket) {
+            throw new IOException(OVERTAKEN);
+        }
+    }
+
+    private ShardOrder.State state() {
+        return new ShardOrder.State(retirement.marks(), calendar.millis(), retirement.retiredBytes());
+    }
+
+    /** Finds where a step ends, and what it must keep. */
+    private final class Survey implements Log.Visitor {
+        final List<Key> kept = new ArrayList<>();
+        long cut;
+        long results;
+        long resultBytes;
+        long freedBytes;
+        long keptBytes;
+        private final long sweptBefore;
+        private long latest;
+
+        Survey(long before, long sweptBefore) {
+            this.cut = before;
+            this.sweptBefore = sweptBefore;
+        }
+
+        @Override
+        public boolean visit(Key key, byte[] value, long savedMillis) throws IOException {
+            // A cut is by time, so it cannot fall between two results of the same millisecond.
+            if (savedMillis >= cut || (savedMillis > latest && resultBytes + freedBytes + keptBytes >= stepBytes)) {
+                cut = Math.min(cut, savedMillis);
+                return false;
+            }
+            latest = savedMillis;
+            int bytes = Key.BYTES + value.length;
+            if (!key.equals(Key.ofContent(value))) {
+                results++;
+                resultBytes += bytes;
+            } else if (savedMillis >= sweptBefore) {
+                kept.add(key);
+                keptBytes += bytes;
+            } else if (retirement.isLive(key)) {
+                keptBytes += bytes;
+            } else {
+                freedBytes += bytes;
+            }
+            return true;
+        }
+    }
+}

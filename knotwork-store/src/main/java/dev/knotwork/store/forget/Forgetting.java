@@ -1,0 +1,123 @@
+package dev.knotwork.store.forget;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.knotwork.store.forget.ShardOrder.Place;
+import dev.knotwork.store.forget.ShardOrder.State;
+import dev.knotwork.store.forget.ShardOrder.Step;
+import dev.knotwork.values.Key;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import java.util.random.RandomGenerator;
+
+/**
+ * One forgetting, over all the shards of a cluster. It may stop at any point, and another may overtake it.
+ *
+ * <p>A result can be computed again, but content cannot, and any process may know it by its digest. So content goes
+ * only after these steps, in this order:
+ *
+ * <ol>
+ *   <li>Every shard retires what is old. From then on no old result hands out a name, and whoever writes old content
+ *       is not told that it is there, and so makes a new copy.
+ *   <li>At a moment when no run is open, the cluster begins an epoch. A process from an earlier one is shut out until
+ *       it has dropped all that it knew. Any name in use now comes from something that is not retired.
+ *   <li>Retired content that is named by something not retired is copied, and so is retired no longer, until no shard
+ *       has more to copy. The rest is beyond anybody's reach for good.
+ * </ol>
+ */
+public final class Forgetting {
+    /** The cluster, as an operator reaches it. */
+    public interface Cluster {
+        int shards();
+
+        /** Has the shard's leader carry out an order, through a {@link Forget}. */
+        <A> A give(int shard, ShardOrder<A> order) throws IOException;
+
+        /** Begins an epoch if no run is open. Returns whether it is known to have begun. */
+        boolean beginEpoch(long ticket) throws IOException;
+
+        /** Told of each step, for showing progress. */
+        default void stepped(int shard, Step step) {}
+    }
+
+    /** @param swept whether it could tell which content is named by nothing */
+    public record Outcome(long before, boolean swept, Step total) {}
+
+    private final Cluster cluster;
+    private final long ticket;
+
+    private Forgetting(Cluster cluster, long ticket) {
+        this.cluster = cluster;
+        this.ticket = ticket;
+    }
+
+    /** Forgets what is older than this by every leader's clock, and whatever an unfinished forgetting has retired. */
+    public static Outcome run(Cluster cluster, Duration age, RandomGenerator random) throws IOException {
+        List<State> states = giveAll(cluster, new ShardOrder.Look());
+        long now = states.stream().mapToLong(State::now).min().orElseThrow();
+        long before = Math.max(now - age.toMillis(), highest(states, Marks::retiredBefore));
+        // The low half tells apart two that start together.
+        long ticket = ((highest(states, Marks::ticket) >> Integer.SIZE) + 1) << Integer.SIZE
+                | Integer.toUnsignedLong(random.nextInt());
+        return new Forgetting(cluster, ticket).forget(before);
+    }
+
+    private Outcome forget(long before) throws IOException {
+        List<State> states = giveAll(cluster, new ShardOrder.Retire(ticket, before));
+        if (states.stream().allMatch(state -> state.retiredBytes() == 0)) {
+            return new Outcome(before, true, Step.NONE);
+        }
+        boolean swept = cluster.beginEpoch(ticket);
+        if (swept) {
+            giveAll(cluster, new ShardOrder.Fence(ticket));
+            keepWhatIsNamed();
+        }
+        // An earlier sweep may have stopped between two shards. A manifest that it left must not outlive its chunks.
+        ShardOrder.Cut cut = new ShardOrder.Cut(ticket, swept ? before : highest(states, Marks::sweptBefore));
+        Step total = Step.NONE;
+        for (int shard = 0; shard < cluster.shards(); shard++) {
+            do {
+                Step step = cluster.give(shard, cut);
+                cluster.stepped(shard, step);
+                total = total.plus(step);
+            } while (!total.last());
+        }
+        return new Outcome(before, swept, total);
+    }
+
+    /** The logs themselves are the queue of what is yet to trace, so it needs no memory for the names it has seen. */
+    private void keepWhatIsNamed() throws IOException {
+        Place[] places = new Place[cluster.shards()];
+        Arrays.fill(places, Place.START);
+        for (boolean more = true; more; ) {
+            more = false;
+            for (int shard = 0; shard < places.length; shard++) {
+                ShardOrder.Page page = cluster.give(shard, new ShardOrder.Trace(ticket, places[shard]));
+                Map<Integer, List<Key>> homes =
+                        page.names().stream().collect(groupingBy(name -> name.shard(places.length)));
+                for (var home : homes.entrySet()) {
+                    cluster.give(home.getKey(), new ShardOrder.Keep(ticket, home.getValue()));
+                }
+                places[shard] = page.next();
+                more |= !page.last() || !homes.isEmpty();
+            }
+        }
+    }
+
+    private static List<State> giveAll(Cluster cluster, ShardOrder<State> order) throws IOException {
+        List<State> states = new ArrayList<>();
+        for (int shard = 0; shard < cluster.shards(); shard++) {
+            states.add(cluster.give(shard, order));
+        }
+        return states;
+    }
+
+    private static long highest(List<State> states, ToLongFunction<Marks> mark) {
+        return states.stream().map(State::marks).mapToLong(mark).max().orElseThrow();
+    }
+}

@@ -1,0 +1,131 @@
+package dev.knotwork.store.forget;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.knotwork.store.base.Guard;
+import dev.knotwork.store.index.Index;
+import dev.knotwork.store.log.Batch;
+import dev.knotwork.store.log.Frame;
+import dev.knotwork.store.log.Log;
+import dev.knotwork.values.Key;
+import java.io.IOException;
+import java.util.List;
+
+/** Applies {@link Directive}s, and knows which part of the log is retired. Only the store's writer changes it. */
+public final class Retirement {
+    private static final int KEPT_BATCH_BYTES = 1024 * 1024;
+
+    /** Appends a batch to the log, and indexes it. */
+    public interface Writer {
+        void append(Frame batch) throws IOException;
+    }
+
+    private final Guard guard;
+    private final Log log;
+    private final Index index;
+    private final Writer writer;
+    private volatile Marks marks;
+    private volatile long end;
+    private volatile long traceTo;
+
+    public Retirement(Guard guard, Log log, Index index, Writer writer, Marks marks, long end, long traceTo) {
+        this.guard = guard;
+        this.log = log;
+        this.index = index;
+        this.writer = writer;
+        this.marks = marks;
+        this.end = end;
+        this.traceTo = traceTo;
+    }
+
+    public Marks marks() {
+        return marks;
+    }
+
+    /** The log is retired from its floor up to this position. */
+    public long end() {
+        return end;
+    }
+
+    /** All from before the last fence, and a copy of all that is kept, lies before this position. */
+    public long traceTo() {
+        return traceTo;
+    }
+
+    /** How much of the log is retired, and not yet cut. */
+    long retiredBytes() {
+        long floor = log.floor();
+        return end - floor;
+    }
+
+    public void apply(Frame entry) throws IOException {
+        Directive directive = Directive.of(entry);
+        Marks old = marks;
+        long ticket = directive.ticket();
+        long time = directive.time();
+        if (directive.kind() == Frame.Kind.RETIRE && ticket > old.ticket() && time >= old.retiredBefore()) {
+            // Nothing that is saved later may count as retired, whatever the clock of its leader.
+            log.raiseClock(time);
+            end = log.firstSince(time);
+            marks = new Marks(ticket, time, old.epoch(), old.sweptBefore());
+        } else if (ticket == old.ticket()) {
+            switch (directive.kind()) {
+                case FENCE -> {
+                    traceTo = log.end();
+                    marks = new Marks(ticket, old.retiredBefore(), ticket, old.sweptBefore());
+                }
+                case KEEP -> keep(directive.keys());
+                case CUT -> {
+                    log.forgetBefore(Math.min(time, old.retiredBefore()));
+                    long swept = Math.max(old.sweptBefore(), directive.sweptBefore());
+                    marks = new Marks(ticket, old.retiredBefore(), old.epoch(), swept);
+                }
+                default -> {}
+            }
+        }
+    }
+
+    /**
+     * Whether the key is retired, and has no copy that the trace will meet. A copy that a run has written since the fence
+     * is not enough, since the run may not have written what that copy names.
+     */
+    boolean needsKeeping(Key key) throws IOException {
+        guard.beginRead();
+        try {
+            return index.find(key, end, traceTo) == null && index.find(key, log.floor(), end) != null;
+        } finally {
+            guard.endRead();
+        }
+    }
+
+    /** Whether the key has a record that is not retired. */
+    boolean isLive(Key key) throws IOException {
+        guard.beginRead();
+        try {
+            return index.find(key, end) != null;
+        } finally {
+            guard.endRead();
+        }
+    }
+
+    private void keep(List<Key> keys) throws IOException {
+        boolean any = false;
+        Batch copies = new Batch();
+        for (Key key : keys.stream().distinct().toList()) {
+            if (!needsKeeping(key)) {
+                continue;
+            }
+            any = true;
+            if (!isLive(key)) {
+                copies.add(key, requireNonNull(index.find(key, log.floor())));
+            }
+            if (copies.bytes() >= KEPT_BATCH_BYTES) {
+                writer.append(copies.finishFrame(log.clock()));
+            }
+        }
+        writer.append(copies.finishFrame(log.clock()));
+        if (any) {
+            traceTo = log.end();
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package dev.knotwork.store.forget;
+
+import dev.knotwork.values.Key;
+import java.util.List;
+
+/** What a {@link Forgetting} asks of a shard's leader, and the type of the answer. Each is safe to repeat. */
+public sealed interface ShardOrder<A> {
+    Class<A> answerType();
+
+    /** An order that is answered with the shard's state. */
+    sealed interface Plain extends ShardOrder<State> {
+        @Override
+        default Class<State> answerType() {
+            return State.class;
+        }
+    }
+
+    /** Changes nothing. */
+    record Look() implements Plain {}
+
+    /** Takes the shard over from any lower ticket, and retires what was saved before a time. */
+    record Retire(long ticket, long before) implements Plain {}
+
+    /** Makes the ticket the shard's epoch, and takes nothing more from hubs of an earlier one. */
+    record Fence(long ticket) implements Plain {}
+
+    /** Lists the names in some of what is not retired, going on from a place. */
+    record Trace(long ticket, Place from) implements ShardOrder<Page> {
+        @Override
+        public Class<Page> answerType() {
+            return Page.class;
+        }
+    }
+
+    /** Copies those of these keys that are retired to the log's end, where a later {@link Trace} meets them. */
+    record Keep(long ticket, List<Key> keys) implements Plain {}
+
+    /** Drops the oldest of what is retired. It keeps content, but for that from before {@link Marks#sweptBefore}. */
+    record Cut(long ticket, long sweptBefore) implements ShardOrder<Step> {
+        @Override
+        public Class<Step> answerType() {
+            return Step.class;
+        }
+    }
+
+    /** @param now the leader's wall clock */
+    record State(Marks marks, long now, long retiredBytes) {}
+
+    /** A record in the log: the position of its batch, and its offset there. */
+    record Place(long batch, int offset) {
+        static final Place START = new Place(0, 0);
+    }
+
+    /** @param last nothing more needs tracing, until the shard keeps something */
+    record Page(List<Key> names, Place next, boolean last) {}
+
+    /**
+     * What a {@link Cut} did. The sizes are those of keys and values.
+     *
+     * @param last nothing retired is left
+     */
+    record Step(long results, long resultBytes, long freedContentBytes, long keptContentBytes, boolean last) {
+        static final Step NONE = new Step(0, 0, 0, 0, false);
+
+        Step plus(Step next) {
+            return new Step(
+                    results + next.results,
+                    resultBytes + next.resultBytes,
+                    freedContentBytes + next.freedContentBytes,
+                    keptContentBytes + next.keptContentBytes,
+                    next.last);
+        }
+    }
+}

@@ -1,0 +1,183 @@
+package dev.knotwork.store.index;
+
+import dev.knotwork.store.base.Folder;
+import dev.knotwork.store.base.Guard;
+import dev.knotwork.store.base.Hashes;
+import dev.knotwork.store.log.Log;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * The index's background work: it spills full tables to runs, merges runs so that a search meets few, and rewrites
+ * those that point at forgotten results. One thread runs it, and only that thread adds or closes runs.
+ */
+public final class Merger implements Closeable {
+    /** From this many entries on, a run may well have left the page cache. */
+    private static final long LARGE_RUN = 2_000_000;
+
+    /** With this many runs in a partition, merging goes before spilling, and so in the end before applying. */
+    private static final int MAX_RUNS = 12;
+
+    private final Folder folder;
+    private final Guard guard;
+    private final Log log;
+    private final Index index;
+    private final AtomicLong nextId;
+
+    /** Runs that are written but not yet in the index. */
+    private final List<IndexRun> made = new ArrayList<>();
+
+    public Merger(Folder folder, Guard guard, Log log, Index index, long nextRunId) {
+        this.folder = folder;
+        this.guard = guard;
+        this.log = log;
+        this.index = index;
+        nextId = new AtomicLong(nextRunId);
+    }
+
+    public long nextRunId() {
+        return nextId.get();
+    }
+
+    /** Works until nothing is left to do. */
+    public void run() throws IOException {
+        while (true) {
+            folder.sweep();
+            RecentTable spilling;
+            List<IndexRun> due = List.of();
+            int mostRuns = 0;
+            guard.beginRead();
+            try {
+                spilling = index.spilling();
+                for (int partition = 0; partition < Hashes.PARTITIONS; partition++) {
+                    List<IndexRun> runs = index.runs(partition);
+                    if (runs.size() > mostRuns && !due(runs).isEmpty()) {
+                        mostRuns = runs.size();
+                        due = due(runs);
+                    }
+                }
+            } finally {
+                guard.endRead();
+            }
+            if (spilling != null && mostRuns < MAX_RUNS) {
+                spill(spilling);
+            } else if (!due.isEmpty()) {
+                merge(due);
+            } else {
+                return;
+            }
+        }
+    }
+
+    /** The runs of a partition that should become one, if any. */
+    private List<IndexRun> due(List<IndexRun> runs) {
+        List<IndexRun> due = List.of();
+        long newer = 0;
+        for (int i = runs.size() - 1; i >= 0; i--) {
+            RunInfo run = runs.get(i).info();
+            if (newer >= dueAt(run.count())) {
+                due = runs.subList(i, runs.size());
+            } else if (due.isEmpty() && run.oldest() < log.floor()) {
+                due = List.of(runs.get(i));
+            }
+            newer += run.count();
+        }
+        return due;
+    }
+
+    /**
+     * How many newer entries make a run due to be merged with them. Small runs wait until about four can become one,
+     * which spares most of the writing. Large ones must be few, since each sends some absent keys to the disk.
+     */
+    private static long dueAt(long entries) {
+        return entries < LARGE_RUN ? entries * 5 / 2 : entries / 2;
+    }
+
+    private void spill(RecentTable table) throws IOException {
+        Entries entries = new Entries(table.count() / (Hashes.PARTITIONS - 1));
+        for (int partition = 0; partition < Hashes.PARTITIONS; partition++) {
+            entries.clear();
+            table.collect(partition, entries);
+            if (entries.size() > 0) {
+                entries.sort();
+                made.add(write(entries));
+            }
+        }
+        install(index::finishSpill);
+    }
+
+    private IndexRun write(Entries entries) throws IOException {
+        try (RunWriter writer = new RunWriter(folder, nextId.getAndIncrement(), entries.size())) {
+            for (int i = 0; i < entries.size(); i++) {
+                writer.add(entries.hash(i), entries.position(i));
+            }
+            return writer.finish();
+        }
+    }
+
+    private void merge(List<IndexRun> runs) throws IOException {
+        long floor = log.floor();
+        long count = countFrom(runs, floor);
+        if (count > 0) {
+            made.add(write(runs, floor, count));
+        }
+        install(merged -> index.replace(runs, merged));
+        for (IndexRun run : runs) {
+            run.close();
+            folder.retire(run.file());
+        }
+    }
+
+    private static long countFrom(List<IndexRun> runs, long floor) throws IOException {
+        long count = 0;
+        for (IndexRun run : runs) {
+            if (run.info().oldest() >= floor) {
+                count += run.info().count();
+            } else {
+                for (RunCursor cursor = new RunCursor(run, floor); cursor.hash != RunCursor.END; cursor.advance()) {
+                    count++;
+                }
+            }
+        }
+        return count;
+    }
+
+    private IndexRun write(List<IndexRun> runs, long floor, long count) throws IOException {
+        RunCursor[] cursors = new RunCursor[runs.size()];
+        for (int i = 0; i < cursors.length; i++) {
+            cursors[i] = new RunCursor(runs.get(i), floor);
+        }
+        try (RunWriter writer = new RunWriter(folder, nextId.getAndIncrement(), count)) {
+            for (long left = count; left > 0; left--) {
+                RunCursor least = cursors[0];
+                for (RunCursor cursor : cursors) {
+                    least = cursor.hash < least.hash ? cursor : least;
+                }
+                writer.add(least.hash, least.position);
+                least.advance();
+            }
+            return writer.finish();
+        }
+    }
+
+    private void install(Consumer<List<IndexRun>> change) throws IOException {
+        guard.beginWrite();
+        try {
+            change.accept(made);
+            made.clear();
+        } finally {
+            guard.endWrite();
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (IndexRun run : made) {
+            run.close();
+        }
+    }
+}

@@ -1,0 +1,242 @@
+package dev.knotwork.store.log;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.knotwork.store.base.CorruptStoreException;
+import dev.knotwork.store.base.Folder;
+import dev.knotwork.store.base.Guard;
+import dev.knotwork.store.base.Hashes;
+import dev.knotwork.store.base.Limits;
+import dev.knotwork.store.base.Pace;
+import dev.knotwork.values.Key;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The results, in the order they were applied. It holds no record that lost, so all that is in it is true. Times never
+ * fall along it, so forgetting by age cuts off its start. Its bytes and positions are the same on every replica.
+ */
+public final class Log implements Closeable {
+    /** Receives the results of a {@link #scan}. */
+    public interface Visitor {
+        /**
+         * @param savedMillis the time by which the result is forgotten
+         * @return whether to go on
+         */
+        boolean visit(Key key, byte[] value, long savedMillis) throws IOException;
+    }
+
+    /** An index entry has 48 bits for a position. */
+    public static final long POSITION_LIMIT = 1L << 48;
+
+    // A record's size is known only from its head. Most fit in a first read of this size, from memory or from a file.
+    private static final int FIRST_COPY_BYTES = 32;
+    private static final int FIRST_READ_BYTES = 512;
+
+    private final Folder folder;
+    private final Guard guard;
+    private final long segmentBytes;
+    private final Tail tail;
+    private volatile List<Segment> segments = List.of();
+    private volatile long floor;
+    private volatile long end;
+    private long clock;
+
+    /** It is empty until {@link #load}. */
+    public Log(Folder folder, Guard guard, Limits limits, long end, long clock) {
+        this.folder = folder;
+        this.guard = guard;
+        this.end = end;
+        this.clock = clock;
+        segmentBytes = limits.segmentBytes();
+        floor = end;
+        tail = new Tail(limits.tailBytes(), end);
+    }
+
+    /** Opens the files. If it fails, {@link #close} releases those that it did open. */
+    public void load(List<SegmentInfo> infos) throws IOException {
+        for (SegmentInfo info : infos) {
+            add(Segment.open(folder, info));
+            floor = Math.min(floor, info.start());
+        }
+    }
+
+    private void add(Segment segment) {
+        segments = Stream.concat(segments.stream(), Stream.of(segment)).toList();
+    }
+
+    /** All before this position is forgotten. */
+    public long floor() {
+        return floor;
+    }
+
+    public long end() {
+        return end;
+    }
+
+    public long clock() {
+        return clock;
+    }
+
+    /** No later batch is dated before this time. */
+    public void raiseClock(long time) {
+        clock = Math.max(clock, time);
+    }
+
+    public List<SegmentInfo> infos() {
+        return segments.stream().map(Segment::info).toList();
+    }
+
+    public void append(Frame frame) throws IOException {
+        if (end + frame.size() > POSITION_LIMIT) {
+            throw new IOException("This shard has saved 256 TiB in its life, which is the most that it can");
+        }
+        if (segments.isEmpty() || segments.getLast().info().length() >= segmentBytes) {
+            add(Segment.create(folder, end));
+        }
+        // A new leader's clock may be behind the last one's.
+        raiseClock(frame.time());
+        Frame stamped = frame.withTime(clock);
+        segments.getLast().append(stamped);
+        tail.append(stamped.header(end));
+        tail.append(stamped.body());
+        end = segments.getLast().info().end();
+    }
+
+    /** The value at a position where the index has this key's hash, or null if another key with that hash is there. */
+    public byte @Nullable [] value(long position, Key key) throws IOException {
+        ByteBuffer record = read(position, FIRST_COPY_BYTES);
+        int size = Records.size(record, 0);
+        if (size > record.limit()) {
+            record = read(position, size);
+        }
+        if (!Records.isSound(record) || Records.hash(record, 0) != Hashes.of(key)) {
+            throw new CorruptStoreException("The record at log position " + position + " in "
+                    + segmentAt(position).file() + " is damaged");
+        }
+        return Records.key(record, 0).equals(key) ? Records.value(record, 0) : null;
+    }
+
+    private ByteBuffer read(long position, int length) throws IOException {
+        ByteBuffer bytes = tail.read(position, length);
+        return bytes != null ? bytes : segmentAt(position).read(position, Math.max(length, FIRST_READ_BYTES));
+    }
+
+    Segment segmentAt(long position) {
+        List<Segment> all = segments;
+        int low = 0;
+        for (int high = all.size() - 1; low < high; ) {
+            int middle = (low + high + 1) >>> 1;
+            if (all.get(middle).info().start() <= position) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return all.get(low);
+    }
+
+    public LogReader reader(long from) {
+        return new LogReader(this, guard, from);
+    }
+
+    /** Visits the results, retired or not, oldest first, up to the last that was applied before this call. */
+    public void scan(Visitor visitor) throws IOException {
+        try (LogReader reader = reader(floor)) {
+            for (Frame batch = reader.next(); batch != null; batch = reader.next()) {
+                ByteBuffer body = batch.body();
+                for (int at = 0; at < body.limit(); at += Records.size(body, at)) {
+                    if (!visitor.visit(Records.key(body, at), Records.value(body, at), batch.time())) {
+                        return;
+                    }
+                }
+            }
+        }
+    }
+
+    /** Reads and checks every batch. */
+    public void verify(Pace pace) throws IOException {
+        try (LogReader reader = reader(0)) {
+            for (Frame frame = reader.next(); frame != null; frame = reader.next()) {
+                pace.passed(frame.size());
+            }
+        }
+    }
+
+    /** Reads from the first segment that has a batch of this time or later. */
+    private LogReader readerNear(long time) {
+        long last = end;
+        return reader(infos().stream()
+                .filter(info -> info.newest() >= time)
+                .mapToLong(SegmentInfo::start)
+                .findFirst()
+                .orElse(last));
+    }
+
+    /** The position of the first batch of this time or later, or else the end. For the writer. */
+    public long firstSince(long time) throws IOException {
+        try (LogReader reader = readerNear(time)) {
+            for (Frame frame = reader.next(); frame != null; frame = reader.next()) {
+                if (frame.time() >= time) {
+                    return reader.position() - frame.size();
+                }
+            }
+        }
+        return end;
+    }
+
+    /** Drops all batches before this time. The segment that the cut falls in is rewritten, to free all their disk. */
+    public void forgetBefore(long time) throws IOException {
+        long cut = firstSince(time);
+        List<Segment> kept = new ArrayList<>();
+        List<Segment> dropped = new ArrayList<>();
+        for (Segment segment : segments) {
+            SegmentInfo info = segment.info();
+            (info.start() < cut ? dropped : kept).add(segment);
+            if (info.start() < cut && cut < info.end()) {
+                kept.add(copy(cut, info.end()));
+            }
+        }
+        guard.swap(() -> {
+            segments = List.copyOf(kept);
+            floor = cut;
+        });
+        for (Segment segment : dropped) {
+            segment.close();
+            folder.retire(segment.file());
+        }
+    }
+
+    private Segment copy(long from, long to) throws IOException {
+        Segment copy = Segment.create(folder, from);
+        try (LogReader reader = reader(from)) {
+            while (reader.position() < to) {
+                copy.append(requireNonNull(reader.next()));
+            }
+            return copy;
+        } catch (IOException e) {
+            copy.close();
+            throw e;
+        }
+    }
+
+    /** Any thread may call it. */
+    public void sync() throws IOException {
+        for (Segment segment : segments) {
+            segment.sync();
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        tail.close();
+        for (Segment segment : segments) {
+            segment.close();
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package dev.knotwork.store.log;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.knotwork.store.base.Disk;
+import dev.knotwork.store.base.Folder;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** One file of the log: whole {@link Frame}s, and nothing else. */
+final class Segment implements Closeable {
+    private final Path file;
+    private final FileChannel channel;
+    private volatile SegmentInfo info;
+    private long syncedLength;
+    private boolean closed;
+    private @Nullable IOException syncFailure;
+
+    private Segment(Path file, FileChannel channel, SegmentInfo info) {
+        this.file = file;
+        this.channel = channel;
+        this.info = info;
+        syncedLength = info.length();
+    }
+
+    static Segment create(Folder folder, long start) throws IOException {
+        Path file = folder.segment(start);
+        return new Segment(
+                file, FileChannel.open(file, CREATE_NEW, READ, WRITE), new SegmentInfo(start, 0, 0, 0, false));
+    }
+
+    /** Opens it as a checkpoint left it, dropping what was written later. */
+    static Segment open(Folder folder, SegmentInfo info) throws IOException {
+        Path file = folder.segment(info.start());
+        FileChannel channel = Disk.openExisting(file, info.length(), READ, WRITE);
+        return new Segment(file, channel.truncate(info.length()).position(info.length()), info);
+    }
+
+    SegmentInfo info() {
+        return info;
+    }
+
+    Path file() {
+        return file;
+    }
+
+    void append(Frame frame) throws IOException {
+        SegmentInfo old = info;
+        Disk.write(channel, frame.header(old.end()), frame.body().duplicate());
+        boolean names = old.names() || frame.kind() == Frame.Kind.NAMING_RESULTS;
+        info = new SegmentInfo(
+                old.start(), old.length() + frame.size(), old.count() + frame.count(), frame.time(), names);
+    }
+
+    /** Reads up to {@code length} bytes, stopping at the segment's end. */
+    ByteBuffer read(long position, int length) throws IOException {
+        SegmentInfo now = info;
+        ByteBuffer into = ByteBuffer.allocate(Math.clamp(now.end() - position, 0, length));
+        return Disk.read(file, channel, position - now.start(), into);
+    }
+
+    /** A failure is remembered, because Linux reports lost writes to one sync and then lets the next succeed. */
+    synchronized void sync() throws IOException {
+        long length = info.length();
+        if (syncFailure == null && syncedLength < length && !closed) {
+            try {
+                channel.force(false);
+                syncedLength = length;
+            } catch (IOException e) {
+                syncFailure = e;
+            }
+        }
+        if (syncFailure != null) {
+            throw syncFailure;
+        }
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        closed = true;
+        channel.close();
+    }
+}
