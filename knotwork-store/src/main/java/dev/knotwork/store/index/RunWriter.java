@@ -31,7 +31,7 @@ final class RunWriter implements Closeable {
         this.id = id;
         file = folder.run(id);
         channel = FileChannel.open(file, CREATE_NEW, READ, WRITE);
-        summary = new Summary(channel, count);
+        summary = Summary.empty(channel, count);
     }
 
     void add(long hash, long position) throws IOException {

@@ -36,12 +36,18 @@ final class Summary implements AutoCloseable {
      * Takes memory for the summary of the run in this file. A private mapping serves as plain memory once each page
      * has been written, and returns to the system when closed. What malloc frees after a merge stays with the process.
      */
-    Summary(FileChannel channel, long keys) throws IOException {
+    private Summary(FileChannel channel, long keys) throws IOException {
         lines = lines(keys);
         blocks = Blocks.count(keys);
         memory = channel.map(FileChannel.MapMode.PRIVATE, blocks * Blocks.BYTES, memoryBytes(keys), arena);
-        // A page that is read before it is written faults twice, and the second fault interrupts all the other cores.
-        memory.fill((byte) 0);
+    }
+
+    /** For a run that is about to be written to this file. */
+    static Summary empty(FileChannel channel, long keys) throws IOException {
+        Summary summary = new Summary(channel, keys);
+        // A page that is read before it is written faults twice, and the second fault interrupts the other cores.
+        summary.memory.fill((byte) 0);
+        return summary;
     }
 
     private static long lines(long keys) {

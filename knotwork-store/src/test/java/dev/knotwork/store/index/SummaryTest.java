@@ -20,7 +20,7 @@ class SummaryTest {
     @Test
     void passesAllItsKeysAndFewOthersInUnderTwoBytesEach(@TempDir Path dir) throws IOException {
         try (FileChannel channel = FileChannel.open(dir.resolve("run"), CREATE, READ, WRITE);
-                Summary summary = new Summary(channel, KEYS)) {
+                Summary summary = Summary.empty(channel, KEYS)) {
             summary.add(hashes(1).toArray(), KEYS);
 
             assertThat(hashes(1).filter(summary::mayHold).count()).isEqualTo(KEYS);
