@@ -193,6 +193,33 @@ class RunScenarioTest extends Scenario {
     }
 
     @Test
+    void aNewLeaderKnowsHowLongAFinishedRunTook() throws IOException {
+        want(first, 1, 0);
+        say(client, job(RUN, 0, 1, false));
+        network.run(2000);
+        say(first, answer(0, 0));
+        client.link.close();
+        network.run(500);
+        Status.Run before = query(Status.Run[].class, "runs")[0];
+        assertThat(before.seconds()).isGreaterThan(2);
+        elect(1);
+        network.run(600);
+        assertThat(query(Status.Run[].class, "runs")).containsExactly(before);
+    }
+
+    @Test
+    void aNewLeaderKnowsHowFarACancelledRunGot() throws IOException {
+        want(first, 1, 0);
+        say(client, job(RUN, 0, 5, false));
+        say(first, answer(0, 0));
+        Status.Run before = query(Status.Run.class, "cancel", "abc");
+        assertThat(before.finished()).isOne();
+        elect(1);
+        network.run(600);
+        assertThat(query(Status.Run[].class, "runs")).containsExactly(before);
+    }
+
+    @Test
     void aCancelledRunStaysCancelledUnderANewLeader() throws IOException {
         say(client, job(RUN, 0, 5, false));
         assertThat(query(Status.Run.class, "cancel", "abc").state()).isEqualTo(Status.State.CANCELLED);

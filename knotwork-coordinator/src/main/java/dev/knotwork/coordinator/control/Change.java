@@ -14,7 +14,7 @@ import java.util.zip.CRC32C;
  * <p>An entry is a version byte, any number of changes, and a CRC-32C of both.
  */
 sealed interface Change {
-    byte VERSION = 1;
+    byte VERSION = 2;
 
     /** The most bytes of changes in one entry. */
     int MAX_BYTES = Group.MAX_ENTRY_BYTES - 16;
@@ -26,8 +26,18 @@ sealed interface Change {
      *
      * @param accepted how many calls in all
      * @param lastJob the highest job counted in that
+     * @param dropped how many of them were unfinished when it was cancelled
+     * @param nanos how long it had run when this was written
      */
-    record Header(long run, String name, String user, long accepted, long lastJob, boolean cancelled)
+    record Header(
+            long run,
+            String name,
+            String user,
+            long accepted,
+            long lastJob,
+            boolean cancelled,
+            long dropped,
+            long nanos)
             implements Change {}
 
     /** @param calls as {@link PackedTasks} encodes them */
@@ -47,7 +57,7 @@ sealed interface Change {
     default int size() {
         return switch (this) {
             case Header header ->
-                48 + 3 * (header.name().length() + header.user().length());
+                64 + 3 * (header.name().length() + header.user().length());
             case Added added -> 24 + added.calls().length;
             case Finished _, Epoch _ -> 24;
         };
@@ -62,7 +72,9 @@ sealed interface Change {
             switch (change) {
                 case Header header -> {
                     out.put((byte) 'H').putLong(header.accepted()).putLong(header.lastJob());
-                    out.put((byte) (header.cancelled() ? 1 : 0));
+                    out.put((byte) (header.cancelled() ? 1 : 0))
+                            .putLong(header.dropped())
+                            .putLong(header.nanos());
                     PackedTasks.putText(out, header.name());
                     PackedTasks.putText(out, header.user());
                 }
@@ -100,7 +112,17 @@ sealed interface Change {
                 long accepted = in.getLong();
                 long lastJob = in.getLong();
                 boolean cancelled = in.get() != 0;
-                yield new Header(run, PackedTasks.getText(in), PackedTasks.getText(in), accepted, lastJob, cancelled);
+                long dropped = in.getLong();
+                long nanos = in.getLong();
+                yield new Header(
+                        run,
+                        PackedTasks.getText(in),
+                        PackedTasks.getText(in),
+                        accepted,
+                        lastJob,
+                        cancelled,
+                        dropped,
+                        nanos);
             }
             case 'A' -> new Added(run, in.getLong(), PackedTasks.getBytes(in));
             case 'F' -> new Finished(run, in.getLong());

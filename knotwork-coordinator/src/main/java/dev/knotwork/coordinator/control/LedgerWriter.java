@@ -28,7 +28,7 @@ final class LedgerWriter {
         due = 0;
     }
 
-    /** Writes a change that it would cost only some repeated work to lose. */
+    /** Writes a change that it would cost only some repeated work, or a figure, to lose. */
     void writeLazily(Change change, long now) {
         queue.add(new Write(List.of(change), () -> {}));
         due = Math.min(due, now + Patience.LAZY);

@@ -33,28 +33,53 @@ final class Run {
 
     long expected;
 
-    /** When it last had a client or an unfinished job. */
-    long lastActive;
-
+    private final String name;
+    private final String user;
     private final Backlog cluster;
     private final long started;
-    private Change.Header header;
+    private long accepted;
+    private long lastJob;
+    private boolean cancelled;
     private long dropped;
+
+    /** When it last had a client or an unfinished job. */
+    private long lastActive;
+
+    private boolean wasActive;
 
     Run(Change.Header header, Backlog cluster, long now) {
         this.id = header.run();
-        this.header = header;
+        this.name = header.name();
+        this.user = header.user();
+        this.accepted = header.accepted();
+        this.lastJob = header.lastJob();
+        this.cancelled = header.cancelled();
+        this.dropped = header.dropped();
         this.cluster = cluster;
-        this.started = now;
+        this.started = now - header.nanos();
         this.lastActive = now;
     }
 
     Change.Header header() {
-        return header;
+        return new Change.Header(id, name, user, accepted, lastJob, cancelled, dropped, lastActive - started);
+    }
+
+    /** Keeps its clock. Returns whether it has just stopped, with calls to show for its time. */
+    boolean tick(long now) {
+        boolean stopped = wasActive && !isActive() && accepted > 0;
+        wasActive = isActive();
+        if (wasActive) {
+            lastActive = now;
+        }
+        return stopped;
+    }
+
+    long idleNanos(long now) {
+        return now - lastActive;
     }
 
     boolean isCancelled() {
-        return header.cancelled();
+        return cancelled;
     }
 
     boolean isActive() {
@@ -69,10 +94,9 @@ final class Run {
 
     /** Adds a job's calls to the total, unless it repeats one that was counted. */
     void count(Job job, boolean repeat) {
-        if (!repeat || job.id > header.lastJob()) {
-            long lastJob = Math.max(header.lastJob(), job.id);
-            header =
-                    new Change.Header(id, header.name(), header.user(), header.accepted() + job.size(), lastJob, false);
+        if (!repeat || job.id > lastJob) {
+            accepted += job.size();
+            lastJob = Math.max(lastJob, job.id);
         }
     }
 
@@ -127,7 +151,7 @@ final class Run {
     }
 
     void cancel() {
-        header = new Change.Header(id, header.name(), header.user(), header.accepted(), header.lastJob(), true);
+        cancelled = true;
         dropped += backlog.calls();
         grow(-backlog.calls(), -backlog.bytes());
         jobs.clear();
@@ -136,11 +160,11 @@ final class Run {
     Status.Run status(long now) {
         return new Status.Run(
                 HexFormat.of().toHexDigits(id),
-                header.name(),
-                header.user(),
+                name,
+                user,
                 state(),
-                header.accepted(),
-                Math.max(0, header.accepted() - backlog.calls() - dropped),
+                accepted,
+                Math.max(0, accepted - backlog.calls() - dropped),
                 expected,
                 ((isActive() ? now : lastActive) - started) / 1e9,
                 isActive() ? backlog.callsPerSecond(now) : 0);

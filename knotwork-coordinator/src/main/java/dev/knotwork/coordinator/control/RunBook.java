@@ -155,9 +155,10 @@ final class RunBook {
         }
         long next = Long.MAX_VALUE;
         for (Run run : List.copyOf(open.values())) {
-            if (run.isActive()) {
-                run.lastActive = now;
-            } else if (now - run.lastActive >= LINGER_NANOS) {
+            if (run.tick(now)) {
+                writer.writeLazily(run.header(), now); // Its time, for the next leader.
+            }
+            if (run.idleNanos(now) >= LINGER_NANOS) {
                 end(run);
             }
             if (run.dealer != null) {
@@ -179,7 +180,7 @@ final class RunBook {
 
     private void open(Link hub, Open request, @Nullable Run known, long now) {
         Change.Header header =
-                new Change.Header(request.run(), shorten(request.name()), shorten(request.user()), 0, -1, false);
+                new Change.Header(request.run(), shorten(request.name()), shorten(request.user()), 0, -1, false, 0, 0);
         Run run = known != null ? known : new Run(header, backlog, now);
         run.clientHubs.add(hub);
         hub.send(new RunMessage.Opened(run.id), 0);
