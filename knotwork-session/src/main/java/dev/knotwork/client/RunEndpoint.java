@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class RunEndpoint implements Endpoint {
     static final String CLOSED = "The connection to the cluster has been closed.";
 
-    private static final String SILENT = "The cluster does not answer, so a majority of its coordinators may be down.";
     private static final String OUTDATED = "This connection was lost for so long that its run ended, and meanwhile"
             + " `knotwork forget` freed code and Refs that it may name. Connect again, and repeat its calls.";
     private static final long SECOND = 1_000_000_000;
@@ -37,7 +36,6 @@ public final class RunEndpoint implements Endpoint {
     static final long GIVE_UP_NANOS = 12 * SECOND;
 
     private static final long CONNECT_NANOS = 2 * SECOND;
-    private static final long NOTICE_AFTER_NANOS = 3 * SECOND;
     private static final long BUSY_NOTICE_NANOS = 10 * SECOND;
     private static final long SWEEP_NANOS = SECOND / 4;
 
@@ -51,6 +49,7 @@ public final class RunEndpoint implements Endpoint {
     private final SendWindow window = new SendWindow();
     private final Transfers transfers;
     private final Questions questions;
+    private final Outage outage;
     private final CompletableFuture<@Nullable Void> connected = new CompletableFuture<>();
     private final CompletableFuture<@Nullable Void> left = new CompletableFuture<>();
     private final CompletableFuture<@Nullable Void> opened = new CompletableFuture<>();
@@ -71,15 +70,8 @@ public final class RunEndpoint implements Endpoint {
     private long expectedSent;
     private long nextSweep;
     private long nextBusyNotice;
-    private long leaderHeardAt;
     private long shardHeardAt;
     private long answeredAt = -1;
-
-    /** Why the control leader cannot be reached, and since when. */
-    private @Nullable String outage;
-
-    private long outageSince;
-    private boolean outageNoticed;
     private volatile @Nullable KnotworkException ended;
     private volatile boolean unanswered;
     private volatile boolean cutOff;
@@ -95,6 +87,7 @@ public final class RunEndpoint implements Endpoint {
         chunks = new Chunks(loop, uplink);
         transfers = new Transfers(loop, chunks, this::opening);
         questions = new Questions(uplink);
+        outage = new Outage(notices);
         jobs = new Jobs(open.run());
         startedAt = loop.now();
     }
@@ -195,7 +188,7 @@ public final class RunEndpoint implements Endpoint {
     @Override
     public void opened(Link link) {
         uplink.opened();
-        outage = outage == null ? null : SILENT;
+        outage.linked();
         chunks.repeat();
         connected.complete(null);
         repeat();
@@ -204,7 +197,7 @@ public final class RunEndpoint implements Endpoint {
     @Override
     public void closed(Link closed, String reason) {
         uplink.closed();
-        beginOutage("The cluster cannot be reached (" + reason + ").");
+        outage.begin("The cluster cannot be reached (" + reason + ").", loop.now());
         boolean hopeless = reason.startsWith(Link.REFUSED) || loop.now() - startedAt >= CONNECT_NANOS;
         if (++failedLinks >= seeds.size() && hopeless) {
             connected.completeExceptionally(new KnotworkException(reason));
@@ -239,11 +232,12 @@ public final class RunEndpoint implements Endpoint {
                 opened.complete(null);
             }
             case RunMessage.Accepted accepted -> {
-                heardLeader();
+                outage.heardLeader(loop.now());
                 jobs.accepted(accepted.job());
             }
             case RunMessage.Refused refused -> {
-                long now = heardLeader();
+                long now = loop.now();
+                outage.heardLeader(now);
                 if (jobs.refused(refused.job(), refused.reason(), now) && now >= nextBusyNotice) {
                     nextBusyNotice = now + BUSY_NOTICE_NANOS;
                     notices.accept("The cluster is busy: " + refused.reason() + ". Waiting to try again.");
@@ -251,14 +245,15 @@ public final class RunEndpoint implements Endpoint {
             }
             case RunMessage.Allowance allowance -> window.allow(allowance.calls(), allowance.bytes());
             case RunMessage.Resync _ -> repeat();
-            case RunMessage.Unavailable unavailable -> beginOutage(unavailable.reason());
+            case RunMessage.Unavailable unavailable -> outage.begin(unavailable.reason(), loop.now());
             case RunMessage.Cancel _ -> end(cancelled());
             default -> {}
         }
     }
 
     private void answer(WorkMessage.Answer answer) {
-        long now = heardLeader();
+        long now = loop.now();
+        outage.heardLeader(now);
         Call call = jobs.answered(answer.ticket());
         if (call != null) {
             if (answeredAt >= 0 && now - answeredAt > longestStall) {
@@ -301,49 +296,27 @@ public final class RunEndpoint implements Endpoint {
     /** Tells those who have waited too long why. */
     private void sweep(long now) {
         long overdue = now - GIVE_UP_NANOS;
-        cutOff = outage != null && outageSince <= overdue;
-        questions.failAskedBy(overdue, unavailable());
+        cutOff = outage.beganBy(overdue);
+        questions.failAskedBy(overdue, outage.reason());
         questions.repeatStale(now);
         chunks.expire(now);
         jobs.repeatRebuffed();
         if (shardHeardAt <= overdue) {
-            transfers.failBegunBy(overdue, unavailable() + " The call was not accepted.");
+            transfers.failBegunBy(overdue, outage.reason() + " The call was not accepted.");
         }
         if (announced && expectedSent != expected.get()) {
             expectedSent = expected.get();
             uplink.send(new RunMessage.Expect(open.run(), expectedSent), 0);
         }
-        if (outage != null && !outageNoticed && !jobs.isEmpty() && now - outageSince >= NOTICE_AFTER_NANOS) {
-            outageNoticed = true;
-            notices.accept(unavailable() + " Accepted calls will finish when it is back.");
+        if (!jobs.isEmpty()) {
+            outage.notice(now);
         }
-        if (leaderHeardAt <= overdue && !jobs.isEmpty()) {
+        if (outage.isSilentSince(overdue) && !jobs.isEmpty()) {
             jobs.failUnaccepted(
                     call -> call.since <= overdue && !call.outlastsOutage(),
-                    new KnotworkException(unavailable()
+                    new KnotworkException(outage.reason()
                             + " The call was not confirmed as accepted, though it may yet run. It is safe to repeat."));
         }
-    }
-
-    private String unavailable() {
-        return outage != null ? outage : SILENT;
-    }
-
-    private void beginOutage(String why) {
-        if (outage == null) {
-            outageSince = loop.now();
-        }
-        outage = why;
-    }
-
-    private long heardLeader() {
-        if (outageNoticed) {
-            notices.accept("The cluster is back.");
-        }
-        outage = null;
-        outageNoticed = false;
-        leaderHeardAt = loop.now();
-        return leaderHeardAt;
     }
 
     private void repeat() {

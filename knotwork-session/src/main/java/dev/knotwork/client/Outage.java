@@ -1,0 +1,63 @@
+package dev.knotwork.client;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Whether the control leader is out of reach, why, and since when. It tells the user once, and again when that ends. */
+final class Outage {
+    private static final String SILENT = "The cluster does not answer, so a majority of its coordinators may be down.";
+    private static final long NOTICE_AFTER_NANOS = 3_000_000_000L;
+
+    private final Consumer<String> notices;
+    private @Nullable String cause;
+    private long since;
+    private boolean noticed;
+    private long heardAt;
+
+    Outage(Consumer<String> notices) {
+        this.notices = notices;
+    }
+
+    void begin(String why, long now) {
+        if (cause == null) {
+            since = now;
+        }
+        cause = why;
+    }
+
+    /** A link to a hub is up again, which does not yet mean that a leader is. */
+    void linked() {
+        cause = cause == null ? null : SILENT;
+    }
+
+    void heardLeader(long now) {
+        if (noticed) {
+            notices.accept("The cluster is back.");
+        }
+        cause = null;
+        noticed = false;
+        heardAt = now;
+    }
+
+    /** Tells a user whose calls are waiting, once it has outlasted an election. */
+    void notice(long now) {
+        if (cause != null && !noticed && now - since >= NOTICE_AFTER_NANOS) {
+            noticed = true;
+            notices.accept(cause + " Accepted calls will finish when it is back.");
+        }
+    }
+
+    boolean beganBy(long time) {
+        return cause != null && since <= time;
+    }
+
+    /** A leader can fall silent with no outage that anybody reports. */
+    boolean isSilentSince(long time) {
+        return heardAt <= time;
+    }
+
+    /** What to tell somebody who has waited too long. */
+    String reason() {
+        return cause != null ? cause : SILENT;
+    }
+}
