@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.content.Content;
+import dev.knotwork.values.content.Envelope;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
 
 class RoundTripTest {
     private final Trip trip = new Trip();
@@ -41,6 +43,11 @@ class RoundTripTest {
         List<Object> many = Stream.generate(() -> samples.any(0)).limit(60_000).toList();
         assertThat(Outcomes.isSpilled(trip.encode(many))).isTrue();
         assertThat(Observer.observe(trip.copy(many))).isEqualTo(Observer.observe(many));
+    }
+
+    @Property(tries = 20, seed = "5")
+    void anEncodingKnowsItsLengthEvenIfItIsStored(@ForAll @IntRange(max = 1 << 20) int length) {
+        assertThat(Envelope.length(trip.encode(new byte[length]))).isBetween((long) length, length + 16L);
     }
 
     @Property(tries = 1000, seed = "4")

@@ -136,7 +136,7 @@ public class ByteSink {
                 && used + named.size() * Key.BYTES < ChunkStore.MAX_BYTES) {
             return Envelope.naming(buffer, used, named);
         }
-        return Envelope.spilled(kind, finishAsContent());
+        return Envelope.spilled(kind, finishAsContent(), position());
     }
 
     public final Key finishAsContent() {

@@ -10,7 +10,7 @@ import java.util.List;
  * What surrounds every encoding, and is readable without the user's classes: {@code header body [keys count]}.
  *
  * <p>The header byte has three bits of version, two flags and the kind. The keys are those of the content that the body
- * names. An encoding that is too long is stored as content, and its envelope names only that.
+ * names. An encoding that is too long is stored as content, and its envelope has only its length and that name.
  */
 public final class Envelope {
     public static final int VALUE = 0;
@@ -51,8 +51,22 @@ public final class Envelope {
         return (encoded[0] & SPILLED) != 0;
     }
 
-    public static byte[] spilled(int kind, Key content) {
-        return naming(new byte[] {header(kind | SPILLED)}, 1, List.of(content));
+    /** Stands for a stored value, for a reader that does not ask its length. */
+    public static byte[] spilled(Key content) {
+        return spilled(VALUE, content, 0);
+    }
+
+    static byte[] spilled(int kind, Key content, long length) {
+        byte[] start = ByteBuffer.allocate(1 + Long.BYTES)
+                .put(header(kind | SPILLED))
+                .putLong(length)
+                .array();
+        return naming(start, start.length, List.of(content));
+    }
+
+    /** The bytes of an encoding, wherever they are kept. */
+    public static long length(byte[] encoded) {
+        return isSpilled(encoded) ? ByteBuffer.wrap(encoded).getLong(1) : encoded.length;
     }
 
     /** The first bytes of an encoding, followed by the keys that it names. */

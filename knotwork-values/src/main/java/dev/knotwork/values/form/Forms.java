@@ -119,6 +119,9 @@ public final class Forms {
         if (Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type)) {
             return "Copy it into an ArrayList, a LinkedHashSet or a LinkedHashMap, or register a dev.knotwork.Codec";
         }
+        if (Map.Entry.class.isAssignableFrom(type)) {
+            return "Use a record in place of a Map.Entry, or a LinkedHashMap in place of a list of them";
+        }
         return "Use a record, or register a dev.knotwork.Codec for it";
     }
 

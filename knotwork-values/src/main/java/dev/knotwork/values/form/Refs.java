@@ -96,7 +96,7 @@ final class Refs {
 
     Copy fetch(Key key) {
         return Depth.walk(() -> {
-            Decoder in = new Decoder(values, Envelope.spilled(Envelope.VALUE, key));
+            Decoder in = new Decoder(values, Envelope.spilled(key));
             Object content = in.read(Slot.ANY);
             return new Copy(content, in.mutablesRead() == 0 ? null : new RefSeal(this, key, content, in.position()));
         });

@@ -5,6 +5,7 @@ import dev.knotwork.code.hooks.Scratch;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Received;
 import dev.knotwork.values.call.Signature;
+import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.Seal;
 import dev.knotwork.worker.core.Frame;
 import dev.knotwork.worker.core.Outcome;
@@ -57,7 +58,7 @@ final class Body extends UserStrand {
                 tally.add(strand.slotIndex, Tally.Figure.EXECUTIONS, 1);
                 strand.tally = tally;
                 outcome = evaluate(strand, function, frame.arguments());
-                tally.add(strand.slotIndex, Tally.Figure.RESULT_BYTES, outcome.length);
+                tally.add(strand.slotIndex, Tally.Figure.RESULT_BYTES, Envelope.length(outcome));
             }
         } catch (Error exhausted) {
             strand.tainted(exhausted);
