@@ -132,6 +132,19 @@ class IdentityTest {
     }
 
     @Test
+    void anExplanationSkipsTheWayThroughALibrary() throws Exception {
+        Sample library = Sample.compile("""
+                package org.other; public class Model {
+                    public static int count() { return inner(); }
+                    static int inner() { return innermost(); }
+                    static int innermost() { return Model.class.getMethods().length; }
+                }""");
+        Sample sample = library.linkedTo("@Knot static int f() { return org.other.Model.count(); }");
+        assertThat(Explanation.of(sample.bundle()).getFirst().text())
+                .endsWith("Model.f() -> Model.count() -> ... -> Class.getMethods()");
+    }
+
+    @Test
     void aCodecCountsHoweverItIsRegistered() throws Exception {
         String model = """
                 static class Money { long cents; }

@@ -1,5 +1,6 @@
 package dev.knotwork.code;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.Fork;
@@ -9,8 +10,10 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which programs are made to keep plain Java's order, and which keep all their parallelism. */
 class OrderTest {
@@ -107,6 +110,7 @@ class OrderTest {
             KEPT  | static final StringBuilder X = new StringBuilder(); | X.setLength(0); return X.append(g()).toString();
             BRIEF | static final int[] X = new int[2]; | if (X[0] == 0) X[0] = g() + g(); return X[0];
             BRIEF | static final java.text.Format X = new java.text.DecimalFormat(); | return X.format(g()) + X.format(g());
+            KEPT  | static final int[] X = {0}; static int h(IntSupplier s) { X[0] = 1; return s.getAsInt() + X[0]; } | return h(() -> g());
             NONE  | static final double[] X = {1}; | return X[0];
             NONE  | static double[] x; | if (x == null) x = new double[2]; return x[0];
             NONE  | static long sink; static void burn(long n) { sink ^= n * 3; } | burn(1); return 1;
@@ -123,5 +127,67 @@ class OrderTest {
         Sample sample =
                 Sample.of(members + " @Knot static int g() { return 1; } @Knot static Object f() { " + body + " }");
         assertThat(sample.routine("f").scratch()).isEqualTo(scratch);
+    }
+
+    /** Its solver has more kinds than the analysis follows by default. */
+    private static final Sample LIBRARY = Sample.compile("""
+            package org.other; public class Model {
+                public interface Goal { int at(int x); }
+                public interface Solver { int solve(Goal goal, int from); }
+                public abstract static class Base implements Solver {
+                    private int from;
+                    public int solve(Goal goal, int from) { this.from = from; return goal.at(0) + this.from; }
+                }
+                public static Base best() { return new Kind1(); }
+                public static class Row {
+                    private final int[] cells = {0};
+                    public int scaled(int x) { cells[0] = x; return 2 * cells[0]; }
+                }
+                public static class Table {
+                    private int[] all; private Object index; private volatile int last;
+                    public int at(int x) {
+                        if (index == null) index = x;
+                        last = x;
+                        return all()[0] + last;
+                    }
+                    private int[] all() { if (all == null) all = new int[1]; return all; }
+                }
+            """
+            + IntStream.range(0, 20)
+                    .mapToObj("public static class Kind%d extends Base {}"::formatted)
+                    .collect(joining())
+            + "}");
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            BRIEF | org.other.Model.Kind1 X = new org.other.Model.Kind1()   | X.solve(x -> x, 1)
+            BRIEF | org.other.Model.Solver X = new org.other.Model.Kind1()  | X.solve(x -> x, 1)
+            BRIEF | org.other.Model.Base X = org.other.Model.best()         | X.solve(x -> x, 1)
+            BRIEF | List<org.other.Model.Kind1> X = List.of(new org.other.Model.Kind1()) | X.get(0).solve(x -> x, 1)
+            BRIEF | org.other.Model.Kind1 X = new org.other.Model.Kind1()   | X.solve(x -> x, Knotwork.map(List.of(1), i -> g()).get(0))
+            KEPT  | org.other.Model.Kind1 X = new org.other.Model.Kind1()   | X.solve(x -> g(), 1)
+            KEPT  | org.other.Model.Kind1 X = new org.other.Model.Kind1()   | X.solve(new org.other.Model.Goal() { public int at(int x) { return g(); } }, 1)
+            BRIEF | org.other.Model.Row X = new org.other.Model.Row()       | X.scaled(1)
+            NONE  | org.other.Model.Table X = new org.other.Model.Table()   | X.at(1)
+            NONE  | List<Integer> X = List.of(1) | new org.other.Model.Kind1().solve(x -> g(), X.get(0))
+            """)
+    void aLibrarysObjectIsScratchStateIfItKeepsItsInput(Scratch scratch, String field, String result) throws Exception {
+        Sample sample = LIBRARY.linkedTo("static final " + field
+                + "; @Knot static int g() { return 1; } @Knot static int f() { return " + result + "; }");
+        assertThat(sample.routine("f").scratch()).isEqualTo(scratch);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"STATIC", "captured"})
+    void itemsTakeTurnsAtALibrarysSolver(String solver) throws Throwable {
+        Watcher watcher = new Watcher();
+        Sample.test(LIBRARY.linkedTo("""
+                static final org.other.Model.Kind1 STATIC = new org.other.Model.Kind1();
+                @Knot static int f(int n) { return n; }
+                static void test() {
+                    org.other.Model.Solver captured = new org.other.Model.Kind2();
+                    Knotwork.map(List.of(0), i -> %s.solve(x -> x, f(i)));
+                }""".formatted(solver)).load(watcher).loader());
+        assertThat(watcher.seen).hasToString("map call turn ");
     }
 }

@@ -17,7 +17,8 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "explain",
         header = "Shows which edits make each function of a jar run again, and why.",
-        description = "It needs no cluster, and exits with 1 if a function would be refused.")
+        description = "It also names the functions and lambdas that cannot run in parallel."
+                + " It needs no cluster, and exits with 1 if a function would be refused.")
 @SuppressWarnings("NullAway.Init")
 public final class ExplainCommand implements Callable<Integer> {
     @Spec
@@ -28,7 +29,8 @@ public final class ExplainCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        List<Explanation> all = Explanation.of(Bundle.ofJar(jar));
+        Bundle bundle = Bundle.ofJar(jar);
+        List<Explanation> all = Explanation.of(bundle);
         if (all.isEmpty()) {
             throw new KnotworkException(jar + " has no @Knot function.");
         }
@@ -38,6 +40,7 @@ public final class ExplainCommand implements Callable<Integer> {
                     Table.printable(each.function()) + "  " + Objects.requireNonNullElse(each.identity(), "refused"));
             out.println("    " + Table.printable(each.text()));
         }
+        Explanation.hints(bundle).forEach(hint -> out.println("Hint: " + Table.printable(hint)));
         return all.stream().anyMatch(each -> each.identity() == null) ? 1 : 0;
     }
 }

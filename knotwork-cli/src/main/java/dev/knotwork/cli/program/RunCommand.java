@@ -7,8 +7,10 @@ import dev.knotwork.cli.common.Replies;
 import dev.knotwork.cli.local.ClusterShape;
 import dev.knotwork.cli.local.Target;
 import dev.knotwork.cli.text.FunctionTable;
+import dev.knotwork.cli.text.Table;
 import dev.knotwork.client.Session;
 import dev.knotwork.code.Bundle;
+import dev.knotwork.code.Explanation;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IModelTransformer;
@@ -35,6 +38,11 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init")
 public final class RunCommand implements Callable<Integer> {
     private static final int IMPURE = 3;
+
+    /** A shorter run is not slow, and is spared the analysis. */
+    private static final int HINT_AFTER_SECONDS = 3;
+
+    private static final int MOST_HINTS = 5;
 
     /** Whatever follows the jar is the program's, even if it looks like an option. */
     static final class OptionsFirst implements IModelTransformer {
@@ -62,7 +70,7 @@ public final class RunCommand implements Callable<Integer> {
     @Option(names = "--detach", description = "Leaves accepted calls running after Ctrl-C or the program's end.")
     private boolean detach;
 
-    @Option(names = "--quiet", description = "Omits the run's id and the table of functions.")
+    @Option(names = "--quiet", description = "Omits the run's id, the hints and the table of functions.")
     private boolean quiet;
 
     @Mixin
@@ -94,6 +102,9 @@ public final class RunCommand implements Callable<Integer> {
         Exit end;
         try (Target target = Target.open(cluster, shape);
                 Session session = target.session(JarRun.nameOf(jar))) {
+            if (!quiet) {
+                hintLater(bundle, err);
+            }
             end = execute(new JarRun(bundle, session, !noWait, verifier, this::exit), session, err);
         }
         boolean pure = verifier == null || verifier.report(err);
@@ -127,6 +138,25 @@ public final class RunCommand implements Callable<Integer> {
             }
             return end;
         }
+    }
+
+    /** Says what holds a long run back while it is still going, and never holds up its end. */
+    private void hintLater(Bundle bundle, PrintWriter err) {
+        Runnable hint = () -> {
+            List<String> hints = Explanation.hints(bundle);
+            if (!exit.isDone()) {
+                hints.stream().limit(MOST_HINTS).forEach(text -> err.println("knotwork: " + Table.printable(text)));
+                if (hints.size() > MOST_HINTS) {
+                    err.println("knotwork: `knotwork explain` names " + (hints.size() - MOST_HINTS) + " more.");
+                }
+                err.flush();
+            }
+        };
+        CompletableFuture.delayedExecutor(
+                        HINT_AFTER_SECONDS,
+                        TimeUnit.SECONDS,
+                        Thread.ofPlatform().daemon()::start)
+                .execute(hint);
     }
 
     private void interrupted(MainThread main, Session session, PrintWriter err) {

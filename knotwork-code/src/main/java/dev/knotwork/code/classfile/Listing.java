@@ -10,13 +10,19 @@ import java.lang.classfile.instruction.DiscontinuedInstruction.JsrInstruction;
 import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LookupSwitchInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.SwitchCase;
 import java.lang.classfile.instruction.TableSwitchInstruction;
+import java.lang.classfile.instruction.ThrowInstruction;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** A method's instructions, numbered from 0, so that nothing depends on byte offsets. */
@@ -65,6 +71,27 @@ public final class Listing {
             next = position(jump.target());
         }
         return next;
+    }
+
+    /** The instructions that can run after one, short of another. */
+    public Set<Integer> following(int from, int stop) {
+        Set<Integer> found = new HashSet<>();
+        Deque<Integer> open = new ArrayDeque<>(List.of(from + 1));
+        while (!open.isEmpty()) {
+            int at = open.remove();
+            if (at != stop && at < instructions.size() && found.add(at)) {
+                Instruction instruction = instructions.get(at);
+                targets(instruction).forEach(label -> open.add(position(label)));
+                handlers.stream()
+                        .filter(handler -> covers(handler, at))
+                        .forEach(handler -> open.add(position(handler.handler())));
+                if (!(instruction instanceof ReturnInstruction || instruction instanceof ThrowInstruction)
+                        && instruction.opcode() != Opcode.GOTO) {
+                    open.add(at + 1);
+                }
+            }
+        }
+        return found;
     }
 
     public boolean covers(ExceptionCatch handler, int position) {

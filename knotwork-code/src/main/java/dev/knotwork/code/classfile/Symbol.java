@@ -72,7 +72,8 @@ public record Symbol(String owner, String name, String descriptor) {
                 : label;
     }
 
-    private static String simple(String className) {
+    /** A nested class without the classes around it. */
+    public static String simple(String className) {
         return className.replaceFirst("^.*\\$(?=\\D)", "");
     }
 

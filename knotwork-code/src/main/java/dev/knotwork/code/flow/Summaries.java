@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Effects} of a bundle's methods. The authors' calls are all followed, and a library's as the scope says. */
@@ -34,9 +33,6 @@ public final class Summaries {
             "(get|instance|set|put|add|register|configure|enable|disable|init|install|load|use|define|remove|clear|access\\$)"
                     + "([A-Z0-9].*|ialize)?");
 
-    private static final Pattern COMMAND =
-            Pattern.compile("(clear|reset|add|increment|put|set|remove|accept|update|append)([A-Z].*)?");
-
     private static final Pattern LOGGING =
             Pattern.compile("slf4j|logback|log4j|/logging/|/tinylog/|/flogger/|Logger;$");
 
@@ -49,7 +45,7 @@ public final class Summaries {
     private final Catalog catalog;
     private final Classes classes;
     private final Map<Symbol, Effects> known = new HashMap<>();
-    private @Nullable Set<String> commanded;
+    private @Nullable LibraryObjects objects;
     private int depth;
 
     public Summaries(Catalog catalog, Scope scope) {
@@ -92,45 +88,32 @@ public final class Summaries {
         return effects;
     }
 
-    /** A library guards the static caches that it fills by itself, but seldom an object that is told what to do. */
+    /** A library guards the caches that it fills by itself, but seldom an object that is told what to do or works in place. */
     public boolean isUpkeep(Effects.Write write) {
         Origin.Part target = write.target();
+        Symbol via = target.via();
         if (write.replacesRoot() && !isLibrarys(target.root())) {
             return false;
         }
-        if (Generators.isState(target.via()) || !(target.root() instanceof Origin.Field(Symbol field))) {
+        if (Generators.isState(via) || !(target.root() instanceof Origin.Field(Symbol field))) {
             return false;
         }
-        Symbol last =
-                target.via() != null && catalog.authored.contains(target.via().owner()) ? target.via() : field;
-        boolean inLibraryObject = target.via() != null
-                && !last.equals(target.via())
-                && isLibrarys(target.via().owner());
-        return isLibrarys(target.root())
-                || ((inLibraryObject
-                                || Classes.namedIn(last.descriptor()).stream().anyMatch(this::isLibrarys))
-                        && !isCommanded(last));
-    }
-
-    private boolean isLibrarys(String type) {
-        return classes.isBundled(type) && !catalog.authored.contains(type);
-    }
-
-    private boolean isCommanded(Symbol field) {
-        if (commanded == null) {
-            commanded = catalog.authored.stream()
-                    .flatMap(type -> classes.methods(type).stream())
-                    .flatMap(method -> catalog.facts(method).virtual.stream())
-                    .filter(call -> isLibrarys(call.owner())
-                            && COMMAND.matcher(call.name()).matches())
-                    .map(Symbol::owner)
-                    .collect(Collectors.toSet());
+        if (isLibrarys(target.root())) {
+            return true;
         }
-        List<String> types = Classes.namedIn(field.descriptor());
-        // What kind of library object a holder or a collection leads to is not known.
-        return types.stream().anyMatch(this::isLibrarys)
-                ? types.stream().anyMatch(commanded::contains)
-                : !commanded.isEmpty();
+        LibraryObjects library = objects();
+        Symbol last = via != null && catalog.authored.contains(via.owner()) ? via : field;
+        boolean inLibraryObject = via != null && library.isLibrarys(via.owner());
+        return (inLibraryObject || Classes.namedIn(last.descriptor()).stream().anyMatch(library::isLibrarys))
+                && !library.isCommanded(last)
+                && !(via != null && library.holdsWork(via, write.assigns()));
+    }
+
+    private LibraryObjects objects() {
+        if (objects == null) {
+            objects = new LibraryObjects(catalog);
+        }
+        return objects;
     }
 
     public static boolean isThreadLocal(Origin.Root root) {
@@ -182,7 +165,8 @@ public final class Summaries {
         for (String receiver : receivers) {
             boolean followed = receivers.size() <= MOST_LIBRARY_SUBTYPES
                     || receiver.equals(method.owner())
-                    || catalog.authored.contains(receiver);
+                    || catalog.authored.contains(receiver)
+                    || (scope == Scope.EVERY_CHANGE && objects().isMade(receiver));
             MethodModel target =
                     followed ? classes.resolve(new Symbol(receiver, method.name(), method.descriptor())) : null;
             if (target != null

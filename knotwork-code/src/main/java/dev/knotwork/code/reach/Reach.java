@@ -118,7 +118,15 @@ public final class Reach {
             doubt = wider;
             doubtedFor = cause.get();
             for (Symbol method = reading; method != null; method = reachedFrom.get(method)) {
-                doubtedFor = method.label() + " -> " + doubtedFor;
+                // The way through a library is of no use to the authors, beyond where they enter it.
+                Symbol caller = reachedFrom.get(method);
+                if (caller == null
+                        || catalog.authored.contains(caller.owner())
+                        || catalog.authored.contains(method.owner())) {
+                    doubtedFor = method.label() + " -> " + doubtedFor;
+                } else if (!doubtedFor.startsWith("...")) {
+                    doubtedFor = "... -> " + doubtedFor;
+                }
             }
         }
     }

@@ -14,15 +14,11 @@ import java.lang.classfile.MethodModel;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.OperatorInstruction;
 import java.lang.reflect.AccessFlag;
-import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,22 +29,44 @@ public final class Races {
     private final Catalog catalog;
     private final Classes classes;
     private final SideEffects effects;
+    private final Waits waits;
     private @Nullable Set<Origin.Root> unsafe;
 
     public Races(Catalog catalog, SideEffects effects) {
         this.catalog = catalog;
         this.classes = catalog.classes;
         this.effects = effects;
+        this.waits = new Waits(catalog);
     }
 
     public Scratch scratchOf(MethodModel function, Reach reach) {
+        if (sharedBy(function, reach).isEmpty()) {
+            return Scratch.NONE;
+        }
+        Set<Origin.Root> changed = changedUnsafely(effects.of(function));
+        changed.removeIf(Races::keepsNothingForLater);
+        boolean kept = waits.ownCode(function).stream().anyMatch(method -> effects.keepsAcross(method, changed, waits));
+        return kept ? Scratch.KEPT : Scratch.BRIEF;
+    }
+
+    /** Tells a function's authors what its scratch state costs them, if it has any. */
+    public Optional<String> hint(MethodModel function, Reach reach) {
+        return sharedBy(function, reach).stream()
+                .findFirst()
+                .map(root -> Symbol.of(function).label() + " runs one at a time on each worker"
+                        + (scratchOf(function, reach) == Scratch.KEPT ? ", and so does all that it calls" : "")
+                        + ", because " + Wording.describe(root) + " is changed and is not safe for threads."
+                        + " Use a local variable, or for a cache a ConcurrentHashMap.");
+    }
+
+    private Set<Origin.Root> sharedBy(MethodModel function, Reach reach) {
         List<MethodModel> authored = reach.afterInitialization().stream()
                 .filter(method -> catalog.authored.contains(method.owner()))
                 .map(reach.methods::get)
                 .toList();
         // Authors who take locks have thought of threads, and one more lock could deadlock with theirs.
         if (authored.stream().noneMatch(this::namesState) || authored.stream().anyMatch(Races::locks)) {
-            return Scratch.NONE;
+            return Set.of();
         }
         Effects own = effects.of(function);
         if (unsafe == null) {
@@ -57,14 +75,9 @@ public final class Races {
                 unsafe.addAll(changedUnsafely(effects.of(other)));
             }
         }
-        Set<Origin.Root> changed = changedUnsafely(own);
-        if (changed.isEmpty() && Collections.disjoint(own.reads, unsafe)) {
-            return Scratch.NONE;
-        }
-        changed.removeIf(Races::keepsNothingForLater);
-        boolean kept =
-                ownCode(function).stream().anyMatch(method -> effects.keepsAcross(method, changed, this::mayWait));
-        return kept ? Scratch.KEPT : Scratch.BRIEF;
+        Set<Origin.Root> shared = changedUnsafely(own);
+        own.reads.stream().filter(unsafe::contains).forEach(shared::add);
+        return shared;
     }
 
     /** A cache holds the same for every body, and a format starts afresh at each use. */
@@ -72,41 +85,8 @@ public final class Races {
         return root instanceof Origin.Field(Symbol field) && field.descriptor().matches("L.*(Map|Format);");
     }
 
-    /** A method, and the authors' helpers and lambdas that it reaches short of another function. */
-    private Set<MethodModel> ownCode(MethodModel start) {
-        Map<Symbol, MethodModel> found = new HashMap<>(Map.of(Symbol.of(start), start));
-        for (Deque<MethodModel> open = new ArrayDeque<>(List.of(start)); !open.isEmpty(); ) {
-            callsOf(open.remove()).map(this::authored).forEach(callee -> {
-                if (callee != null && !Classes.isKnot(callee) && found.putIfAbsent(Symbol.of(callee), callee) == null) {
-                    open.add(callee);
-                }
-            });
-        }
-        return Set.copyOf(found.values());
-    }
-
-    private boolean mayWait(Symbol method) {
-        MethodModel helper = authored(method);
-        return waits(method)
-                || (helper != null
-                        && ownCode(helper).stream().flatMap(this::callsOf).anyMatch(this::waits));
-    }
-
-    private boolean waits(Symbol method) {
-        MethodModel target = authored(method);
-        return target == null ? method.owner().matches("dev/knotwork/(Knotwork|Fork)") : Classes.isKnot(target);
-    }
-
-    private Stream<Symbol> callsOf(MethodModel method) {
-        return catalog.facts(method).calls();
-    }
-
-    private @Nullable MethodModel authored(Symbol method) {
-        return catalog.authored.contains(method.owner()) ? classes.resolve(method) : null;
-    }
-
     private Set<Origin.Root> changedUnsafely(Effects function) {
-        Set<Origin.Root> roots = new HashSet<>();
+        Set<Origin.Root> roots = new LinkedHashSet<>();
         for (Effects.Write write : function.writes) {
             Symbol via = write.target().via();
             // Drawing matters only once a function has seeded the generator.

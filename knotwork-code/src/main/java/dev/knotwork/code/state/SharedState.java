@@ -162,8 +162,7 @@ public final class SharedState {
     private boolean mayReadState(MethodModel method) {
         Facts facts = catalog.facts(method);
         return facts.fields.stream().anyMatch(catalog::mayBeState)
-                || List.of(facts.direct, facts.virtual, facts.handles).stream()
-                        .flatMap(Set::stream)
+                || facts.calls()
                         .anyMatch(call ->
                                 !Setting.readBy(classes, call, null).isEmpty() || JdkCalls.readsSurroundings(call));
     }

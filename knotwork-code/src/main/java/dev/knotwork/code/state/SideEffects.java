@@ -15,20 +15,18 @@ import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.classfile.instruction.ReturnInstruction;
-import java.lang.classfile.instruction.ThrowInstruction;
+import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.lang.reflect.AccessFlag;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +92,17 @@ public final class SideEffects {
         return turns;
     }
 
+    /** Names what a method changes outside itself: that which this instruction touches, if it touches any. */
+    public synchronized Optional<String> sharedAt(MethodModel method, int at) {
+        Trace.Step step = trace(method).step(at);
+        Set<Effects.Write> writes = of(method).writes;
+        return writes.stream()
+                .filter(write -> step.writes().contains(write) || isSeen(write, step))
+                .findFirst()
+                .or(() -> writes.stream().findFirst())
+                .map(write -> Wording.describe(method, write.target().root()));
+    }
+
     /** Whether the lambda or method reference that an instruction makes changes anything but objects of its own. */
     public synchronized boolean changes(MethodModel maker, int at) {
         return trace(maker).step(at).writes().stream()
@@ -150,7 +159,7 @@ public final class SideEffects {
                     && takesContainer(lambda.site().typeSymbol())) {
                 return true; // Its caller gets the fork, and is free to change what it passed.
             }
-            for (int later : following(code, at, used.root() instanceof Origin.Local(int made) ? made : -1)) {
+            for (int later : code.following(at, used.root() instanceof Origin.Local(int made) ? made : -1)) {
                 if (trace.step(later).writes().stream()
                         .anyMatch(write -> overlap(write.target(), used)
                                 && (used.root() instanceof Origin.Local || outlivesItem(write.target())))) {
@@ -161,8 +170,11 @@ public final class SideEffects {
         return false;
     }
 
-    /** Whether a method can change one of these, then call something that waits, and then read what it changed. */
-    synchronized boolean keepsAcross(MethodModel method, Set<Origin.Root> roots, Predicate<Symbol> waits) {
+    /**
+     * Whether a method can change one of these, then call something that waits, and then read what it changed. One call
+     * can do all three, as a solver does with a function that waits.
+     */
+    synchronized boolean keepsAcross(MethodModel method, Set<Origin.Root> roots, Waits waits) {
         if (method.code().isEmpty()) {
             return false;
         }
@@ -170,12 +182,12 @@ public final class SideEffects {
         Listing code = new Listing(method.code().orElseThrow());
         Set<Integer> pauses = new HashSet<>();
         for (int at = 0; at < code.instructions.size(); at++) {
-            Lambda lambda = Lambda.of(code.instructions.get(at));
-            if (lambda != null
-                    ? waits.test(lambda.target())
-                    : code.instructions.get(at) instanceof InvokeInstruction call
-                            && waits.test(Symbol.of(call.method()))) {
+            if (waits.at(code.instructions.get(at))) {
                 pauses.add(at);
+            }
+            if (makesCallback(code, at, waits)
+                    && code.following(at, -1).stream().anyMatch(later -> worksIn(roots, code, trace, later))) {
+                return true;
             }
         }
         for (Origin.Root root : roots) {
@@ -184,12 +196,12 @@ public final class SideEffects {
                 if (step.writes().stream()
                         .anyMatch(write -> write.target().root().equals(root))) {
                     filled.add(at);
-                    filled.addAll(following(code, at, -1));
+                    filled.addAll(code.following(at, -1));
                 }
             });
             if (pauses.stream()
                     .filter(filled::contains)
-                    .flatMap(pause -> following(code, pause, -1).stream())
+                    .flatMap(pause -> code.following(pause, -1).stream())
                     .anyMatch(later -> trace.step(later).reads().stream()
                             .anyMatch(read -> read.root().equals(root)))) {
                 return true;
@@ -198,11 +210,38 @@ public final class SideEffects {
         return false;
     }
 
+    /** Whether it makes a lambda or an object whose code may wait, other than for the JDK or a branch to run. */
+    private boolean makesCallback(Listing code, int at, Waits waits) {
+        if (code.instructions.get(at) instanceof NewObjectInstruction object) {
+            return classes.ancestors(object.className().asInternalName()).stream()
+                    .filter(catalog.authored::contains)
+                    .flatMap(type -> classes.methods(type).stream())
+                    .anyMatch(member -> !member.flags().has(AccessFlag.STATIC) && waits.in(Symbol.of(member)));
+        }
+        Lambda lambda = Lambda.of(code.instructions.get(at));
+        return lambda != null
+                && waits.in(lambda.target())
+                && !(code.instructions.get(code.after(at)) instanceof InvokeInstruction call
+                        && !classes.isBundled(call.owner().asInternalName()));
+    }
+
+    /** Whether it calls code of the bundle that both changes and reads one of these. */
+    private boolean worksIn(Set<Origin.Root> roots, Listing code, Trace trace, int at) {
+        Trace.Step step = trace.step(at);
+        return code.instructions.get(at) instanceof InvokeInstruction call
+                && classes.isBundled(call.owner().asInternalName())
+                && step.writes().stream()
+                        .map(write -> write.target().root())
+                        .filter(roots::contains)
+                        .anyMatch(root -> step.reads().stream()
+                                .anyMatch(read -> read.root().equals(root)));
+    }
+
     /** Printing is no part of an answer, so it is put in order only where that holds up no call. */
     private boolean printsLast(Listing code, int at) {
         return code.instructions.get(at) instanceof InvokeInstruction print
                 && prints(Symbol.of(print.method()))
-                && following(code, at, -1).stream()
+                && code.following(at, -1).stream()
                         .noneMatch(later -> code.instructions.get(later) instanceof InvokeInstruction call
                                 && mayWait(Symbol.of(call.method())));
     }
@@ -226,27 +265,6 @@ public final class SideEffects {
         return type.parameterList().stream()
                 .map(ClassDesc::descriptorString)
                 .anyMatch(name -> name.matches("\\[.*|Ljava/util/\\w+;"));
-    }
-
-    /** The instructions that can run after one, short of another. */
-    private static Set<Integer> following(Listing code, int from, int stop) {
-        Set<Integer> found = new HashSet<>();
-        Deque<Integer> open = new ArrayDeque<>(List.of(from + 1));
-        while (!open.isEmpty()) {
-            int at = open.remove();
-            if (at != stop && at < code.instructions.size() && found.add(at)) {
-                Instruction instruction = code.instructions.get(at);
-                Listing.targets(instruction).forEach(label -> open.add(code.position(label)));
-                code.handlers.stream()
-                        .filter(handler -> code.covers(handler, at))
-                        .forEach(handler -> open.add(code.position(handler.handler())));
-                if (!(instruction instanceof ReturnInstruction || instruction instanceof ThrowInstruction)
-                        && instruction.opcode() != Opcode.GOTO) {
-                    open.add(at + 1);
-                }
-            }
-        }
-        return found;
     }
 
     private Trace trace(MethodModel method) {

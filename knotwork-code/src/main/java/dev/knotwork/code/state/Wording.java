@@ -3,9 +3,17 @@ package dev.knotwork.code.state;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.flow.Origin;
 import dev.knotwork.code.flow.Setting;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.instruction.LineNumber;
+import java.lang.constant.ClassDesc;
+import java.lang.reflect.AccessFlag;
+import java.util.ArrayList;
+import java.util.List;
 
-/** Names methods and state in refusals, as their authors know them. */
-final class Wording {
+/** Names methods and state in refusals and hints, as their authors know them. */
+public final class Wording {
     private Wording() {}
 
     static String reading(Symbol function, Symbol reader, Origin.Root root) {
@@ -22,6 +30,32 @@ final class Wording {
                 ? "a lambda in " + label.replaceFirst("lambda\\$([^$]*).*", "$1")
                 : label.replaceFirst("(.*)\\.<clinit>.*", "the initializer of $1")
                         .replaceFirst("(.*)\\.$", "@$1");
+    }
+
+    /** The method that an instruction is in, and its line if the class has those. */
+    public static String place(MethodModel method, int at) {
+        String line = "";
+        int position = 0;
+        for (CodeElement element : method.code().orElseThrow()) {
+            if (element instanceof LineNumber number) {
+                line = " at line " + number.line();
+            } else if (element instanceof Instruction && position++ == at) {
+                break;
+            }
+        }
+        return sourceName(Symbol.of(method)) + line;
+    }
+
+    /** A lambda's parameters begin with what it captured. A class seldom has their names, so their types stand in. */
+    static String describe(MethodModel method, Origin.Root root) {
+        if (!(root instanceof Origin.Parameter(int index))) {
+            return describe(root);
+        }
+        List<ClassDesc> types = new ArrayList<>(method.methodTypeSymbol().parameterList());
+        if (!method.flags().has(AccessFlag.STATIC)) {
+            types.addFirst(ClassDesc.ofInternalName(Symbol.of(method).owner()));
+        }
+        return "a shared " + Symbol.simple(types.get(index).displayName());
     }
 
     static String describe(Origin.Root root) {

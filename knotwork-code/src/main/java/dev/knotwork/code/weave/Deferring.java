@@ -114,7 +114,7 @@ final class Deferring {
     }
 
     /** The deferrable calls in tail position, by position. */
-    private Map<Integer, MethodModel> tails(MethodModel method) {
+    Map<Integer, MethodModel> tails(MethodModel method) {
         Map<Integer, MethodModel> found = tails.get(Symbol.of(method));
         if (found == null) {
             found = new HashMap<>();

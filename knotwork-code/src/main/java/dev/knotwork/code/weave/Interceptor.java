@@ -242,7 +242,7 @@ final class Interceptor implements CodeTransform {
         return joins;
     }
 
-    private static boolean isBranch(Symbol called) {
+    static boolean isBranch(Symbol called) {
         return called.owner().equals(Header.KNOTWORK) && HOOK_SELECTORS.contains(called.selector());
     }
 
