@@ -2,6 +2,7 @@ package dev.knotwork.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.knotwork.Cluster;
 import dev.knotwork.Knot;
@@ -231,6 +232,25 @@ class ClientTest {
                 .orElseThrow()
                 .id();
         assertThat(cluster.knotwork("logs", id).await().output()).contains("pairing x");
+    }
+
+    @Test
+    void aLongRunAndExplainNameASerialMap() throws Exception {
+        UserProgram program = UserProgram.ofSource("Serial", """
+                public class Serial {
+                    @dev.knotwork.Knot static int same(int n) { return n; }
+                    public static void main(String[] args) throws Exception {
+                        int[] sum = {0};
+                        dev.knotwork.Knotwork.map(java.util.List.of(1, 2), n -> sum[0] += same(n));
+                        System.in.read();
+                    }
+                }""");
+        String hint = "The map in Serial.main(String[]) at line 5 makes its calls one at a time";
+        Command run = cluster.knotwork("run", program.jar());
+        assertThat(cluster.knotwork("explain", program.jar()).await().output()).contains(hint);
+        await().atMost(Command.LIMIT).until(() -> run.errSoFar().contains(hint));
+        run.process().getOutputStream().close();
+        assertThat(run.await().err()).containsOnlyOnce(hint);
     }
 
     @Test

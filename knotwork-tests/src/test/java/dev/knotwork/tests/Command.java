@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.fail;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.knotwork.cli.local.Jvm;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -30,6 +31,7 @@ public final class Command implements AutoCloseable {
     private final Process process;
     private final CompletableFuture<String> out;
     private final CompletableFuture<String> err;
+    private final ByteArrayOutputStream errSoFar = new ByteArrayOutputStream();
 
     /** How a command ended. */
     public record Result(int status, String out, String err) {
@@ -47,8 +49,8 @@ public final class Command implements AutoCloseable {
 
     private Command(Process process) {
         this.process = process;
-        out = readAll(process.getInputStream());
-        err = readAll(process.getErrorStream());
+        out = readAll(process.getInputStream(), new ByteArrayOutputStream());
+        err = readAll(process.getErrorStream(), errSoFar);
     }
 
     /** Starts any program. It does not inherit the cluster that the tester's own shell may name. */
@@ -73,6 +75,10 @@ public final class Command implements AutoCloseable {
         return process;
     }
 
+    public String errSoFar() {
+        return errSoFar.toString(StandardCharsets.UTF_8);
+    }
+
     public Result await() throws InterruptedException {
         boolean ended = process.waitFor(LIMIT);
         close();
@@ -94,11 +100,12 @@ public final class Command implements AutoCloseable {
         };
     }
 
-    private static CompletableFuture<String> readAll(InputStream stream) {
+    private static CompletableFuture<String> readAll(InputStream stream, ByteArrayOutputStream read) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     try (stream) {
-                        return new String(stream.readAllBytes(), StandardCharsets.UTF_8);
+                        stream.transferTo(read);
+                        return read.toString(StandardCharsets.UTF_8);
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
                     }
