@@ -111,6 +111,22 @@ class OrderTest {
             BRIEF | static final int[] X = new int[2]; | if (X[0] == 0) X[0] = g() + g(); return X[0];
             BRIEF | static final java.text.Format X = new java.text.DecimalFormat(); | return X.format(g()) + X.format(g());
             KEPT  | static final int[] X = {0}; static int h(IntSupplier s) { X[0] = 1; return s.getAsInt() + X[0]; } | return h(() -> g());
+            KEPT  | static int x; static int h(int n) { x = n; return k(); } static int k() { return g() + x; } | return h(1);
+            BRIEF | static int x; static int h(int n) { x = n; return k(); } static int k() { return x + g(); } | return h(1);
+            KEPT  | static final Pricer X = new Waiting(); | return X.price(1);
+            KEPT  | static final Map<Integer, Waiting> X = Map.of(1, new Waiting()); | return X.get(1).price(1);
+            KEPT  | static final int[] X = {0}; static int h(int[] cells) { return g() + cells[0]; } | X[0] = 1; return h(X);
+            BRIEF | static final Memo X = new Memo(); | return X.at(1) + X.at(2);
+            BRIEF | static final List<Quick> X = List.of(new Quick()); | return X.stream().mapToInt(p -> p.price(1)).sum();
+            NONE  | static final List<Quick> X = List.of(new Quick()); | return X.stream().mapToInt(p -> p.n).sum();
+            BRIEF | static final Map<Integer, Quick> X = Map.of(); | return Optional.ofNullable(X.get(1)).get().price(1);
+            BRIEF | static final Map<Integer, Quick> X = new ConcurrentHashMap<>(); | return X.get(1).price(1);
+            BRIEF | static final Map<Integer, int[]> X = new ConcurrentHashMap<>(); | return ++X.get(1)[0];
+            NONE  | static final Map<Integer, int[]> X = new ConcurrentHashMap<>(); | X.put(1, new int[1]); return X.get(1)[0];
+            BRIEF | static final Map<String, java.text.Format> X = new ConcurrentHashMap<>(); | return X.get("").format(g());
+            NONE  | static final Map<Integer, LongAdder> X = new ConcurrentHashMap<>(); | X.get(1).add(1); return X.size();
+            BRIEF | static Random x; static void seed(int n) { x = new Random(n); } | seed(1); return x.nextInt();
+            NONE  | static int[] x; static int at(int n) { if (x == null) x = new int[2]; return x[n]; } | return at(1);
             NONE  | static final double[] X = {1}; | return X[0];
             NONE  | static double[] x; | if (x == null) x = new double[2]; return x[0];
             NONE  | static long sink; static void burn(long n) { sink ^= n * 3; } | burn(1); return 1;
@@ -124,8 +140,15 @@ class OrderTest {
             NONE  | static final java.util.regex.Pattern X = java.util.regex.Pattern.compile("a"); | return X.matcher("a").find();
             """)
     void bodiesThatShareScratchStateAreKnown(Scratch scratch, String members, String body) throws Exception {
-        Sample sample =
-                Sample.of(members + " @Knot static int g() { return 1; } @Knot static Object f() { " + body + " }");
+        Sample sample = Sample.of("""
+                interface Pricer { int price(int n); }
+                static class Quick { int n; int price(int m) { n = m; return 2 * n; } }
+                static class Waiting implements Pricer { int n; public int price(int m) { n = m; return g() + n; } }
+                static class Memo {
+                    final Map<Integer, Integer> known = new HashMap<>();
+                    int at(int n) { if (!known.containsKey(n)) known.put(n, g()); return known.get(n); }
+                }
+                %s @Knot static int g() { return 1; } @Knot static Object f() { %s }""".formatted(members, body));
         assertThat(sample.routine("f").scratch()).isEqualTo(scratch);
     }
 

@@ -279,7 +279,8 @@ final class CallEffects {
             }
         }
         Set<Origin> first = argument(arguments, 0);
-        if (method.name().startsWith("forEach") && argument(arguments, 1).contains(new Origin.Changer())) {
+        if ((method.name().startsWith("forEach") || (thorough && JdkCalls.visitsParts(method)))
+                && argument(arguments, 1).contains(new Origin.Changer())) {
             change(first);
         }
         // A constructor or a writer is given its pattern after itself.
@@ -310,6 +311,20 @@ final class CallEffects {
             change(changed == 0 ? source : Set.of());
             return source;
         }
+        if (thorough && method.owner().endsWith("Map") && method.name().matches("get(OrDefault)?|computeIfAbsent")) {
+            return valuesOf(first);
+        }
         return JdkCalls.returnsAPart(method) ? first : Set.of();
+    }
+
+    private Set<Origin> valuesOf(Set<Origin> map) {
+        Set<Origin> values = new LinkedHashSet<>();
+        for (Origin origin : map) {
+            values.add(
+                    origin instanceof Origin.Part(Origin.Field field, Symbol via) && via == null
+                            ? new Origin.Part(field, ThreadSafety.valuesOf(classes, field.field()))
+                            : origin);
+        }
+        return values;
     }
 }

@@ -50,7 +50,7 @@ public final class JdkCalls {
             "get(OrDefault|First|Last|Key|Value)?|compute.*|putIfAbsent|values|keySet|entrySet|(list|descending)?[iI]terator"
                     + "|next|sub(List|Map|Set)|(head|tail)(Map|Set)|reversed|peek.*|orElse.*|first(Entry)?|last(Entry)?"
                     + "|(floor|ceiling|higher|lower)(Entry)?|requireNonNull|asList|wrap|unmodifiable.*|synchronized.*"
-                    + "|stream|filter|findFirst|findAny|append");
+                    + "|stream|filter|findFirst|findAny|append|ofNullable");
 
     private static final Pattern BINDS = Pattern.compile("java/lang/(\\w*ThreadLocal\\.set|ScopedValue.*\\.where)");
 
@@ -114,6 +114,12 @@ public final class JdkCalls {
     /** Whether it returns a part or a view of its receiver, or of its first argument if it is static. */
     static boolean returnsAPart(Symbol method) {
         return RETURNS_A_PART.matcher(method.name()).matches();
+    }
+
+    /** Whether it gives each part of a stream or an {@code Optional} to a lambda. */
+    static boolean visitsParts(Symbol method) {
+        return method.owner().matches("java/util/(stream/Stream|Optional)")
+                && method.name().matches("(map|flatMap|ifPresent).*|filter|peek|\\w+Match");
     }
 
     /** Whether it tells its caller nothing, provided that its result is thrown away. */

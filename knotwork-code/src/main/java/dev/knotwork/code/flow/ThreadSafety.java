@@ -3,11 +3,14 @@ package dev.knotwork.code.flow;
 import dev.knotwork.code.classfile.Listing;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
+import java.lang.classfile.Attributes;
+import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Tells the fields whose objects many threads may use at once. */
 public final class ThreadSafety {
@@ -16,7 +19,24 @@ public final class ThreadSafety {
             + "|java/io/(?!String|ByteArray|CharArray)\\w*(Writer|OutputStream|PrintStream)"
             + "|java/lang/(\\w*ThreadLocal|ScopedValue).*|java/util/Collections\\.synchronized.*");
 
+    /** The generic type of a map whose values are buffers, formats and the like. */
+    private static final Pattern OF_UNSAFE_VALUES = Pattern.compile(
+            "L[^<]*Map<.*;(\\[+.|Ljava/(text/\\w+|util/\\w*Calendar|lang/StringBuilder|security/MessageDigest);)>;");
+
     private ThreadSafety() {}
+
+    /** For a concurrent map of such values, a made-up field that stands for them, so that they are told from the map. */
+    static @Nullable Symbol valuesOf(Classes classes, Symbol field) {
+        FieldModel declared = field.descriptor().endsWith("Map;") ? classes.resolveField(field) : null;
+        if (declared == null) {
+            return null;
+        }
+        return declared.findAttribute(Attributes.signature())
+                .map(type -> OF_UNSAFE_VALUES.matcher(type.signature().stringValue()))
+                .filter(type -> type.matches() && of(classes, field))
+                .map(type -> new Symbol("java/util/Map", "value", type.group(1)))
+                .orElse(null);
+    }
 
     /** Goes by its declared type, and by the call that gives it its value. */
     public static boolean of(Classes classes, Symbol field) {

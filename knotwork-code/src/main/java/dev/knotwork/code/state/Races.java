@@ -19,6 +19,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * on a worker's many.
  */
 public final class Races {
+    private static final Pattern STATELESS = Pattern.compile("L.*(Map|Format);");
+
     private final Catalog catalog;
     private final Classes classes;
     private final SideEffects effects;
@@ -43,9 +48,11 @@ public final class Races {
         if (sharedBy(function, reach).isEmpty()) {
             return Scratch.NONE;
         }
-        Set<Origin.Root> changed = changedUnsafely(effects.of(function));
-        changed.removeIf(Races::keepsNothingForLater);
-        boolean kept = waits.ownCode(function).stream().anyMatch(method -> effects.keepsAcross(method, changed, waits));
+        Keeping keeping = new Keeping(catalog, effects, waits);
+        Set<MethodModel> code = waits.ownCode(function);
+        boolean kept = unsafeChanges(effects.of(function))
+                .filter(changed -> !keepsNothingForLater(changed))
+                .anyMatch(changed -> code.stream().anyMatch(method -> keeping.isIn(method, changed.root(), false)));
         return kept ? Scratch.KEPT : Scratch.BRIEF;
     }
 
@@ -81,38 +88,48 @@ public final class Races {
     }
 
     /** A cache holds the same for every body, and a format starts afresh at each use. */
-    private static boolean keepsNothingForLater(Origin.Root root) {
-        return root instanceof Origin.Field(Symbol field) && field.descriptor().matches("L.*(Map|Format);");
+    private static boolean keepsNothingForLater(Origin.Part changed) {
+        Symbol via = changed.via();
+        return via != null
+                ? STATELESS.matcher(via.descriptor()).matches()
+                : changed.root() instanceof Origin.Field(Symbol field)
+                        && STATELESS.matcher(field.descriptor()).matches();
     }
 
     private Set<Origin.Root> changedUnsafely(Effects function) {
-        Set<Origin.Root> roots = new LinkedHashSet<>();
-        for (Effects.Write write : function.writes) {
-            Symbol via = write.target().via();
-            // Drawing matters only once a function has seeded the generator.
-            if (write.target().root() instanceof Origin.Field(Symbol field)
-                    && function.reads.contains(write.target().root())
-                    && !Generators.DRAWN.equals(via)
-                    && (!write.replacesRoot() || isScratchVariable(field))
-                    && !ThreadSafety.of(classes, field)
-                    && (via == null || !catalog.authored.contains(via.owner()) || !ThreadSafety.of(classes, via))) {
-                roots.add(write.target().root());
-            }
+        return unsafeChanges(function).map(Origin.Part::root).collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+
+    private Stream<Origin.Part> unsafeChanges(Effects function) {
+        return function.writes.stream()
+                .filter(write -> function.reads.contains(write.target().root()) && isUnsafe(write))
+                .map(Effects.Write::target);
+    }
+
+    private boolean isUnsafe(Effects.Write write) {
+        Symbol via = write.target().via();
+        // Drawing matters only once a function has seeded the generator.
+        if (!(write.target().root() instanceof Origin.Field(Symbol field)) || Generators.DRAWN.equals(via)) {
+            return false;
         }
-        return roots;
+        if (via == null) {
+            return (!write.assigns() || isScratchVariable(field)) && !ThreadSafety.of(classes, field);
+        }
+        // A concurrent map does not make the objects in it safe.
+        return !(catalog.authored.contains(via.owner()) && ThreadSafety.of(classes, via))
+                && (!ThreadSafety.of(classes, field) || field.descriptor().endsWith("Map;"));
     }
 
     /**
-     * Whether a number is kept in it for one call. The other variables that functions assign are lazy constants, which
-     * are objects or come from methods with no parameters, and running totals.
+     * Whether a value is kept in it for one call. The other variables that functions assign are running totals, and lazy
+     * constants, which come from methods with no parameters or are objects that are looked for first.
      */
     private boolean isScratchVariable(Symbol field) {
-        return field.descriptor().length() == 1
-                && catalog.authored.stream()
-                        .flatMap(type -> classes.methods(type).stream())
-                        .filter(method -> method.methodTypeSymbol().parameterCount() > 0
-                                && catalog.facts(method).fields.contains(field))
-                        .anyMatch(method -> overwrites(new Listing(method.code().orElseThrow()), field));
+        return catalog.authored.stream()
+                .flatMap(type -> classes.methods(type).stream())
+                .filter(method -> method.methodTypeSymbol().parameterCount() > 0
+                        && catalog.facts(method).fields.contains(field))
+                .anyMatch(method -> overwrites(new Listing(method.code().orElseThrow()), field));
     }
 
     private static boolean overwrites(Listing code, Symbol field) {
@@ -121,6 +138,9 @@ public final class Races {
             if (code.instructions.get(at) instanceof FieldInstruction access
                     && Symbol.of(access.field()).equals(field)) {
                 boolean writes = access.opcode().name().startsWith("PUT");
+                if (field.descriptor().length() > 1) {
+                    return writes;
+                }
                 if (writes && !(read && code.instructions.get(at - 1) instanceof OperatorInstruction)) {
                     return true;
                 }

@@ -15,11 +15,9 @@ import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
-import java.lang.reflect.AccessFlag;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -170,71 +169,26 @@ public final class SideEffects {
         return false;
     }
 
-    /**
-     * Whether a method can change one of these, then call something that waits, and then read what it changed. One call
-     * can do all three, as a solver does with a function that waits.
-     */
-    synchronized boolean keepsAcross(MethodModel method, Set<Origin.Root> roots, Waits waits) {
-        if (method.code().isEmpty()) {
-            return false;
-        }
-        Trace trace = trace(method);
-        Listing code = new Listing(method.code().orElseThrow());
-        Set<Integer> pauses = new HashSet<>();
-        for (int at = 0; at < code.instructions.size(); at++) {
-            if (waits.at(code.instructions.get(at))) {
-                pauses.add(at);
-            }
-            if (makesCallback(code, at, waits)
-                    && code.following(at, -1).stream().anyMatch(later -> worksIn(roots, code, trace, later))) {
-                return true;
-            }
-        }
-        for (Origin.Root root : roots) {
-            Set<Integer> filled = new HashSet<>();
-            trace.steps.forEach((at, step) -> {
-                if (step.writes().stream()
-                        .anyMatch(write -> write.target().root().equals(root))) {
-                    filled.add(at);
-                    filled.addAll(code.following(at, -1));
-                }
-            });
-            if (pauses.stream()
-                    .filter(filled::contains)
-                    .flatMap(pause -> code.following(pause, -1).stream())
-                    .anyMatch(later -> trace.step(later).reads().stream()
-                            .anyMatch(read -> read.root().equals(root)))) {
-                return true;
-            }
-        }
-        return false;
+    /** The instructions of a method that change some state. */
+    synchronized Set<Integer> changesOf(MethodModel method, Origin.Root root) {
+        return stepsOf(
+                method,
+                step -> step.writes().stream()
+                        .anyMatch(write -> write.target().root().equals(root)));
     }
 
-    /** Whether it makes a lambda or an object whose code may wait, other than for the JDK or a branch to run. */
-    private boolean makesCallback(Listing code, int at, Waits waits) {
-        if (code.instructions.get(at) instanceof NewObjectInstruction object) {
-            return classes.ancestors(object.className().asInternalName()).stream()
-                    .filter(catalog.authored::contains)
-                    .flatMap(type -> classes.methods(type).stream())
-                    .anyMatch(member -> !member.flags().has(AccessFlag.STATIC) && waits.in(Symbol.of(member)));
-        }
-        Lambda lambda = Lambda.of(code.instructions.get(at));
-        return lambda != null
-                && waits.in(lambda.target())
-                && !(code.instructions.get(code.after(at)) instanceof InvokeInstruction call
-                        && !classes.isBundled(call.owner().asInternalName()));
+    /** The instructions of a method that read some state. */
+    synchronized Set<Integer> readsOf(MethodModel method, Origin.Root root) {
+        return stepsOf(
+                method,
+                step -> step.reads().stream().anyMatch(read -> read.root().equals(root)));
     }
 
-    /** Whether it calls code of the bundle that both changes and reads one of these. */
-    private boolean worksIn(Set<Origin.Root> roots, Listing code, Trace trace, int at) {
-        Trace.Step step = trace.step(at);
-        return code.instructions.get(at) instanceof InvokeInstruction call
-                && classes.isBundled(call.owner().asInternalName())
-                && step.writes().stream()
-                        .map(write -> write.target().root())
-                        .filter(roots::contains)
-                        .anyMatch(root -> step.reads().stream()
-                                .anyMatch(read -> read.root().equals(root)));
+    private Set<Integer> stepsOf(MethodModel method, Predicate<Trace.Step> test) {
+        return trace(method).steps.entrySet().stream()
+                .filter(step -> test.test(step.getValue()))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
     }
 
     /** Printing is no part of an answer, so it is put in order only where that holds up no call. */
