@@ -24,9 +24,20 @@ and the worker was once silent for 4 s, for a reason that we did not find.
 Turning off `autoRead` is Netty's usual way. It also stops heartbeats, so a slow reader would look dead, and two ends could wait for
 each other. `Intake` goes on reading and holds the decoded requests, which are small.
 
-A hub later got a gate for each shard too, since 80 workers' commits would pass the 96 MB at which a shard closes a link. At 8 MB it
-hid a slow disk from the shard, which stops granting at 16, so it is 24. Five full hubs can still pass the limit together. The gate has a
-scenario test, and was not tried with many real workers. The hub still holds 16 MB for each worker whose values wait for the disk.
+## Many hubs
+
+A shard closes the link of a hub that commits while 96 MB wait for its disk. It stops granting at 16 MB, but what it granted before
+still arrives. Each hub first got a gate of 24 MB for each shard, for large values. At 8 MB, one hub hid a slow disk from the shard.
+
+That is too much for the 12 to 17 hubs of 800 workers. And values under 4 KB passed freely, though 800 workers have tens of thousands
+granted at once. In a scenario with 15 hubs that each commit 8 MB to a slow shard, links were closed and commits sent again: 96 of 480
+with values of 256 KB, and 11,184 of 41,940 with values of 3 KB. Each closed link also empties its hub's cache.
+
+Now the hubs share the limit (`ShardGates`), by their number in the directory, and the same scenario sends nothing twice. Large and small
+values have 40 MB each. In one queue, a small run's results would wait behind all of a night's large ones at their hub.
+
+We did not build the other way, in which the shard stops reading. It would stop claims and heartbeats too. The gates were not tried with
+hundreds of real workers. The hub still holds 16 MB for each worker whose values wait for the disk.
 
 ## Also checked against the libraries
 
