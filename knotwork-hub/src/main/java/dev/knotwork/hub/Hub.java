@@ -120,7 +120,7 @@ public final class Hub implements Endpoint {
 
     @Override
     public void expect(List<Key> keys) {
-        claims.prefetch(keys);
+        claims.expect(keys);
     }
 
     @Override

@@ -37,6 +37,10 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     private long forwarded;
     private long unsavedBytes;
 
+    /** Keeps the compiler from dropping the reads of {@link #expect}. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
+
     private static final class Cached extends Keyed {
         final byte[] value;
 
@@ -63,6 +67,11 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         Merged(Key key) {
             super(key);
         }
+
+        @Override
+        protected long touch() {
+            return super.touch() + (asker == null ? valueBytes : 0);
+        }
     }
 
     /** @param shards empty until the hub learns how many there are */
@@ -84,6 +93,13 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     /** The size of the values that wait here to be saved. */
     long unsavedBytes() {
         return unsavedBytes;
+    }
+
+    /** Readies the table and the cache for messages about these keys. */
+    void expect(List<Key> keys) {
+        for (Key key : prefetch(keys)) {
+            touched += cache.get(key) == null ? 0 : 1;
+        }
     }
 
     /** Takes a message from a shard's leader. */

@@ -1,5 +1,7 @@
 package dev.knotwork.net;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -103,9 +105,22 @@ final class Sockets {
         engine.setSSLParameters(parameters);
         SslHandler handler = caller ? new SslHandler(engine) : new SslHandler(engine, HANDSHAKERS);
         handler.setHandshakeTimeoutMillis(0);
+        handler.setCumulator(Sockets::gatherOnHeap);
         // Closing a socket with unread bytes resets it, which could destroy our last frame on its way.
         handler.setCloseNotifyReadTimeoutMillis(1000);
         return handler;
+    }
+
+    /** The JDK decrypts bytes that are off the heap 512 at a time, by way of two copies. One copy here is cheaper. */
+    private static ByteBuf gatherOnHeap(ByteBufAllocator allocator, ByteBuf held, ByteBuf read) {
+        try {
+            ByteBuf both = allocator.heapBuffer(held.readableBytes() + read.readableBytes());
+            both.writeBytes(held).writeBytes(read);
+            held.release();
+            return both;
+        } finally {
+            read.release();
+        }
     }
 
     /** Closes at once, without the farewell of TLS, which would wait behind whatever is unsent. */

@@ -29,9 +29,11 @@ public final class LinkBenchmark {
             case "trips" -> new Round(new Claim(KEY), 1, 20_000, 0);
             case "batches" -> new Round(new Saved(KEY, new byte[10]), 300, 1_500_000, 0);
             case "stream" -> new Round(new Saved(KEY, new byte[10]), 20_000, 20_000_000, 0);
+            case "vectors" -> new Round(new Saved(KEY, new byte[16_000]), 200, 40_000, 0);
             case "chunks" -> new Round(new Saved(KEY, new byte[256 * 1024]), 8, 400, 0);
             case "timer" -> new Round(new Claim(KEY), 1, 500, 200_000);
-            default -> throw new IllegalArgumentException("Choose trips, batches, stream, chunks or timer: " + name);
+            default ->
+                throw new IllegalArgumentException("Choose trips, batches, stream, vectors, chunks or timer: " + name);
         };
     }
 

@@ -38,6 +38,12 @@ public class Pending extends KeyTable.Entry {
         super(key);
     }
 
+    /** It spans two lines of the processor's cache, and the table reads only the first. */
+    @Override
+    protected long touch() {
+        return otherStances == NO_STANCES ? size : 0;
+    }
+
     public final int waiters() {
         return size;
     }
