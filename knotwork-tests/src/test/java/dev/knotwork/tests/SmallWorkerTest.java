@@ -67,6 +67,12 @@ class SmallWorkerTest {
         assertThat(Path.of(cluster.node("coordinator-1").log())).content().doesNotContain("Lost worker");
     }
 
+    /** Short calls follow each other on one thread. */
+    @Test
+    void noCallFindsWhatAnotherLeftOnItsThread() throws Exception {
+        assertThat(cluster.run(UserProgram.named("Leftovers"))).isEqualTo("0\n");
+    }
+
     private static long executions() throws IOException {
         return cluster.status().workers().getFirst().executions();
     }

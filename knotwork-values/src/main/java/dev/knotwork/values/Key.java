@@ -11,7 +11,7 @@ public record Key(long high, long low) {
 
     /** The key of a call. */
     public static Key ofCall(Key function, byte[] arguments) {
-        return Sha256.hash(function, arguments);
+        return new Sha256().hash(function, arguments);
     }
 
     /** The key of bytes that are named by what they hold. */

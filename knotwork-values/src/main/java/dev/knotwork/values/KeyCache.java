@@ -22,7 +22,7 @@ public final class KeyCache<E extends Keyed> {
     private final byte[] tags;
 
     private final int[] weights;
-    private long bytes;
+    private final LoneCounter bytes = new LoneCounter();
     private int hand;
 
     public KeyCache(long maxBytes, ToIntFunction<E> weigher) {
@@ -45,6 +45,12 @@ public final class KeyCache<E extends Keyed> {
         return null;
     }
 
+    /** Reads the key's places, so that trips to memory for many keys can overlap. Returns any number made from that. */
+    public long touch(Key key) {
+        int first = firstPlace(key.low());
+        return (long) tags[first] + weights[first] + (entries.getPlain(first) == null ? 0 : 1);
+    }
+
     public void put(E entry) {
         int first = firstPlace(entry.low);
         byte tag = tag(entry.low);
@@ -59,8 +65,8 @@ public final class KeyCache<E extends Keyed> {
         entries.setRelease(chosen, entry);
         tags[chosen] = tag;
         weights[chosen] = weigher.applyAsInt(entry);
-        bytes += weights[chosen];
-        while (bytes > maxBytes) {
+        bytes.add(weights[chosen]);
+        while (bytes.get() > maxBytes) {
             hand = (hand + 1) & (tags.length - 1);
             evict(hand);
         }
@@ -74,7 +80,7 @@ public final class KeyCache<E extends Keyed> {
 
     private void evict(int place) {
         if (tags[place] != 0) {
-            bytes -= weights[place];
+            bytes.add(-weights[place]);
             tags[place] = 0;
             entries.setRelease(place, null);
         }

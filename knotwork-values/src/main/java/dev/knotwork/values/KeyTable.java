@@ -68,6 +68,12 @@ public final class KeyTable<E extends KeyTable.Entry> {
         return absent;
     }
 
+    /** Reads what looking for a key will need, and returns any number made from that. */
+    public long touch(Key key) {
+        Entry first = buckets[bucket(key.low())];
+        return first == null ? 0 : first.low;
+    }
+
     /** Adds an entry whose key is absent. */
     public void add(E entry) {
         if (++size > buckets.length / 2) {

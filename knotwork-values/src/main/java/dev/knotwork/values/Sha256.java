@@ -7,33 +7,43 @@ import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
-/** Hashes with copies of one digest. Every call has a new virtual thread, so a thread-local would never be reused. */
-final class Sha256 {
+/** Makes keys, for one thread at a time. Whoever makes many keeps one, since it is several times the size of a call. */
+public final class Sha256 {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-    private static final Sha256 FIRST = new Sha256();
+    private static final MessageDigest PROTOTYPE = prototype();
 
     private final MessageDigest digest;
+    private final byte[] scratch = new byte[32];
 
-    private Sha256() {
+    public Sha256() {
         try {
-            digest = MessageDigest.getInstance("SHA-256");
+            digest = (MessageDigest) PROTOTYPE.clone();
+        } catch (CloneNotSupportedException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static MessageDigest prototype() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException(e);
         }
     }
 
-    static Key hash(Key prefix, byte[] bytes) {
+    /** The same as {@link Key#ofCall}. */
+    public Key hash(Key function, byte[] arguments) {
+        // The last use may have run out of stack half way.
+        digest.reset();
+        LONGS.set(scratch, 0, function.high());
+        LONGS.set(scratch, Long.BYTES, function.low());
+        digest.update(scratch, 0, Key.BYTES);
+        digest.update(arguments);
         try {
-            MessageDigest digest = (MessageDigest) FIRST.digest.clone();
-            byte[] scratch = new byte[32];
-            LONGS.set(scratch, 0, prefix.high());
-            LONGS.set(scratch, Long.BYTES, prefix.low());
-            digest.update(scratch, 0, Key.BYTES);
-            digest.update(bytes);
             digest.digest(scratch, 0, scratch.length);
-            return new Key((long) LONGS.get(scratch, 0), (long) LONGS.get(scratch, Long.BYTES));
-        } catch (CloneNotSupportedException | DigestException e) {
+        } catch (DigestException e) {
             throw new IllegalStateException(e);
         }
+        return new Key((long) LONGS.get(scratch, 0), (long) LONGS.get(scratch, Long.BYTES));
     }
 }

@@ -76,7 +76,7 @@ public final class Decoder extends ByteSource {
 
     private List<@Nullable Object> remembered() {
         if (remembered == null) {
-            remembered = new ArrayList<>();
+            remembered = new ArrayList<>(2);
         }
         return remembered;
     }

@@ -90,7 +90,7 @@ final class Body extends UserStrand {
      */
     static byte[] evaluate(UserStrand strand, Function function, byte[] arguments) {
         Signature signature = function.routine.signature();
-        Thread.currentThread().setContextClassLoader(function.dispatcher.loader);
+        UserStrand.useLoader(function.dispatcher.loader);
         strand.function = function;
         try {
             for (int attempt = 1; ; attempt++) {

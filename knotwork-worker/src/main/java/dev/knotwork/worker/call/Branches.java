@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Branches extends Group {
     private static final int REQUESTS_PER_TURN = 256;
     private static final long TURN_NANOS = 500_000;
+    private static final int LOOK_AHEAD = 32;
 
     /** How an item ended, if not in a call's {@link Outcome}. */
     private record Returned(@Nullable Object result) {}
@@ -56,6 +57,10 @@ final class Branches extends Group {
     private final AtomicInteger limit;
 
     private volatile boolean anyThrew;
+
+    /** Keeps the compiler from dropping the reads of {@link #lookAhead}. */
+    @SuppressWarnings("UnusedVariable")
+    private int touched;
 
     Branches(
             UserStrand parent,
@@ -101,12 +106,24 @@ final class Branches extends Group {
         List<@Nullable Object> results = new ArrayList<>(items.length);
         try {
             for (int i = 0; i < items.length; i++) {
+                if (i % LOOK_AHEAD == 0) {
+                    lookAhead(i);
+                }
                 results.add(deliver(i, parent));
             }
         } catch (Throwable thrown) {
             throw Branches.<RuntimeException>unchanged(thrown);
         }
         return results;
+    }
+
+    /** Lets the trips to memory for the next few outcomes overlap. */
+    private void lookAhead(int from) {
+        int sum = 0;
+        for (int i = from; i < Math.min(items.length, from + LOOK_AHEAD); i++) {
+            sum += endings.get(i) instanceof Outcome outcome ? outcome.bytes.length : 0;
+        }
+        touched = sum;
     }
 
     private @Nullable Object deliver(int index, UserStrand parent) throws Throwable {
@@ -190,7 +207,7 @@ final class Branches extends Group {
             protected void work() {
                 tally = Branches.this.tally;
                 function = owner;
-                Thread.currentThread().setContextClassLoader(loader);
+                useLoader(loader);
                 queuedTurns.decrementAndGet();
                 new Turn(this).take();
             }
@@ -257,7 +274,7 @@ final class Branches extends Group {
             try {
                 Function function = Function.of(call.function());
                 Arguments arguments = CallDispatcher.request(strand, function, call.arguments());
-                Key key = function.keyOf(arguments.bytes());
+                Key key = function.keyOf(arguments.bytes(), strand);
                 callees[index] = function;
                 Outcome known = function.recall(key);
                 if (known != null) {

@@ -48,7 +48,7 @@ final class CallDispatcher implements Dispatcher {
         Outcome outcome;
         try {
             Arguments passed = request(strand, function, arguments);
-            Key key = function.keyOf(passed.bytes());
+            Key key = function.keyOf(passed.bytes(), strand);
             outcome = function.recall(key);
             if (outcome == null) {
                 boolean aside = exclusion.stepAside(strand);

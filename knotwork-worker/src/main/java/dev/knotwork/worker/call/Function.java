@@ -3,6 +3,7 @@ package dev.knotwork.worker.call;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
+import dev.knotwork.values.LoneCounter;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.Callee;
 import dev.knotwork.worker.core.Outcome;
@@ -27,11 +28,6 @@ final class Function implements Callee {
     private static final int CREDIT_PER_DUPLICATE = 1024;
     private static final int MOST_CREDIT = 1 << 16;
 
-    /** The scheduler changes it for each call, so it is kept apart from what the slots read. */
-    private static final class Credit {
-        int results;
-    }
-
     final Routine routine;
     final CallDispatcher dispatcher;
     private final KeyCache<Outcome> cache;
@@ -42,7 +38,7 @@ final class Function implements Callee {
      */
     private volatile boolean worthCaching;
 
-    private final Credit credit = new Credit();
+    private final LoneCounter credit = new LoneCounter();
 
     /** It has been seen to join a fork under a lock that the branch may need, so its forks run where they are made. */
     volatile boolean joinsUnderLock;
@@ -87,16 +83,16 @@ final class Function implements Callee {
         }
         Tally tally = lastTally;
         if (tally != null) {
-            tally.duplicates++;
+            tally.duplicates.add(1);
         }
-        credit.results = Math.min(MOST_CREDIT, credit.results + CREDIT_PER_DUPLICATE);
+        credit.add(Math.min(MOST_CREDIT - credit.get(), CREDIT_PER_DUPLICATE));
     }
 
     @Override
     public void remember(Outcome outcome) {
         if (worthCaching) {
             cache.put(outcome);
-            if (--credit.results == 0) {
+            if (credit.add(-1) == 0) {
                 worthCaching = false;
             }
         }
@@ -107,8 +103,13 @@ final class Function implements Callee {
         return worthCaching ? cache.get(key) : null;
     }
 
-    Key keyOf(byte[] arguments) {
-        return Key.ofCall(routine.identity(), arguments);
+    @Override
+    public long touch(Key key) {
+        return worthCaching ? cache.touch(key) : 0;
+    }
+
+    Key keyOf(byte[] arguments, UserStrand caller) {
+        return caller.keyOf(routine.identity(), arguments);
     }
 
     Tally tally(RunRecord run) {

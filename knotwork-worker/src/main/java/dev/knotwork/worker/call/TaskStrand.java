@@ -39,7 +39,7 @@ final class TaskStrand extends UserStrand {
             if (task.ticket() != null && !onTrial) {
                 function.tally(lane.record).add(slotIndex, Tally.Figure.REQUESTS, 1);
             }
-            Request request = new Forwarded(frame, function, task.arguments());
+            Request request = new Forwarded(this, function, task.arguments());
             post(onTrial ? scheduler -> scheduler.insist(request) : scheduler -> scheduler.ask(request));
         } catch (RuntimeException | Error failure) {
             tainted(failure);
@@ -54,8 +54,8 @@ final class TaskStrand extends UserStrand {
 
     /** A call whose outcome is the task's, as it stands, so no thread waits to decode it. */
     private static final class Forwarded extends Request {
-        Forwarded(Frame frame, Function function, byte[] arguments) {
-            super(frame, function, function.keyOf(arguments), arguments);
+        Forwarded(UserStrand strand, Function function, byte[] arguments) {
+            super(strand.frame, function, function.keyOf(arguments, strand), arguments);
         }
 
         @Override

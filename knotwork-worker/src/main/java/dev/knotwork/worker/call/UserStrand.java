@@ -33,6 +33,14 @@ abstract class UserStrand extends Strand {
         return (UserStrand) ofThisThread();
     }
 
+    /** Sets this thread's context class loader. It often has the right one, and the write is dearer than the look. */
+    static void useLoader(@Nullable ClassLoader loader) {
+        Thread thread = Thread.currentThread();
+        if (thread.getContextClassLoader() != loader) {
+            thread.setContextClassLoader(loader);
+        }
+    }
+
     /** Notes a failure of circumstance that arose here, and returns it to be thrown. */
     final <T extends Throwable> T tainted(T failure) {
         if (failure instanceof OutOfMemoryError && failure != taint) {

@@ -75,8 +75,19 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
     }
 
     @Override
-    public long touch() {
-        return super.touch() + thread.threadId() + strand.slotIndex;
+    public long touch(Scheduler scheduler) {
+        return scheduler.touchToAsk(this) + waiter.ordinal();
+    }
+
+    @Override
+    protected long touch() {
+        return super.touch() + strand.touchToWake();
+    }
+
+    @Override
+    public long touchToResume() {
+        Outcome answer = outcome;
+        return answer == null ? 0 : answer.bytes.length;
     }
 
     @Override

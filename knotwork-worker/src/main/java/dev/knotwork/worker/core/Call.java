@@ -37,6 +37,9 @@ final class Call extends KeyTable.Entry {
 
     byte @Nullable [] result;
 
+    /** By the time that the result is saved, reading its length would be a trip to memory. */
+    int resultBytes;
+
     /** The first of the requests that wait for it. */
     @Nullable
     Request waiters;
@@ -50,7 +53,17 @@ final class Call extends KeyTable.Entry {
 
     @Override
     protected long touch() {
-        return waiters == null ? 0 : waiters.touch();
+        if (waiters == null) {
+            return 0;
+        }
+        // A claim is mostly answered with a grant, which needs little.
+        long sum = state == State.ASKED ? waiters.frame.depth : waiters.touch() + callee.touch(key());
+        return waiters.nextOfCall == null ? sum : sum + waiters.nextOfCall.touch();
+    }
+
+    /** Reads both its ends, which may be on two cache lines. */
+    long touchWhole() {
+        return key().high() + (waiters == null ? 0 : 1);
     }
 
     /** Changes state, and keeps its run's counts true. */
@@ -66,9 +79,9 @@ final class Call extends KeyTable.Entry {
             run.asking += change;
         } else if (state == State.HELD) {
             run.held += change;
-        } else if (state == State.COMMITTING && result != null) {
+        } else if (state == State.COMMITTING) {
             run.committing += change;
-            run.use((long) change * result.length);
+            run.use((long) change * resultBytes);
         }
     }
 

@@ -24,4 +24,9 @@ public interface Callee {
 
     @Nullable
     Outcome recall(Key key);
+
+    /** Reads what remembering or recalling a key will need, and returns any number made from that. */
+    default long touch(Key key) {
+        return 0;
+    }
 }

@@ -41,6 +41,11 @@ final class Calls {
         table.prefetch(keys);
     }
 
+    /** Reads what opening a request will need, and returns any number made from that. */
+    long touch(Request request) {
+        return table.touch(request.key) + request.callee.touch(request.key) + request.frame.activeAt + request.bytes;
+    }
+
     int size() {
         return table.size();
     }
@@ -244,6 +249,7 @@ final class Calls {
             }
             if (!Outcomes.isFailure(outcome)) {
                 call.result = outcome;
+                call.resultBytes = outcome.length;
                 call.become(State.COMMITTING, call.run);
                 KeyMessage.Commit commit = new KeyMessage.Commit(call.key(), outcome);
                 if (gate.admit(commit)) {
@@ -265,7 +271,7 @@ final class Calls {
 
     /** Stops a frame, and with it every call that nothing else on this worker waits for. */
     void close(Frame frame) {
-        frame.closed = true;
+        frame.markClosed();
         for (Frame next = frame; next != null; next = closing.poll()) {
             for (Request request; (request = next.requests) != null; ) {
                 withdraw(request, Outcome.ABANDONED);
@@ -296,7 +302,7 @@ final class Calls {
         if (call.frame == null) {
             release(call, Outcome.ABANDONED);
         } else {
-            call.frame.closed = true;
+            call.frame.markClosed();
             closing.add(call.frame);
         }
     }

@@ -4,6 +4,8 @@ import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Seal;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.Objects;
@@ -16,10 +18,25 @@ public final class Frame {
     /** A guess at the memory of a frame with its parked thread. */
     static final int BYTES = 2500;
 
+    private static final VarHandle CLOSED;
+
+    static {
+        try {
+            CLOSED = MethodHandles.lookup().findVarHandle(Frame.class, "closed", boolean.class);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("Frame has no such field", e);
+        }
+    }
+
     final Run run;
     final int depth;
     final @Nullable Call call;
     private final @Nullable Task task;
+
+    /** The call's, kept here too so that a slot never reads the call, which the scheduler keeps changing. */
+    private final @Nullable Callee callee;
+
+    private final byte[] arguments;
 
     /** The first of its open requests. */
     @Nullable
@@ -51,6 +68,8 @@ public final class Frame {
         this.depth = depth;
         this.call = call;
         this.task = task;
+        callee = call == null ? null : call.callee;
+        arguments = call == null ? Objects.requireNonNull(task).arguments() : call.arguments;
     }
 
     /** Its body, or a branch of it, has read this content of a {@code Ref}. Any thread may call it. */
@@ -89,7 +108,7 @@ public final class Frame {
     }
 
     public Callee callee() {
-        return Objects.requireNonNull(call).callee;
+        return Objects.requireNonNull(callee);
     }
 
     public Key key() {
@@ -97,12 +116,22 @@ public final class Frame {
     }
 
     public byte[] arguments() {
-        return Objects.requireNonNull(call).arguments;
+        return arguments;
     }
 
-    /** Reads what beginning or ending it will need, and returns any number made from that. */
-    public long touch() {
-        return call == null ? depth : call.arguments.length;
+    /** Reads what beginning it will need, and returns any number made from that. */
+    public long touchToBegin() {
+        return arguments.length == 0 ? 0 : arguments[arguments.length - 1];
+    }
+
+    /** The same for ending it. */
+    public long touchToEnd() {
+        return call == null ? depth : call.touchWhole();
+    }
+
+    /** Other threads take it as a hint, so the scheduler does not wait for them to see it. */
+    void markClosed() {
+        CLOSED.setRelease(this, true);
     }
 
     /** Notes that it ran out of memory beside other calls. If it fails, it is tried again in {@link Quarantine}. */

@@ -5,6 +5,7 @@ import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +25,7 @@ final class Run {
     private static final int DEALT_PARENTS = 64;
 
     private static final int CLAIM_BURST = 4;
+    private static final int LOOK_AHEAD = 32;
 
     final long id;
     final Lane lane;
@@ -68,6 +70,10 @@ final class Run {
     boolean plenty;
 
     private long usedBytes;
+
+    /** Keeps the compiler from dropping the reads of {@link #lookAhead}. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
 
     /** A task takes some round trips to turn into work, so only so many may start in one. */
     private int recentTasks;
@@ -168,7 +174,10 @@ final class Run {
 
     private boolean fillFrom(Group group) {
         int depth = group.frame.depth;
-        while (!group.queued.isEmpty() && room(depth) > 0) {
+        for (int taken = 0; !group.queued.isEmpty() && room(depth) > 0; taken++) {
+            if (taken % LOOK_AHEAD == 0) {
+                lookAhead(group, Math.min(LOOK_AHEAD, room(depth)));
+            }
             if (scattered != null && scattered.hasRoom()) {
                 scattered.add(calls.lend(backlog.takeFirst(group)));
                 expected++;
@@ -183,6 +192,14 @@ final class Run {
             queueTurns(group, room);
         }
         return room(depth) > 0;
+    }
+
+    /** Lets the trips to memory for a group's next few requests overlap. */
+    private void lookAhead(Group group, int count) {
+        Iterator<Request> queued = group.queued.iterator();
+        for (int i = 0; i < count && queued.hasNext(); i++) {
+            touched += calls.touch(queued.next());
+        }
     }
 
     /**

@@ -57,6 +57,11 @@ public final class Scheduler implements Endpoint {
         }
     }
 
+    /** Reads what {@link #ask} will need, and returns any number made from that. */
+    public long touchToAsk(Request request) {
+        return calls.touch(request);
+    }
+
     /** A group exists, and its latest turn made these requests, to be opened when there is room or else lent. */
     public void offer(Group group, List<? extends Request> requests) {
         if (group.frame.closed) {

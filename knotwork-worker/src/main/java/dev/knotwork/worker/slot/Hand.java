@@ -1,5 +1,6 @@
 package dev.knotwork.worker.slot;
 
+import java.util.Objects;
 import java.util.Queue;
 import org.jctools.queues.SpmcArrayQueue;
 import org.jspecify.annotations.Nullable;
@@ -9,9 +10,10 @@ import org.jspecify.annotations.Nullable;
  * once for all of them, and its trips to memory for them overlap.
  */
 final class Hand {
-    static final int MOST_STEPS = 16;
+    static final int MOST_STEPS = 32;
 
-    private final Queue<Strand> strands = new SpmcArrayQueue<>(2 * MOST_STEPS);
+    private final Queue<Strand> begun = new SpmcArrayQueue<>(2 * MOST_STEPS);
+    private final Queue<Strand> unbegun = new SpmcArrayQueue<>(2 * MOST_STEPS);
     private final @Nullable Strand[] taken = new Strand[MOST_STEPS];
 
     /** Keeps the compiler from dropping the reads of {@link Strand#touch}. */
@@ -23,13 +25,14 @@ final class Hand {
     Strand fillFrom(RunLane lane) {
         int count = lane.take(taken);
         long sum = 0;
-        for (int i = 1; i < count; i++) {
+        for (int i = 0; i < count; i++) {
             Strand strand = taken[i];
             sum += strand == null ? 0 : strand.touch();
         }
         touched = sum;
         for (int i = 1; i < count; i++) {
-            strands.add(taken[i]);
+            Strand strand = Objects.requireNonNull(taken[i]);
+            (strand.hasBegun() ? begun : unbegun).add(strand);
             taken[i] = null;
         }
         Strand first = taken[0];
@@ -39,12 +42,18 @@ final class Hand {
 
     @Nullable
     Strand next() {
-        return strands.poll();
+        Strand strand = begun.poll();
+        return strand != null ? strand : nextUnbegun();
+    }
+
+    @Nullable
+    Strand nextUnbegun() {
+        return unbegun.poll();
     }
 
     /** Lets other slots have the rest, because its own has met a long step. */
     void putBack() {
-        for (Strand strand; (strand = strands.poll()) != null; ) {
+        for (Strand strand; (strand = next()) != null; ) {
             strand.lane.putBack(strand);
         }
     }

@@ -20,7 +20,7 @@ public final class Inbox {
         void tell(Scheduler scheduler);
 
         /** Reads what telling it will need, and returns any number made from that. */
-        default long touch() {
+        default long touch(Scheduler scheduler) {
             return 0;
         }
     }
@@ -32,8 +32,8 @@ public final class Inbox {
         }
 
         @Override
-        public long touch() {
-            return frame.touch() + outcome.length;
+        public long touch(Scheduler scheduler) {
+            return frame.touchToEnd() + outcome.length;
         }
     }
 
@@ -78,7 +78,7 @@ public final class Inbox {
     /** The queue of the threads without a slot is last, because telling the others' news can add to it. */
     public void tellAll(Scheduler scheduler) {
         for (Queue<News> queue : queues.reversed()) {
-            while (lookAhead(queue)) {
+            while (lookAhead(queue, scheduler)) {
                 for (News news : ahead) {
                     news.tell(scheduler);
                 }
@@ -87,14 +87,14 @@ public final class Inbox {
     }
 
     /** Takes some news, and lets the trips to memory for it overlap. Returns whether there was any. */
-    private boolean lookAhead(Queue<News> queue) {
+    private boolean lookAhead(Queue<News> queue, Scheduler scheduler) {
         ahead.clear();
         long sum = 0;
         for (News news; ahead.size() < LOOK_AHEAD && (news = queue.poll()) != null; ) {
             ahead.add(news);
         }
         for (News news : ahead) {
-            sum += news.touch();
+            sum += news.touch(scheduler);
         }
         touched = sum;
         return !ahead.isEmpty();

@@ -92,10 +92,16 @@ public final class RunLane implements Lane, FairShare.Contender {
         }
     }
 
-    /** Moves the next few steps to the start of an array, and returns how many. */
+    /**
+     * Moves the next few steps to the start of an array, and returns how many. Half may be new work, which the threads
+     * of the other half can go on with.
+     */
     int take(@Nullable Strand[] hand) {
         int most = handful;
-        return take(others, hand, take(awaited, hand, take(started, hand, 0, most), most), most);
+        int half = Math.ceilDiv(most, 2);
+        int resumed = take(started, hand, 0, half);
+        int count = take(others, hand, take(awaited, hand, resumed, most), most);
+        return resumed < half ? count : take(started, hand, count, most);
     }
 
     private static int take(Queue<Strand> queue, @Nullable Strand[] hand, int from, int most) {

@@ -1,8 +1,10 @@
 package dev.knotwork.worker.slot;
 
+import dev.knotwork.values.Sha256;
 import dev.knotwork.worker.core.Frame;
 import dev.knotwork.worker.restart.Restart;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -137,10 +139,11 @@ public final class Slots {
 
     /** A strand was queued. A slot woken at once would drain the queue and sleep again for each strand of a turn. */
     void queued() {
-        if (Thread.currentThread() == schedulerThread) {
-            queuedInTurn = true;
-        } else {
+        if (Thread.currentThread() != schedulerThread) {
             wakeOne();
+        } else if (!queuedInTurn) {
+            // Each write takes this object's other fields out of the slots' caches.
+            queuedInTurn = true;
         }
     }
 
@@ -176,18 +179,25 @@ public final class Slots {
         return reserve >= regular && reserve < slots.length && slots[reserve].wake();
     }
 
-    private final class Slot {
+    final class Slot {
         final int index;
         final Thread thread;
         final AtomicBoolean asleep = new AtomicBoolean();
         final Hand hand = new Hand();
 
+        /** Its strands share this, since none can wait in the middle of a hash. */
+        Sha256 hasher = new Sha256();
+
         /** When its present step began, or 0 between steps. */
-        volatile long since;
+        private final AtomicLong since = new AtomicLong();
 
         private final AtomicLong busyNanos = new AtomicLong();
 
         private final FairShare fairShare;
+        private @Nullable Strand carried;
+
+        /** When its last step ended, or it woke. */
+        private long now;
 
         Slot(int index) {
             this.index = index;
@@ -196,13 +206,13 @@ public final class Slots {
         }
 
         long nanosInStep(long now) {
-            long began = since;
+            long began = since.get();
             return began == 0 ? 0 : Math.max(1, now - began);
         }
 
         long busyNanos(long now) {
             long done = busyNanos.get();
-            long began = since;
+            long began = since.get();
             return began == 0 ? done : done + now - began;
         }
 
@@ -223,7 +233,7 @@ public final class Slots {
         }
 
         private void run() {
-            long now = System.nanoTime();
+            now = System.nanoTime();
             while (true) {
                 Strand strand = next();
                 if (strand == null) {
@@ -231,29 +241,52 @@ public final class Slots {
                     now = System.nanoTime();
                 }
                 RunLane lane = strand.lane;
+                // One that has ever run in the interpreter keeps a table, which it clears for every key.
+                hasher = new Sha256();
                 lane.running(index, 1);
                 for (; strand != null; strand = hand.next()) {
-                    now = carry(strand, now);
+                    beginStep(strand);
+                    StrandThread.step(strand, this);
+                    endStep();
                 }
                 lane.running(index, -1);
             }
         }
 
-        private long carry(Strand strand, long began) {
-            since = began;
-            strand.step(index, witness);
-            long ended = System.nanoTime();
-            strand.lane.stepEnded(index, ended - began);
+        /** For a thread that it carries, whose strand has ended: begins another in its place, if one is in hand. */
+        @Nullable
+        Strand turnToUnbegun() {
+            Strand strand = hand.nextUnbegun();
+            if (strand != null) {
+                endStep();
+                beginStep(strand);
+            }
+            return strand;
+        }
+
+        private void beginStep(Strand strand) {
+            carried = strand;
+            strand.slotIndex = index;
+            since.setRelease(now);
+            witness.enter(index, strand.frame);
+        }
+
+        private void endStep() {
+            witness.leave(index);
+            Strand strand = Objects.requireNonNull(carried);
+            carried = null;
+            long began = now;
+            now = System.nanoTime();
+            strand.lane.stepEnded(index, now - began);
             Tally tally = strand.tally;
             if (tally != null) {
-                tally.add(index, Tally.Figure.NANOS, ended - began);
+                tally.add(index, Tally.Figure.NANOS, now - began);
             }
-            busyNanos.setRelease(busyNanos.getPlain() + ended - began);
-            return ended;
+            busyNanos.setRelease(busyNanos.getPlain() + now - began);
         }
 
         private Strand sleep() {
-            since = 0;
+            since.set(0);
             while (true) {
                 if (index < regular) {
                     idle.incrementAndGet();

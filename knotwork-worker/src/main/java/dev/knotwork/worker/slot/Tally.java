@@ -1,6 +1,7 @@
 package dev.knotwork.worker.slot;
 
 import dev.knotwork.protocol.NodeMessage.Usage;
+import dev.knotwork.values.LoneCounter;
 
 /** A worker's totals for one function in one run. */
 public final class Tally {
@@ -20,7 +21,7 @@ public final class Tally {
     private final SlotCounters counters;
 
     /** Requests that brought no work. This and what follows belong to the scheduler's thread. */
-    public long duplicates;
+    public final LoneCounter duplicates = new LoneCounter();
 
     private long claimNanos = UNKNOWN_NANOS;
     private long estimateUntil;
@@ -40,7 +41,7 @@ public final class Tally {
             estimateUntil = now + ESTIMATE_NANOS;
             long begun = Math.max(1, total(Figure.EXECUTIONS));
             long nanos = total(Figure.RESULT_BYTES) > 0 ? total(Figure.NANOS) : begun * UNKNOWN_NANOS;
-            claimNanos = nanos / (begun + duplicates);
+            claimNanos = nanos / (begun + duplicates.get());
         }
         return claimNanos;
     }
