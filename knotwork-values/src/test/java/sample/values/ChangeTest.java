@@ -47,7 +47,7 @@ class ChangeTest {
     @ValueSource(ints = {2, 100_000})
     @SuppressWarnings({"unchecked", "rawtypes"})
     void anyChangeToAnArgumentNamesItsParameter(int width) {
-        byte[] bytes = here.encodeArguments(new Object[] {new int[2], book(width)});
+        byte[] bytes = here.pass(new Object[] {new int[2], book(width)}).bytes();
         assertThatCode(there.receive(bytes)::checkUnchanged).doesNotThrowAnyException();
         for (Consumer<Book> change : List.<Consumer<Book>>of(
                 book -> book.rows().getFirst()[width - 1] = -0.0,
@@ -64,8 +64,9 @@ class ChangeTest {
 
     @Test
     void aChangeThatIsUndoneIsNoneUnlessATableGrew() {
-        Received received = there.receive(
-                here.encodeArguments(new Object[] {new int[2], new Book("a", List.of(), new HashMap<>())}));
+        Received received =
+                there.receive(here.pass(new Object[] {new int[2], new Book("a", List.of(), new HashMap<>())})
+                        .bytes());
         Map<String, Integer> counts = ((Book) received.values()[1]).counts();
         counts.put("a", 1);
         counts.clear();
@@ -111,7 +112,7 @@ class ChangeTest {
     void norCanOneThatItsReceiverHasChanged() {
         Ref<double[]> ref = trip.copy(Ref.of(new double[2]));
         ref.get()[1] = 2;
-        assertThatThrownBy(() -> trip.there.encodeArguments(new Object[] {ref}))
+        assertThatThrownBy(() -> trip.there.pass(new Object[] {ref}).bytes())
                 .hasMessageContaining("the content of a Ref was changed");
     }
 

@@ -86,7 +86,7 @@ class IdentityTest {
     void declaredTypesCostNoNames() {
         Signature position = Trip.signature(trip.sender, IdentityTest.class, "position");
         Object[] arguments = {new Model(Long.MIN_VALUE, 40_000, 1000), Long.MAX_VALUE, 2000};
-        byte[] bytes = position.encodeArguments(arguments);
+        byte[] bytes = position.pass(arguments).bytes();
         assertThat(bytes.length).isLessThanOrEqualTo(28);
         assertThat(position.decodeArguments(bytes)).isEqualTo(arguments);
         assertThat(position.encodeResult(0.1)).hasSize(9);
@@ -180,7 +180,7 @@ class IdentityTest {
                 .hasMessageContaining("implements Comparator");
         assertThatThrownBy(() -> trip.here.encodeResult(new Object())).hasMessageContaining("result of");
         Signature models = Trip.signature(trip.sender, IdentityTest.class, "models");
-        assertThatThrownBy(() -> models.encodeArguments(new Object[] {List.of("a")}))
+        assertThatThrownBy(() -> models.pass(new Object[] {List.of("a")}).bytes())
                 .hasMessageContaining("unchecked cast");
     }
 

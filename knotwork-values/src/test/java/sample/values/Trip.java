@@ -30,7 +30,7 @@ final class Trip {
     }
 
     byte[] encode(Object value) {
-        return here.encodeArguments(new Object[] {value});
+        return here.pass(new Object[] {value}).bytes();
     }
 
     /** Also checks that the copy encodes to the same bytes. */
@@ -39,7 +39,7 @@ final class Trip {
         byte[] bytes = encode(value);
         assertThat(bytes.length).isLessThanOrEqualTo(ChunkStore.MAX_BYTES);
         Object[] copy = there.decodeArguments(bytes);
-        assertThat(there.encodeArguments(copy)).isEqualTo(bytes);
+        assertThat(there.pass(copy).bytes()).isEqualTo(bytes);
         return (T) copy[0];
     }
 

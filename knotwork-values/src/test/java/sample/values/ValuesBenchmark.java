@@ -27,18 +27,23 @@ public final class ValuesBenchmark {
         Signature position = Trip.signature(trip.sender, ValuesBenchmark.class, "position");
         Model model = new Model(20_270_105, 40_000, 1000);
         Key function = new Key(1, 2);
-        byte[] arguments = position.encodeArguments(new Object[] {model, 1L << 40, 7});
+        byte[] arguments = position.pass(new Object[] {model, 1L << 40, 7}).bytes();
         double[] vector = new Random(1).doubles(2000).toArray();
         byte[] encodedVector = trip.here.encodeResult(vector);
         Ref<double[]> ref = trip.copy(Ref.of(vector));
         byte[][] thrown = {trip.here.encodeThrown(new ArithmeticException(), "f(0)")};
 
-        time("encode arguments", 100_000, i -> position.encodeArguments(new Object[] {model, (long) i << 20, i}));
+        time(
+                "encode arguments",
+                100_000,
+                i -> position.pass(new Object[] {model, (long) i << 20, i}).bytes());
         time("hash", 100_000, _ -> Key.ofCall(function, arguments));
         time(
                 "encode arguments and hash",
                 100_000,
-                i -> Key.ofCall(function, position.encodeArguments(new Object[] {model, (long) i << 20, i})));
+                i -> Key.ofCall(
+                        function,
+                        position.pass(new Object[] {model, (long) i << 20, i}).bytes()));
         time("decode arguments", 100_000, _ -> position.decodeArguments(arguments));
         time("encode and decode a double", 100_000, i -> position.decodeOutcome(position.encodeResult((double) i)));
         time("encode 2,000 doubles", 2000, _ -> trip.here.encodeResult(vector));

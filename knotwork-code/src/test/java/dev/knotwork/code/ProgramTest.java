@@ -59,8 +59,8 @@ class ProgramTest {
         Program program = Sample.of("void instance(long n) { LongUnaryOperator sent = m -> m + n; }")
                 .load(new Recorder());
         Routine lambda = program.routine("Model.lambda$instance$0(JJ)J");
-        Object[] arguments =
-                lambda.signature().decodeArguments(lambda.signature().encodeArguments(new Object[] {1L, 2L}));
+        Object[] arguments = lambda.signature()
+                .decodeArguments(lambda.signature().pass(new Object[] {1L, 2L}).bytes());
         assertThat(lambda.runBody(arguments)).isEqualTo(3L);
         assertThat(lambda.isKnot()).isFalse();
         assertThat(program.routine(lambda.name()).attachment()).isSameAs(lambda.attachment());

@@ -22,10 +22,6 @@ public interface Signature {
     /** Decodes them for a body. */
     Received receive(byte[] arguments);
 
-    default byte[] encodeArguments(@Nullable Object[] arguments) {
-        return pass(arguments).bytes();
-    }
-
     default @Nullable Object[] decodeArguments(byte[] arguments) {
         return receive(arguments).values();
     }

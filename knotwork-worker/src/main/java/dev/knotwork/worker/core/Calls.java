@@ -3,7 +3,6 @@ package dev.knotwork.worker.core;
 import dev.knotwork.protocol.CommitGate;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Suspicion;
-import dev.knotwork.protocol.Task;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyTable;
 import dev.knotwork.values.call.Outcomes;
@@ -17,15 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls in flight on a worker: merges requests for one key, and takes each key from its claim to its value. */
 final class Calls {
-    /** Long enough for a thief to have claimed a lent call. Claiming it too is harmless, only wasteful. */
-    private static final long LOAN_NANOS = 1_500_000_000;
-
-    private static final long IDLE_LOAN_NANOS = 60_000_000;
-
     private static final long ABSTAIN_NANOS = 120_000_000_000L;
 
     private final KeyTable<Call> table = new KeyTable<>();
-    private final ArrayDeque<Call> loans = new ArrayDeque<>();
     private final ArrayDeque<Frame> closing = new ArrayDeque<>();
     private final Outbox outbox;
     private final Quarantine quarantine;
@@ -76,55 +69,9 @@ final class Calls {
         return call != null && call.state == State.LENT ? call : null;
     }
 
-    /** Attaches a request to its call, and returns the call as a task for another worker if it is new. */
-    @Nullable
-    Task lend(Request request) {
-        Call call = attach(request);
-        return call == null ? null : lend(call, request.frame.depth);
-    }
-
-    /** Gives up the claim of a frame that has not begun, and returns its call as a task if it is still wanted. */
-    @Nullable
-    Task lend(Frame frame) {
-        if (frame.closed) {
-            finish(frame, Outcome.ABANDONED.bytes);
-            return null;
-        }
-        Call call = Objects.requireNonNull(frame.call);
-        frame.run.use(-Frame.BYTES);
-        call.frame = null;
-        outbox.send(new KeyMessage.Release(call.key(), call.suspicion), call.run);
-        return lend(call, frame.depth - 1);
-    }
-
-    private Task lend(Call call, int depth) {
-        call.become(State.LENT, call.run);
-        call.lentAt = outbox.now;
-        loans.add(call);
-        outbox.send(new KeyMessage.Watch(call.key()), call.run);
-        return new Task(call.callee.bundle(), call.callee.name(), call.arguments, depth, null);
-    }
-
-    /**
-     * Claims the lent calls that are overdue. If a thief holds one, this worker just becomes its stand-in.
-     *
-     * @param idleSlots these have nothing else to do, so each may as well run what a thief has not started, or never got
-     */
-    void reclaim(int idleSlots) {
-        for (Call call; (call = loans.peek()) != null; loans.remove()) {
-            if (call.state == State.LENT) {
-                boolean early = idleSlots-- > 0 && !call.run.isSurging();
-                if (outbox.now < call.lentAt + (early ? IDLE_LOAN_NANOS : LOAN_NANOS)) {
-                    return;
-                }
-                call.become(State.WAITING, call.run);
-                outbox.send(new KeyMessage.Claim(call.key()), call.run);
-            }
-        }
-    }
-
     /** Returns the request's call if this made it, and null if there is nothing more to do. */
-    private @Nullable Call attach(Request request) {
+    @Nullable
+    Call attach(Request request) {
         Frame frame = request.frame;
         Outcome known = frame.closed || !request.isNeeded() ? Outcome.ABANDONED : request.callee.recall(request.key);
         known = known == null ? frame.endless : known;

@@ -36,6 +36,7 @@ final class Run {
     final Set<Frame> taskFrames = new LinkedHashSet<>();
     private final Engine engine;
     private final Calls calls;
+    private final Loans loans;
     private final Outbox outbox;
     private final Budget budget;
 
@@ -80,10 +81,11 @@ final class Run {
 
     private long recentUntil;
 
-    Run(long id, Engine engine, Calls calls, Outbox outbox, Budget budget) {
+    Run(long id, Engine engine, Calls calls, Loans loans, Outbox outbox, Budget budget) {
         this.id = id;
         this.engine = engine;
         this.calls = calls;
+        this.loans = loans;
         this.outbox = outbox;
         this.budget = budget;
         lane = engine.lane(id);
@@ -179,7 +181,7 @@ final class Run {
                 lookAhead(group, Math.min(LOOK_AHEAD, room(depth)));
             }
             if (scattered != null && scattered.hasRoom()) {
-                scattered.add(calls.lend(backlog.takeFirst(group)));
+                scattered.add(loans.lend(backlog.takeFirst(group)));
                 expected++;
             } else if (mayClaim(group.queued.element().callee)) {
                 calls.open(backlog.takeFirst(group));
@@ -286,7 +288,7 @@ final class Run {
         }
         backlog.shallowestFirst(group -> {
             while (gift.hasRoom() && !group.queued.isEmpty()) {
-                gift.add(calls.lend(backlog.takeLast(group)));
+                gift.add(loans.lend(backlog.takeLast(group)));
             }
             if (hasMemory() && group.queued.size() < count && gift.promised < count) {
                 gift.promised += group.untouched();
@@ -295,7 +297,7 @@ final class Run {
             return gift.hasRoom();
         });
         for (Frame frame; lendsClaims() && gift.hasRoom() && (frame = lane.takeBack()) != null; ) {
-            gift.add(calls.lend(frame));
+            gift.add(loans.lend(frame));
         }
         return gift.tasks;
     }

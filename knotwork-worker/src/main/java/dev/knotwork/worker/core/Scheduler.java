@@ -29,6 +29,7 @@ public final class Scheduler implements Endpoint {
     private final Engine engine;
     private final Outbox outbox;
     private final Calls calls;
+    private final Loans loans;
     private final Stalls stalls;
     private final Budget budget = new Budget();
     private Map<Long, Trader> runs = new LinkedHashMap<>();
@@ -45,6 +46,7 @@ public final class Scheduler implements Endpoint {
         outbox = new Outbox(uplink, batching);
         this.engine = engine.apply(this);
         calls = new Calls(outbox, this.engine.quarantine());
+        loans = new Loans(calls, outbox);
         stalls = new Stalls(calls, outbox);
     }
 
@@ -188,7 +190,7 @@ public final class Scheduler implements Endpoint {
         for (WorkMessage.OpenRun each : open) {
             Trader trader = ended.remove(each.run());
             if (trader == null) {
-                trader = new Trader(new Run(each.run(), engine, calls, outbox, budget), engine, outbox);
+                trader = new Trader(new Run(each.run(), engine, calls, loans, outbox, budget), engine, outbox);
             }
             trader.run.dealing = each.backlog();
             runs.put(each.run(), trader);
@@ -210,7 +212,7 @@ public final class Scheduler implements Endpoint {
         outbox.busy = plenty && engine.idleSlots() == 0;
         engine.catchUp(now);
         budget.limit = engine.budget(budget.used);
-        calls.reclaim(engine.idleSlots());
+        loans.reclaim(engine.idleSlots());
         if (now >= reportAt) {
             reportAt = now + REPORT_NANOS;
             stalls.report(runs.values().stream().map(trader -> trader.run));
