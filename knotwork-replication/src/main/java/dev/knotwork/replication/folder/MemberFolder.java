@@ -139,6 +139,13 @@ public final class MemberFolder {
         Disk.deleteTree(damaged);
     }
 
+    /** Writes and syncs as much as a vote does. */
+    public void probe() throws IOException {
+        Path file = dir.resolve("probe");
+        Disk.writeFields(file, Map.of());
+        Files.delete(file);
+    }
+
     /** Moves the folder out of the way, so that the next {@link #load} makes a blank one. */
     public void putAside() throws IOException {
         if (Files.exists(dir)) {

@@ -28,6 +28,8 @@ public final class Connection implements Closeable {
         APPEND,
         /** Stand for election now: the leader is handing over. */
         STAND,
+        /** Sync a small file, to show that the disk is quick. */
+        PROBE,
         /** The leader no longer has the entries that this member needs next. */
         BEHIND,
         /** See {@code CheckpointCopy}. */

@@ -7,7 +7,7 @@ import dev.knotwork.replication.raft.MemberContext;
 import dev.knotwork.replication.raft.Progress;
 import dev.knotwork.replication.raft.RaftNode;
 import java.io.IOException;
-import java.util.Optional;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -22,6 +22,7 @@ final class Leadership {
     private static final long REST_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     private final MemberContext context;
+    private final DiskProbe probe;
     private final AtomicLong failedTerm = new AtomicLong(-1);
     private volatile long restedNanos = System.nanoTime();
     private long ledTerm = -1;
@@ -35,12 +36,13 @@ final class Leadership {
     private long appliedWhenReady;
     private long appliedBefore;
 
-    Leadership(MemberContext context) {
+    Leadership(MemberContext context, DiskProbe probe) {
         this.context = context;
+        this.probe = probe;
         pace = freshPace(context);
     }
 
-    /** Whether this member has lately been too slow to lead. It may still be elected, but is not handed the lead back. */
+    /** Whether this member has lately been too slow to lead. It may still be elected, but does not seek the lead. */
     boolean isResting() {
         return restedNanos - System.nanoTime() > 0;
     }
@@ -53,7 +55,7 @@ final class Leadership {
     /** Stands at once if the survey shows that no leader is left. The timeouts can then be long, for a busy machine. */
     void claim(RaftNode node, Survey survey, long term) {
         try {
-            if (survey.nominates(node.last(), context.preferred())) {
+            if (!isResting() && survey.nominates(node.last(), context.preferred())) {
                 node.stand(term);
             }
         } catch (IOException e) {
@@ -80,21 +82,48 @@ final class Leadership {
             awaitPreferred(now, own);
         }
         Followers followers = node.followers();
-        Optional<Integer> faster = pace.review(own, followers::progress);
-        boolean handingOver = now - handOverNanos <= SETTLE_NANOS;
-        // Appends fail during a handover too, which must be left to finish.
-        if ((failedTerm.get() == term && !handingOver)
-                || (now - ledSinceNanos > SETTLE_NANOS && !followers.majorityAnswers())) {
-            node.handOver(null);
-            LOG.warn("Giving up the lead of {}: an append failed, or no majority answers", context.name());
-        } else if (faster.isPresent() && !handingOver) {
-            restedNanos = now + REST_NANOS;
-            handOverNanos = now;
-            // Ratis hands over only once it has applied an entry of its own term.
-            node.handOver(node.info().isLeaderReady() ? faster.get() : null);
-            LOG.warn("Giving up the lead of {}: this disk is slower than those of its followers", context.name());
-        } else if (preferredHasKeptUp(now, own, followers) && !handingOver) {
-            handOverNanos = now;
+        List<Integer> faster = pace.review(own, followers::progress);
+        boolean preferredIsReady = preferredHasKeptUp(now, own, followers);
+        if (now - ledSinceNanos > SETTLE_NANOS && !followers.majorityAnswers()) {
+            stepDown(node, "no majority answers");
+        } else if (now - handOverNanos > SETTLE_NANOS && !yieldToFaster(node, faster)) {
+            // Appends fail during a handover too, which is why that was left to finish.
+            if (failedTerm.get() == term) {
+                stepDown(node, "an append failed");
+            } else if (preferredIsReady) {
+                yieldToPreferred(node);
+            }
+        }
+    }
+
+    private void stepDown(RaftNode node, String why) throws IOException {
+        node.handOver(null);
+        LOG.warn("Giving up the lead of {}: {}", context.name(), why);
+    }
+
+    /** An election needs a majority of quick disks. Without one, the group would be left with no leader at all. */
+    private boolean yieldToFaster(RaftNode node, List<Integer> faster) throws IOException {
+        int majority = context.seats().majority();
+        List<Integer> quick = faster.size() < majority ? List.of() : probe.quickAmong(faster);
+        if (quick.size() < majority) {
+            return false;
+        }
+        handOverNanos = System.nanoTime();
+        restedNanos = handOverNanos + REST_NANOS;
+        // Ratis names a successor only once it has applied an entry of its own term.
+        node.handOver(node.info().isLeaderReady() ? quick.getFirst() : null);
+        LOG.warn(
+                "Giving the lead of {} to {}, since this disk is slower than its followers'",
+                context.name(),
+                context.seats().address(quick.getFirst()));
+        return true;
+    }
+
+    private void yieldToPreferred(RaftNode node) throws IOException {
+        List<Integer> quick = probe.quickAmong(context.seats().others());
+        if (quick.contains(context.preferred())
+                && quick.size() + 1 >= context.seats().majority()) {
+            handOverNanos = System.nanoTime();
             node.handOver(context.preferred());
         }
     }

@@ -49,6 +49,7 @@ final class Member implements Group {
     private final MemberContext context;
     private final Replica.Factory factory;
     private final Census census;
+    private final DiskProbe probe;
     private final Leadership leadership;
     private final Fetcher fetcher;
     private final Semaphore wake = new Semaphore(0);
@@ -74,7 +75,8 @@ final class Member implements Group {
         this.factory = factory;
         census = shared.census();
         probation = new Probation(folder);
-        leadership = new Leadership(context);
+        probe = new DiskProbe(context);
+        leadership = new Leadership(context, probe);
         fetcher = new Fetcher(context, shared.copying(), wake::release);
     }
 
@@ -163,6 +165,10 @@ final class Member implements Group {
                 reply(link, reply);
                 link.out.writeLong(applied);
                 link.out.writeBoolean(leadership.isResting());
+            }
+            case PROBE -> {
+                responderFor(cluster);
+                probe.answer(link);
             }
             case BEHIND -> {
                 responderFor(cluster);

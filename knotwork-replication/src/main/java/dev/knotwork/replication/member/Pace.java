@@ -6,13 +6,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.IntFunction;
 
 /**
- * Finds a follower that would lead faster. An answer waits for the leader's own sync and apply, so its disk holds up the
- * whole group. But an election needs a majority of quick disks, and without one the group would be left with no leader.
- * So a leader is compared with its followers, and not with a clock, and gives way only to a majority.
+ * Finds the followers that would lead faster. An answer waits for the leader's own sync and apply, so its disk holds up
+ * the whole group. It is compared with its followers, and not with a clock, since all disks may be slow.
  *
  * <p>Time is counted in reviews, so that a pause of the whole process counts once.
  */
@@ -28,7 +26,7 @@ final class Pace {
     private final Progress[] before;
     private final int[] scores;
 
-    /** Among equal followers, the first from this seat on is named. */
+    /** Among equal followers, those from this seat on come first. */
     Pace(Seats seats, int favourite) {
         this.seats = seats;
         this.favourite = favourite;
@@ -40,9 +38,9 @@ final class Pace {
     /**
      * Notes whether the leader has come as far as each follower had at the last review.
      *
-     * @return once a majority has kept ahead, the seat of the one that has applied most. The count then starts again.
+     * @return the seats that have kept ahead, with those that have applied most first
      */
-    Optional<Integer> review(Progress own, IntFunction<Progress> followers) {
+    List<Integer> review(Progress own, IntFunction<Progress> followers) {
         List<Integer> faster = new ArrayList<>();
         for (int turn = 0; turn < seats.count(); turn++) {
             int seat = Math.floorMod(favourite + turn, seats.count());
@@ -54,10 +52,7 @@ final class Pace {
                 faster.add(seat);
             }
         }
-        if (faster.size() < seats.majority()) {
-            return Optional.empty();
-        }
-        Arrays.fill(scores, 0);
-        return faster.stream().max(Comparator.comparingLong(seat -> before[seat].applied()));
+        faster.sort(Comparator.comparingLong(seat -> -before[seat].applied()));
+        return faster;
     }
 }

@@ -41,7 +41,6 @@ final class Appender extends LogAppenderBase {
     private static final int LINGER_MILLIS = 100;
     private static final int RETRY_MILLIS = 100;
     private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(Timing.HEARTBEAT_MILLIS);
-    private static final long DOUBT_NANOS = 4 * HEARTBEAT_NANOS;
 
     private final MemberContext context;
     private final Followers followers;
@@ -60,12 +59,6 @@ final class Appender extends LogAppenderBase {
 
     private volatile boolean resting;
 
-    /**
-     * Until when the follower's disk counts as slow. Each wait adds to it, and only a quick batch takes from it, since a
-     * stuck leader sends none and any disk then looks sound.
-     */
-    private volatile long doubtNanos = System.nanoTime();
-
     Appender(
             RaftServer.Division division,
             LeaderState leader,
@@ -80,11 +73,6 @@ final class Appender extends LogAppenderBase {
 
     boolean heardWithin(long millis) {
         return getFollower().getLastRpcResponseTime().elapsedTimeMs() < millis;
-    }
-
-    /** Whether the follower is answering, and has lately synced each batch within a heartbeat, so that it could vote. */
-    boolean isPrompt() {
-        return heardWithin(2L * Timing.HEARTBEAT_MILLIS) && System.nanoTime() - doubtNanos >= 0;
     }
 
     Progress progress() {
@@ -156,7 +144,7 @@ final class Appender extends LogAppenderBase {
         List<LogEntryProto> entries = inStep ? batch(next, end) : List.of();
         context.request(to, Op.APPEND);
         to.write(getLeaderState().newAppendEntriesRequestProto(follower, entries, previous, 0));
-        awaitSync(to, !entries.isEmpty());
+        to.awaitReply(follower::updateLastRpcResponseTime);
         AppendEntriesReplyProto reply = to.read(AppendEntriesReplyProto.parser());
         applied = to.in.readLong();
         resting = to.in.readBoolean();
@@ -184,17 +172,6 @@ final class Appender extends LogAppenderBase {
                 onFollowerTerm(reply.getTerm());
                 throw new RefusedException("The follower is in term " + reply.getTerm());
             }
-        }
-    }
-
-    private void awaitSync(Connection to, boolean writes) throws IOException {
-        long sent = System.nanoTime();
-        to.awaitReply(() -> {
-            getFollower().updateLastRpcResponseTime();
-            doubtNanos = Math.max(doubtNanos, System.nanoTime()) + DOUBT_NANOS;
-        });
-        if (writes && System.nanoTime() - sent < HEARTBEAT_NANOS) {
-            doubtNanos = Math.min(doubtNanos, sent + DOUBT_NANOS);
         }
     }
 

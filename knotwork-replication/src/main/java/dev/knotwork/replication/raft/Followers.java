@@ -30,7 +30,9 @@ public final class Followers {
 
     public Progress progress(int seat) {
         Appender appender = appenders.get(seat);
-        return appender != null && appender.isPrompt() ? appender.progress() : Progress.NONE;
+        return appender != null && appender.heardWithin(2L * Timing.HEARTBEAT_MILLIS)
+                ? appender.progress()
+                : Progress.NONE;
     }
 
     /** Whether this follower would take the lead back. */

@@ -33,7 +33,7 @@ public record MemberContext(
     }
 
     /** Begins a request to a peer's member of this group. */
-    void request(Connection link, Op op) throws IOException {
+    public void request(Connection link, Op op) throws IOException {
         link.request(op, name, folder.cluster());
     }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.knotwork.replication.Group;
 import dev.knotwork.replication.link.Timing;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -78,6 +79,27 @@ class LeadershipTest {
             await().during(Duration.ofMillis(2L * Timing.ELECTION_MAX_MILLIS))
                     .failFast(() -> slow.leading)
                     .until(() -> !slow.leading);
+        }
+    }
+
+    @Test
+    void aSlowLeaderStaysWhileAnElectionWouldNeedItsOwnDisk() throws IOException {
+        try (Coordinators cluster = Coordinators.running(root, 3)) {
+            Ledger slow = cluster.ledger(0);
+            await().until(() -> slow.leading);
+            // A folder in the way of the probe's file makes that follower's disk look unfit.
+            Path obstacle = Files.createDirectory(cluster.dir(2).resolve("g0/probe.new"));
+            slow.disk = new CompletableFuture<>();
+            try {
+                var unused = slow.group.append(Ledger.entry(100));
+                await().during(Duration.ofMillis(2L * Timing.ELECTION_MAX_MILLIS))
+                        .failFast(() -> !slow.leading)
+                        .until(() -> slow.leading);
+                Files.delete(obstacle);
+                await().until(() -> !slow.leading && cluster.leader().isPresent());
+            } finally {
+                slow.disk.complete(null);
+            }
         }
     }
 

@@ -17,50 +17,47 @@ class PaceTest {
 
     @Test
     void aLeaderWhoseLogCrawlsIsRelievedThoughItNeverStops() {
-        assertThat(reliefs(PaceTest::crawling, 3, PaceTest::sound)).startsWith(8);
+        assertThat(reliefs(PaceTest::crawling, PaceTest::sound)).startsWith(8);
     }
 
     @Test
     void soIsOneThatSyncsButAppliesSlowly() {
-        assertThat(reliefs(review -> new Progress(10L * review, review), 3, PaceTest::sound))
+        assertThat(reliefs(review -> new Progress(10L * review, review), PaceTest::sound))
                 .startsWith(8);
     }
 
     @Test
     void shortStallsAddUpIfTheyKeepComing() {
-        assertThat(reliefs(review -> sound(review - review % 4), 4, PaceTest::sound))
+        assertThat(reliefs(review -> sound(review - review % 4), PaceTest::sound))
                 .isNotEmpty();
     }
 
     @Test
     void aStallOfASecondNowAndThenIsForgiven() {
         IntFunction<Progress> leader = review -> sound(review % 30 < 5 ? review - review % 30 : review);
-        assertThat(reliefs(leader, 4, PaceTest::sound)).isEmpty();
+        assertThat(reliefs(leader, PaceTest::sound)).isEmpty();
     }
 
     @Test
     void aLeaderStaysIfItsFollowersAreNoFaster() {
-        assertThat(reliefs(PaceTest::crawling, 4, PaceTest::crawling)).isEmpty();
-    }
-
-    @Test
-    void aLeaderStaysIfAnElectionWouldNeedItsOwnVote() {
-        assertThat(reliefs(PaceTest::crawling, 2, PaceTest::sound)).isEmpty();
+        assertThat(reliefs(PaceTest::crawling, PaceTest::crawling)).isEmpty();
     }
 
     @Test
     void followersThatHaveGoneSilentDoNotCount() {
-        assertThat(reliefs(review -> sound(1), 4, review -> review < 7 ? sound(review) : Progress.NONE))
+        assertThat(reliefs(review -> sound(1), review -> review < 7 ? sound(review) : Progress.NONE))
                 .isEmpty();
     }
 
     @Test
-    void theFirstFromTheFavouriteOnThatHasAppliedMostIsNamed() {
+    void thoseThatHaveAppliedMostComeFirstFromTheFavouriteOn() {
         Progress current = new Progress(20, 10);
         List<Progress> seats = List.of(Progress.NONE, current, new Progress(20, 2), current, current);
         Pace pace = new Pace(SEATS, 2);
-        assertThat(IntStream.range(0, 10).boxed().flatMap(_ -> pace.review(new Progress(10, 10), seats::get).stream()))
-                .containsExactly(3);
+        for (int review = 0; review < 10; review++) {
+            pace.review(new Progress(10, 10), seats::get);
+        }
+        assertThat(pace.review(new Progress(10, 10), seats::get)).containsExactly(3, 4, 1, 2);
     }
 
     private static Progress sound(int review) {
@@ -71,14 +68,13 @@ class PaceTest {
         return new Progress(review, review);
     }
 
-    /** The reviews at which a successor is named, with so many followers up. */
-    private static List<Integer> reliefs(IntFunction<Progress> leader, int up, IntFunction<Progress> follower) {
+    /** The reviews at which the followers are named. */
+    private static List<Integer> reliefs(IntFunction<Progress> leader, IntFunction<Progress> follower) {
         Pace pace = new Pace(SEATS, 0);
         return IntStream.rangeClosed(1, 200)
-                .filter(review -> pace.review(
-                                leader.apply(review),
-                                seat -> seat >= 1 && seat <= up ? follower.apply(review) : Progress.NONE)
-                        .isPresent())
+                .filter(review -> !pace.review(
+                                leader.apply(review), seat -> seat == 0 ? Progress.NONE : follower.apply(review))
+                        .isEmpty())
                 .boxed()
                 .toList();
     }
