@@ -14,12 +14,15 @@ public record Limits(long tailBytes, int recentKeys, long recentLogBytes, long s
 
     private static final long MIB = 1024 * 1024;
 
-    /** A quarter for the tail, and the rest for two tables: one fills while the other spills. */
+    /**
+     * A quarter for the tail, and a third for each of two tables, since one fills while the other spills. The rest is for
+     * the small tables that they grow from.
+     */
     public static Limits forMemory(long memoryBytes) {
         if (memoryBytes < MIB) {
             throw new IllegalArgumentException("A store needs at least 1 MiB of memory, not " + memoryBytes + " bytes");
         }
-        long keys = Math.min(memoryBytes / 8 * 3 / TABLE_BYTES_PER_KEY, 1 << 25);
+        long keys = Math.min(memoryBytes / 3 / TABLE_BYTES_PER_KEY, 1 << 25);
         return new Limits(memoryBytes / 4, (int) keys, 512 * MIB, 128 * MIB);
     }
 }

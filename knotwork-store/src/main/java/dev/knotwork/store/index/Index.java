@@ -44,11 +44,7 @@ public final class Index implements Closeable {
         this.guard = guard;
         this.limits = limits;
         this.log = log;
-        filling = smallTable(indexedTo);
-    }
-
-    private RecentTable smallTable(long start) {
-        return new RecentTable(Math.min(FIRST_CAPACITY, limits.recentKeys()), start);
+        filling = new RecentTable(Math.min(FIRST_CAPACITY, limits.recentKeys()), indexedTo);
     }
 
     /** Opens the runs. If it fails, {@link #close} releases those that it did open. */
@@ -132,7 +128,8 @@ public final class Index implements Closeable {
      * as a rule grows into the old one's memory, which is much cheaper than having the system fault in as much again.
      */
     public void startSpill(long position) {
-        RecentTable fresh = spare == null ? smallTable(position) : spare.reusedFrom(position);
+        RecentTable fresh =
+                spare == null ? new RecentTable(filling.capacity() / 8, position) : spare.reusedFrom(position);
         spare = null;
         guard.swap(() -> {
             spilling = filling;
@@ -192,7 +189,9 @@ public final class Index implements Closeable {
             grown = spare.reusedFrom(old.start());
             spare = null;
         } else {
-            grown = new RecentTable(Math.max(needed, Math.min(4 * old.capacity(), limits.recentKeys())), old.start());
+            int capacity = Math.max(needed, Math.min(4 * old.capacity(), limits.recentKeys()));
+            // During a spill it goes to the full size at once, since malloc would keep the memory of each step.
+            grown = new RecentTable(spilling == null ? capacity : Math.max(capacity, spilling.capacity()), old.start());
         }
         grown.addAll(old);
         guard.swap(() -> filling = grown);
