@@ -46,6 +46,7 @@ final class Identities {
     private final Set<Symbol> guarded = ConcurrentHashMap.newKeySet();
     private final Map<Symbol, Scratch> scratch = new ConcurrentHashMap<>();
     private final Map<Doubt, Key> beyond = new EnumMap<>(Doubt.class);
+    private final Map<Symbol, Key> known = new HashMap<>();
     private final Map<Symbol, String> refusals = new HashMap<>();
 
     Identities(Bundle bundle, Catalog catalog, SideEffects effects) {
@@ -56,7 +57,12 @@ final class Identities {
         this.guard = new SettingGuard(catalog, bundle.surroundings(), state);
     }
 
+    /** A function's first calls arrive together, and must share one analysis. */
     synchronized Key of(Symbol function) {
+        return known.computeIfAbsent(function, this::analyse);
+    }
+
+    private Key analyse(Symbol function) {
         String refusal = refusals.get(function);
         if (refusal != null) {
             throw new KnotworkException(refusal);

@@ -3,6 +3,7 @@ package dev.knotwork.code;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.values.Key;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,6 +130,15 @@ class IdentityTest {
                         plain -> assertThat(plain.text()).startsWith("Only the code"),
                         wide -> assertThat(wide.text()).endsWith("Model.wide() -> Model.count() -> Class.getMethods()"),
                         refused -> assertThat(refused.identity()).isNull());
+    }
+
+    @Test
+    void aFunctionIsAnalysedOnce() {
+        Identities identities = Sample.of("@Knot static int f() { return 1; }")
+                .load(new Recorder())
+                .identities();
+        Symbol function = Symbol.parse("Model.f()I");
+        assertThat(identities.of(function)).isSameAs(identities.of(function));
     }
 
     @Test
