@@ -21,3 +21,69 @@ cluster. In Tokyo, a date was a day out.
 A worker cannot adopt the user's defaults, because all its programs share one JVM. Comparing whole locales would refuse
 every British user of `String.format`. So the bundle carries the locale and zone, and a function is refused only if the
 part that its format strings use differs on the worker. That part also goes into its identity.
+
+# A second model: XVA on netting sets
+
+Written from the manual alone, in 284 lines: curves bootstrapped with Commons Math, Hull-White paths from a seeded `Random`, a value
+cube for each trade, and CVA, DVA, FVA and their deltas. It has records, a sealed hierarchy, enums with bodies, `BigDecimal`, `java.time`, two kinds of
+logger, static tables, a static `DecimalFormat`, checked exceptions caught in a lambda, and a `Ref` of a million rows of CSV.
+Beside it went 36 small programs that time one idiom each, and 58 that compare one way of sharing an object with plain Java.
+
+All times are single runs on four cores of a machine that was busy with other work, with five coordinators and two workers on those cores.
+
+| Step | Plain Java | Cluster |
+| --- | --- | --- |
+| 20 netting sets, 100 paths, on a cold cluster | 2.4 s (not held to four cores) | 8.4 s |
+| 200 netting sets, 1,000 paths | 411 s | 63 s. Half the cubes are shared, which plain Java computes again. |
+| The same again | | 3.2 s |
+| The small run after an edit of the funding spread | | 3.5 s. No cube or exposure ran again. |
+| After an edit of one credit spread | | 9.3 s with `--verify`. All ran again, as the table is in the initializer of the curves' class. |
+
+Every answer of the model agreed, through `run` and through `Cluster`. Two results were refused, as the manual says they are:
+a `DoubleSummaryStatistics` and a list of `Map.Entry`. They still are. The error for the second named only `KeyValueHolder`, and now says what to write.
+
+## Wrong answers: static objects that raced
+
+One timing gave it away. Sixteen bodies of 100 ms that shared a static `BrentSolver` took 0.62 s on two workers, and exclusion
+cannot take less than 0.8 s. With real work in the objective, a static solver, integrator and optimizer each gave wrong answers, which were saved.
+A library's static object had counted as scratch state only if the program called something like `add` on it, a rule made to spare JSON mappers.
+
+| Option | Verdict |
+| --- | --- |
+| Count every change in a library's object | It had serialized a static Jackson mapper, which only fills caches. |
+| Add `solve`, `integrate` and `optimize` to the names | It mends only the library at hand. |
+| Count a field that a method with parameters overwrites, or an array of numbers, in a class that the program makes or calls | Chosen. It found all 9 racy library objects tried. Of 8 sound programs it slows one, with a static `Median`, whose pivots are changed only on a path that was not taken. |
+
+Then 24 ways of sharing the authors' own objects were tried, and 13 gave wrong answers.
+
+| Missed | Now |
+| --- | --- |
+| A static variable that holds an object or an array, set by each call (3) | Found. Only numbers had been. A lazy constant is told apart by being read first. |
+| State read after a call inside a helper or an override (3) | Found, by following the state into helpers. So is a callback that makes a call. |
+| An object or a buffer in a concurrent map (2) | Found |
+| An object reached through a stream or an `Optional` (2) | Found |
+| State that a static lambda or method reference captured (2) | **Still missed.** A call through a JDK interface is not followed. |
+| A stateful singleton behind a `synchronized` getter (1) | **Still missed.** Distrusting that lock would serialize the commoner singleton that is only loaded under it. |
+
+Each round of guessing found more, so the list in the manual is unlikely to be complete. The stress model, the
+benchmarks and the fault workload get no exclusion and no turns.
+
+## A first call that took a minute
+
+The first calls of a function that reaches Jackson took 48 to 62 s. The first guess was the machine's load, which was 384, and a repeat
+on warm workers seemed to bear that out. A profile showed 85% of a worker's time in working out identities: each call that arrived before the first
+analysis had ended waited for its lock, and then did it all again. With the result kept, the same step takes 3.6 s, and six functions that use Commons
+Math went from 0.9-2.8 s each to 0.1-0.4 s.
+
+## Slow without a word
+
+Of the 36 idioms, 7 made their calls one at a time (about 1.9 s in place of 0.5 s) and 3 ran one body at a time on each worker. All for good reasons, and
+nothing said so. Now each is named with its cause. The hints come from the bytecode and not from the workers, so they need no message and cost a call nothing.
+In return they cover the whole jar, used or not, and miss a `map` that is serial only because of a lock held at run time. `run` starts the
+analysis after 3 s, on a thread that it never waits for, so that a short run pays nothing and a long one hears while it is still going.
+
+## Figures that misled
+
+- The table showed 157 kB for 5,853 results of 320 KB. It counted the 18 bytes that name a stored value, which now come with its length.
+- After a change of leader, ended runs showed 0.0 s and a cancelled one 100%. Both figures are now in the control log, which costs one lazy write for each run.
+- `explain` printed a dozen steps of a path, most of them inside a library. It now stops where the program enters one.

@@ -18,7 +18,7 @@ parallelism. So for lambdas every library call is followed, and a method of the 
 
 **Wrong guesses.** Backtracking over a new `HashSet` was refused at first: taking the entry out again leaves 16 buckets where there
 were none. A static Jackson mapper counted as scratch state, since it fills caches, so a library's static object now counts only if the
-program calls something like `add` or `clear` on its type.
+program calls something like `add` or `clear` on its type, or if it [works in place](a-new-model.md#wrong-answers-static-objects-that-raced).
 
 A review then found three more. A body that filled a static buffer across a nested call, as in `BUF[0] = f(); BUF[1] = g()`, got another
 body's numbers, and that answer was saved. Stepping aside had only been documented, which is no fix, so such a body now counts as a lock holder:
