@@ -27,7 +27,7 @@ part that its format strings use differs on the worker. That part also goes into
 Written from the manual alone, in 284 lines: curves bootstrapped with Commons Math, Hull-White paths from a seeded `Random`, a value
 cube for each trade, and CVA, DVA, FVA and their deltas. It has records, a sealed hierarchy, enums with bodies, `BigDecimal`, `java.time`, two kinds of
 logger, static tables, a static `DecimalFormat`, checked exceptions caught in a lambda, and a `Ref` of a million rows of CSV.
-Beside it went 36 small programs that time one idiom each, and 58 that compare one way of sharing an object with plain Java.
+Beside it went 35 small programs that time one idiom each, and 58 that compare one way of sharing an object with plain Java.
 
 All times are single runs on four cores of a machine that was busy with other work, with five coordinators and two workers on those cores.
 
@@ -77,7 +77,7 @@ Math went from 0.9-2.8 s each to 0.1-0.4 s.
 
 ## Slow without a word
 
-Of the 36 idioms, 7 made their calls one at a time (about 1.9 s in place of 0.5 s) and 3 ran one body at a time on each worker. All for good reasons, and
+Of the 35 idioms, 7 made their calls one at a time (about 1.9 s in place of 0.5 s) and 2 ran one body at a time on each worker. All for good reasons, and
 nothing said so. Now each is named with its cause. The hints come from the bytecode and not from the workers, so they need no message and cost a call nothing.
 In return they cover the whole jar, used or not, and miss a `map` that is serial only because of a lock held at run time. `run` starts the
 analysis after 3 s, on a thread that it never waits for, so that a short run pays nothing and a long one hears while it is still going.
