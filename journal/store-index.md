@@ -35,7 +35,7 @@ overlap is what counts.
 | Asking glibc for huge pages | No gain that we could see. We did not check that it got any. |
 
 At 500 million keys apply takes 0.56 us and a batched miss 0.35 us, on the overloaded machine. From 100 million on,
-apply stayed between 0.42 and 0.59 us. What is left to try is fewer runs, at the price of more merging.
+apply stayed between 0.42 and 0.59 us. [What the store costs](store-cpu.md) takes this further.
 
 ## Memory: the allocator kept what merges freed
 
