@@ -57,7 +57,8 @@ Five coordinators and one shard on 6 cores at COST 0, for 13 to 14 million calls
 | Before | 2.04 | 0.80 | 0.25 | 3.09 |
 | After | 1.32 | 0.50 | 0.32 | 2.14 |
 
-The run's rate moved less than the noise. `StoreBenchmark` from 450 to 500 million, in one sitting:
+The run's rate moved less than the noise. `StoreBenchmark` from 450 to 500 million, 15 minutes apart. The load average was about 140 before and 45 after,
+but a nearly final build at 50 to 120 loaded 1.86 M a second, at 0.83 us.
 
 | | Loaded a second | Apply | All threads | Absent, 100 at once | Bytes a key beyond the budget |
 | --- | --- | --- | --- | --- | --- |
