@@ -35,6 +35,8 @@ The second run at COST 100 met a merge of the store's index, which took 16 CPU-s
 
 ## Not taken
 
+The first two were [measured again and taken](worker-cpu.md) later.
+
 - **Reusing virtual threads.** Not built. Making, mounting and thawing them is about a quarter of the slots' samples, but a body that
   parks needs its own anyway, so we put the gain at 0.4 us. A function's thread-locals and interrupts would reach the next.
 - **`-XX:+UseCondCardMark`.** Slots took 8.3 and 6.4 us with it, and 6.7 and 7.0 without.

@@ -13,3 +13,5 @@ once. Three ways to hash 40 bytes with SHA-256, in a throwaway program: nanoseco
 The pool was the expected winner, as it makes almost no garbage. It lost: it needs an atomic swap, and its digests move
 between cores. (The test spread each thread over all the slots, which is its worst case, but it lost with one thread
 too.) Cloning shares nothing that is written, so it was kept, at the price of a few short-lived objects a key.
+
+Later each slot got a digest of its own, which needs no swap and stays on its core: see [a worker's CPU](worker-cpu.md). Everything else still clones.
