@@ -206,6 +206,20 @@ class KeyScenarioTest extends Scenario {
     }
 
     @Test
+    void amongFourWorkersItTakesASecondDeathToMakeAStrongSuspect() {
+        worker(1);
+        network.run(500);
+        say(neighbour, new Claim(KEY));
+        say(stranger, new Claim(KEY));
+        holder.link.close();
+        network.run(5);
+        assertThat(neighbour.take(Granted.class)).containsExactly(new Granted(KEY, Suspicion.SLIGHT));
+        neighbour.link.close();
+        network.run(5);
+        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(KEY, Suspicion.STRONG));
+    }
+
+    @Test
     void aWatcherIsNeverGrantedAndStillGetsTheValue() {
         say(neighbour, new Watch(KEY));
         say(stranger, new Claim(KEY));

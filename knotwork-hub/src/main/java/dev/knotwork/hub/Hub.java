@@ -153,8 +153,7 @@ public final class Hub implements Endpoint {
                 upstream(hello).closed(link);
             }
         } else if (hello.role() == Role.WORKER) {
-            Suspicion loss = workers.closed(
-                    link, directory == null ? 1 : directory.hubs().size(), loop.now());
+            Suspicion loss = workers.closed(link, directory != null && directory.ample(), loop.now());
             if (loss != Suspicion.NONE) {
                 LOG.info("Lost worker {}: {}", hello.name(), reason);
             }

@@ -31,9 +31,6 @@ final class Workers {
     /** A worker that has been silent this long was frozen or cut off. One that a call kills closes its link at once. */
     private static final long FADED_NANOS = 3_000_000_000L;
 
-    /** With this many left, a cluster can risk a second worker on a call that may have killed one. */
-    private static final int AMPLE_WORKERS = 15;
-
     private final SequencedMap<Link, Member> members = new LinkedHashMap<>();
     private final Map<String, Long> movedAt = new HashMap<>();
     private long pace;
@@ -69,16 +66,16 @@ final class Workers {
      * suspicion starts a process wherever they go next, so it is kept for a sudden end in a cluster that can ill afford
      * another.
      *
-     * @param hubs how many hubs the cluster's workers are spread over
+     * @param ample whether the cluster can afford it
      */
-    Suspicion closed(Link link, int hubs, long now) {
+    Suspicion closed(Link link, boolean ample, long now) {
         Member member = members.remove(link);
         repace();
         if (member == null || member.leaving) {
             return Suspicion.NONE;
         }
         boolean sudden = now - member.heardAt < FADED_NANOS;
-        return sudden && count() * hubs < AMPLE_WORKERS ? Suspicion.STRONG : Suspicion.SLIGHT;
+        return sudden && !ample ? Suspicion.STRONG : Suspicion.SLIGHT;
     }
 
     void reported(Link link, Report report, long now) {

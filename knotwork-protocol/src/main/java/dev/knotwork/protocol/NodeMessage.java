@@ -9,8 +9,10 @@ public sealed interface NodeMessage extends Message {
      * Down, from a hub to each new worker or client and again on every change, and from the control leader to hubs.
      *
      * @param hubs the hubs that workers should use: the separate ones if there are any, or else the coordinators
+     * @param ample whether there are workers enough to risk a second on a call that may have killed one
      */
-    record Directory(List<Address> coordinators, List<Address> hubs, int shards) implements NodeMessage {}
+    record Directory(List<Address> coordinators, List<Address> hubs, int shards, boolean ample)
+            implements NodeMessage {}
 
     /**
      * Down, from a hub to a worker or a client: go to this hub. From the control leader to a hub: send one worker

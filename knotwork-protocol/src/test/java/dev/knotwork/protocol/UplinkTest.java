@@ -47,7 +47,7 @@ class UplinkTest {
         Address coordinator = Address.parse("c:1");
         uplink.startAt(beside);
         assertThat(dial()).isEqualTo(beside);
-        uplink.received(wires, new NodeMessage.Directory(List.of(beside, coordinator), List.of(FAR), 1));
+        uplink.received(wires, new NodeMessage.Directory(List.of(beside, coordinator), List.of(FAR), 1, false));
 
         assertThat(sentTo(FAR)).isEqualTo(beside);
         assertThat(sentTo(coordinator)).isEqualTo(coordinator);

@@ -36,6 +36,9 @@ final class Fleet {
     private static final long LOAD_NANOS = 900_000_000;
     private static final long FORGET_NANOS = 30_000_000_000L;
 
+    /** A call that kills two workers then leaves at least half. */
+    private static final int AMPLE_WORKERS = 4;
+
     private final Set<Link> links = new LinkedHashSet<>();
     private final Map<Link, HubReport> hubs = new LinkedHashMap<>();
     private final Map<Long, Seen> workers = new HashMap<>();
@@ -148,8 +151,12 @@ final class Fleet {
                 .distinct()
                 .map(Address::parse)
                 .toList();
-        Directory directory =
-                separate.isEmpty() ? plain : new Directory(plain.coordinators(), separate, plain.shards());
+        boolean ample = hubs.values().stream()
+                        .mapToInt(report -> report.hub().workers())
+                        .sum()
+                >= AMPLE_WORKERS;
+        Directory directory = new Directory(
+                plain.coordinators(), separate.isEmpty() ? plain.hubs() : separate, plain.shards(), ample);
         if (!directory.equals(announced)) {
             announced = directory;
             tellAll(directory);
