@@ -26,8 +26,10 @@ The simulator found the other slip within 40 seeds: the child lent away a call w
 Nearly all of the first row is the child's start, which took 1.7 to 3.3 s in other runs. Paying that after 4 s of
 silence would miss the aim of 5 s, and a frozen worker is hardly ever a call's doing. On a large cluster a lost worker's
 top-level calls scatter, so each loss could start a JVM on many workers. So these two kinds of loss count as half, and
-a true killer costs two workers there. A small cluster cannot spare the second, and pays the start. We did not measure
-this on a large real cluster.
+a true killer costs two workers there. A cluster of under four cannot spare the second, and pays the start.
+
+That line was at sixteen until 12 one-slot workers on 6 busy cores lost one under load. All 11 survivors started a child at once, and calls stood still for 22 s, where 17 workers
+took 2.8 s. Since a worker now comes back from any crash but SIGKILL, the second costs little. Hubs also used to guess the fleet's size from their own workers, so the control leader now tells them.
 
 ## Running out of heap
 
@@ -88,6 +90,15 @@ ran out of its 256 MB. A map waits for its earlier items, and each of those had 
 frame at the first such error was not enough: with 75,000 calls on each worker, about 200 MB, it had not ended after
 90 s. With the limit scaled to the heap (21,000) it ended in 36 s. Each worker still had 25,000 calls just afterwards,
 which we put down to stolen calls that nobody wanted any more. Hence the pause in stealing.
+
+## Cycles that keep each other going
+
+Seed 299 of the simulator's fault-free set had one call in 13 lead back to an ancestor. Every client had its errors, and ten minutes later 39 workers were still
+breaking cycles. A stolen call outlives its victim's wish for it, and a cycle's error is never saved, so each orphan lent out new ones before it failed.
+It would have lasted until the runs closed.
+
+A pause on only the workers that saw an error, as after endless recursion, would leave the rest to catch it again. Remembering the error would break the rule
+that a later call tries again. So the control leader has every worker stop stealing that run's calls for 5 s, each time that it breaks a cycle. Top-level calls are still dealt.
 
 ## A fork joined under a lock
 

@@ -16,14 +16,15 @@ the control leader, and 17.3 s with two such disks. A coordinator that had given
 | Step down when one commit takes 5 s | Not built. A call needs several commits in a row, so commits of 4 s would pass. With every disk slow, leaders would depose each other for ever. |
 | Move checkpoints off the thread that applies | Not built. It cures one cause, and a slow log remains. |
 | Hand over to any follower that stays ahead for 2 s (`21b41bd`) | Waits fell to 0.6-2.6 s with one or two slow disks. **With all five slow, it left four groups without a leader**, and a call stood for 37.6 s. |
-| Hand over only to a majority that is ahead and prompt (kept) | [Guarantees](../docs/guarantees.md) has the figures. |
+| Hand over only to a majority that is ahead, and whose last appends were quick (`f3af8b4`) | A second slow disk was named as the successor, and P4 broke at 12.7 s. With all five slow, one group still lost its leader for 38 s. |
+| The same, but each must first sync a file within 0.6 s (kept) | Every handover landed at once, and with all five slow nobody gave up. [Guarantees](../docs/guarantees.md) has the figures. |
 
 I had guessed that equally slow disks would stay in step, so that no follower would keep ahead. They do not: one finishes a checkpoint seconds before another.
 And giving up is then far worse than staying, since a vote takes three syncs in a row and Ratis ends a round after 2 s. Terms went from 2 to 10
 with nobody elected. Ratis reads that timeout once, at its start, and a longer one would slow every ordinary election.
 
-So a follower counts only while its batches sync within a heartbeat. A stuck leader sends no batches, and any disk then looks sound. Doubt about a
-follower therefore grows with each wait, and only a quick batch cuts it short.
+My second guess was that a follower's last appends would show whether it could vote. But a stuck leader sends no more, so that evidence dates from the
+moment when the trouble began, and a disk that slowed just afterwards looks sound for good. Asking each for a fresh sync also took less code than ageing the old evidence.
 
 The first version also broke ties by seat, and after two faults one coordinator led five groups of six. Each group now favours a seat of its own.
 

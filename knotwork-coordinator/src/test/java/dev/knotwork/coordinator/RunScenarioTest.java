@@ -26,6 +26,7 @@ import dev.knotwork.protocol.RunSummary;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
+import dev.knotwork.protocol.WorkMessage.Abstain;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Break;
 import dev.knotwork.protocol.WorkMessage.Demand;
@@ -349,6 +350,16 @@ class RunScenarioTest extends Scenario {
             assertThat(order.child()).isEqualTo(key(10));
             assertThat(order.message()).contains("f10 -> f11 -> f12", "f17 -> (19983 more) -> f10.");
         });
+    }
+
+    @Test
+    void aCycleOnOneHubPausesItsRunsStealingOnAll() {
+        say(second, new Stalled(List.of(new Edge(RUN, key(0), "f", key(1), "f"))));
+        network.run(1000);
+        assertThat(first.take(Abstain.class)).isEmpty();
+        say(second, new Stalled(List.of(new Edge(RUN, key(1), "f", key(0), "f"))));
+        network.run(1000);
+        assertThat(first.take(Abstain.class)).containsExactly(new Abstain(RUN));
     }
 
     @Test

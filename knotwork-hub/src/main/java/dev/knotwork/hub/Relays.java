@@ -3,6 +3,7 @@ package dev.knotwork.hub;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.protocol.WorkMessage.Abstain;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Break;
 import dev.knotwork.protocol.WorkMessage.Demand;
@@ -70,7 +71,7 @@ final class Relays {
             case Give give -> with(give.run(), relay -> relay.give(give.count()));
             case Scatter scatter -> workers.scatter(scatter);
             case Runs open -> open(open);
-            case Break broken -> workers.tellAll(broken);
+            case Break _, Abstain _ -> workers.tellAll(message);
             default -> {}
         }
     }

@@ -47,4 +47,7 @@ public sealed interface WorkMessage extends Message {
 
     /** Down, to the workers of the hub that reported the edge: it closes a cycle, so fail it with this message. */
     record Break(Key parent, Key child, String message) implements WorkMessage {}
+
+    /** Down, to all workers: a cycle of this run was just broken, so steal none of its calls for a while. */
+    record Abstain(long run) implements WorkMessage {}
 }

@@ -33,7 +33,7 @@ final class ControlLeader implements Endpoint {
     private final LedgerWriter writer;
     private final Fleet fleet;
     private final RunBook runs;
-    private final Stalls stalls = new Stalls();
+    private final Stalls stalls;
     private final Polls polls;
     private final Queries queries;
     private final long hearingEnd;
@@ -49,6 +49,7 @@ final class ControlLeader implements Endpoint {
         this.loop = loop;
         this.writer = new LedgerWriter(new Appends(loop, group));
         this.fleet = new Fleet(config.directory());
+        this.stalls = new Stalls(fleet::tellAll);
         this.runs = new RunBook(ledger, writer, fleet, coordinators, config.memoryBytes(), loop.now());
         this.polls = new Polls(
                 () -> Stream.concat(fleet.links().stream(), coordinators.links().stream())

@@ -1,7 +1,9 @@
 package dev.knotwork.coordinator.control;
 
 import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.WorkMessage.Abstain;
 import dev.knotwork.protocol.WorkMessage.Break;
 import dev.knotwork.protocol.WorkMessage.Edge;
 import dev.knotwork.values.Key;
@@ -12,10 +14,12 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +50,8 @@ final class Stalls {
     private static final long AGE_NANOS = 1_000_000_000;
 
     private final Map<Key, Map<Key, Stall>> graph = new LinkedHashMap<>();
+    private final Consumer<Message> tellAll;
+    private final Set<Long> brokenRuns = new LinkedHashSet<>();
     private int edges;
     private boolean grown;
     private long nextSearch;
@@ -64,6 +70,11 @@ final class Stalls {
 
     /** A call on the search's path, the edge that led to it, and its waits that are yet to be followed. */
     private record Step(Key call, @Nullable Edge via, Iterator<Stall> waits) {}
+
+    /** @param tellAll sends a message to every hub */
+    Stalls(Consumer<Message> tellAll) {
+        this.tellAll = tellAll;
+    }
 
     void add(Link hub, Edge edge, long now) {
         Stall stall = waitsOf(edge.parent()).get(edge.child());
@@ -92,6 +103,8 @@ final class Stalls {
             });
             if (grown) {
                 grown = !search();
+                brokenRuns.forEach(run -> tellAll.accept(new Abstain(run)));
+                brokenRuns.clear();
             }
             edges = graph.values().stream().mapToInt(Map::size).sum();
             nextSearch = now + Math.max(SEARCH_NANOS, edges * SEARCH_NANOS_PER_EDGE);
@@ -151,6 +164,7 @@ final class Stalls {
                             stall.edge.child(),
                             describe(stall.edge, path.subList(depth, path.size())));
                     stall.hubs.forEach(hub -> hub.send(order, 0));
+                    brokenRuns.add(stall.edge.run());
                     if (++breaks == MAX_BREAKS) {
                         return false;
                     }

@@ -59,8 +59,8 @@ final class Run {
     boolean dealing;
 
     /**
-     * After endless recursion it steals nothing for a while. A stolen call outlives its victim's wish for it, so
-     * thieves would keep the recursion going among themselves.
+     * After endless recursion or a cycle it steals nothing for a while. A stolen call outlives its victim's wish for it,
+     * and such failures are never saved, so thieves would keep the recursion going among themselves.
      */
     long abstainUntil;
 

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A worker's logic. The hub speaks to it as an {@link Endpoint}, and frames through the first four methods. */
 public final class Scheduler implements Endpoint {
+    /** Longer than it takes to find a run's next cycle, so that stealing pauses until the last is broken. */
+    private static final long AFTER_CYCLE_NANOS = 5_000_000_000L;
+
     /** The patience of what nobody is waiting for, and the longest pause between turns while there is work. */
     static final long LEISURE_NANOS = 20_000_000;
 
@@ -174,6 +177,12 @@ public final class Scheduler implements Endpoint {
                 }
             }
             case WorkMessage.Runs open -> changeRuns(open.runs());
+            case WorkMessage.Abstain order -> {
+                Trader trader = runs.get(order.run());
+                if (trader != null) {
+                    trader.run.abstainUntil = Math.max(trader.run.abstainUntil, outbox.now + AFTER_CYCLE_NANOS);
+                }
+            }
             case WorkMessage.Break order -> stalls.breakCycle(order);
             case NodeMessage.Poll poll -> {
                 report(true, 0);
