@@ -71,7 +71,7 @@ class ArchitectureTest {
     @Test
     void dependenciesRunOneWay() {
         slices().matching("dev.knotwork.(*)..").should().beFreeOfCycles().check(PRODUCT);
-        for (String module : List.of("cli", "code", "replication", "values", "worker")) {
+        for (String module : List.of("cli", "code", "coordinator", "replication", "store", "values", "worker")) {
             slices().matching("dev.knotwork." + module + ".(*)..")
                     .should()
                     .beFreeOfCycles()
