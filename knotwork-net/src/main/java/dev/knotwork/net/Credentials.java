@@ -120,7 +120,7 @@ public final class Credentials {
     }
 
     /** Whether a certificate is a node's. That means something only once a trust manager has accepted it. */
-    public static boolean isNode(Certificate certificate) {
+    static boolean isNode(Certificate certificate) {
         try {
             List<String> usages = certificate instanceof X509Certificate x509 ? x509.getExtendedKeyUsage() : null;
             return usages != null && usages.contains(SERVER_USAGE);

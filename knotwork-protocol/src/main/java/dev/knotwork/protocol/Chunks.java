@@ -125,11 +125,6 @@ public final class Chunks implements ChunkStore {
         }
     }
 
-    /** Fails every transfer, for a client that stops waiting for the cluster. */
-    public void failAll(KnotworkException reason) {
-        List.copyOf(transfers.keySet()).forEach(key -> fail(key, reason));
-    }
-
     private void fail(Key key, KnotworkException reason) {
         Transfer transfer = transfers.get(key);
         if (transfer != null) {

@@ -9,9 +9,9 @@ import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /**
- * Limits the bytes of large values that a worker or a client has on their way to disk. Values can be made faster than they are
- * saved, and sending all at once, as on a new link, would keep a loop from its heartbeats and overfill every queue.
- * What waits here is in its sender's memory anyway.
+ * Limits the bytes of large values that a worker or a client has on their way to disk. Values can be made faster than
+ * they are saved, and sending all at once, as on a new link, would keep a loop from its heartbeats and overfill every
+ * queue. What waits here is in its sender's memory anyway.
  */
 public final class CommitGate {
     /** The number of calls in flight bounds smaller ones well enough. */

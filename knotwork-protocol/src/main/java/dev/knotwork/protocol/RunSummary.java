@@ -21,9 +21,4 @@ public record RunSummary(Status.Run run, List<Totals> functions, List<Totals> wo
     public long executions() {
         return functions.stream().mapToLong(Totals::executions).sum();
     }
-
-    /** The calls asked for, duplicates included, over all functions. */
-    public long requests() {
-        return functions.stream().mapToLong(Totals::requests).sum();
-    }
 }

@@ -23,8 +23,8 @@ import java.util.zip.CRC32C;
 
 /**
  * Messages as bytes. The frequent ones are coded by hand, each under a tag of one byte. Any other goes through {@link
- * RecordCodec} under the hash of its simple name, so adding a message moves no tag. Messages are also stored in logs:
- * renaming one of those or changing its fields needs a new {@link #VERSION}. Bad bytes give a {@link WireException}.
+ * RecordCodec} under the hash of its simple name, so adding a message moves no tag. Changing a form that is coded by
+ * hand needs a new {@link #VERSION}. Bad bytes give a {@link WireException}.
  */
 public final class Wire {
     private static final byte VERSION = 1;
@@ -74,7 +74,7 @@ public final class Wire {
         }
     }
 
-    /** One message for storing, between a version and a checksum. */
+    /** One message that travels outside any frame, between a version and a checksum. */
     public static byte[] encode(Message message) {
         WireWriter out = new WireWriter(0);
         out.tag(VERSION);
@@ -89,22 +89,15 @@ public final class Wire {
     public static Message decode(byte[] bytes) {
         int end = bytes.length - Integer.BYTES;
         if (end < 1 || ByteBuffer.wrap(bytes).getInt(end) != checksum(bytes, end)) {
-            throw new WireException("a stored message fails its checksum");
+            throw new WireException("a message fails its checksum");
         }
         if (bytes[0] != VERSION) {
-            throw new WireException("a stored message has format " + bytes[0] + ", and this build reads " + VERSION);
+            throw new WireException("a message has format " + bytes[0] + ", and this build reads " + VERSION);
         }
         WireReader in = new WireReader(bytes, 1, end);
         Message message = read(in);
         in.expectEnd();
         return message;
-    }
-
-    /** Reads what {@link #encode} wrote from all that remains of a buffer, and leaves its position alone. */
-    public static Message decode(ByteBuffer buffer) {
-        byte[] bytes = new byte[buffer.remaining()];
-        buffer.get(buffer.position(), bytes);
-        return decode(bytes);
     }
 
     /** Appends a message. */

@@ -8,7 +8,6 @@ import dev.knotwork.values.Key;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -32,15 +31,15 @@ class WireTest {
                     new Task(new Key(1, 2), ROUTINE, new byte[] {7, 8}, 0, new Ticket(300, 2))),
             true);
 
-    /** Logs on disk hold this form. If the test fails, old logs would be misread: keep the form, or add a version. */
-    private static final String STORED_SUBMIT =
+    /** If this form changes, an older build would misread it: keep the form, or raise the version. */
+    private static final String SUBMIT_BYTES =
             "0100b8d884a201feffffffffffffffff01ac0203000000000000000001000000000000000209612e422e63284a"
                     + "294a01090002ac0200010000000000000001000000000000000202c3a900010000020708000102013bcbf292";
 
     @Example
-    void aStoredSubmitKeepsItsBytes() {
-        assertThat(HexFormat.of().formatHex(Wire.encode(SUBMIT))).isEqualTo(STORED_SUBMIT);
-        assertThat(Wire.decode(ByteBuffer.wrap(HexFormat.of().parseHex(STORED_SUBMIT))))
+    void aSubmitKeepsItsBytes() {
+        assertThat(HexFormat.of().formatHex(Wire.encode(SUBMIT))).isEqualTo(SUBMIT_BYTES);
+        assertThat(Wire.decode(HexFormat.of().parseHex(SUBMIT_BYTES)))
                 .usingRecursiveComparison()
                 .isEqualTo(SUBMIT);
     }

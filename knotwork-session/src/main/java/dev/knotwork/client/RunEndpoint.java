@@ -104,12 +104,12 @@ public final class RunEndpoint implements Endpoint {
     }
 
     /** Any thread. */
-    public CallStream stream(boolean patient) {
+    CallStream stream(boolean patient) {
         return new CallStream(this, window, patient);
     }
 
     /** Any thread. */
-    public ChunkStore chunks() {
+    ChunkStore chunks() {
         return transfers;
     }
 

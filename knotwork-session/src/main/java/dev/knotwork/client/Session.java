@@ -87,7 +87,7 @@ public final class Session implements AutoCloseable {
     }
 
     /** Sends one call, which a busy cluster refuses. */
-    public void submit(Call call) {
+    void submit(Call call) {
         endpoint.submit(call);
     }
 

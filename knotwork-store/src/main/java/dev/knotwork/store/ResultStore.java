@@ -6,7 +6,7 @@ import dev.knotwork.store.base.Folder;
 import dev.knotwork.store.base.Guard;
 import dev.knotwork.store.base.Hashes;
 import dev.knotwork.store.base.Limits;
-import dev.knotwork.store.base.Pace;
+import dev.knotwork.store.base.Throttle;
 import dev.knotwork.store.forget.Forget;
 import dev.knotwork.store.forget.Forgetting;
 import dev.knotwork.store.forget.Marks;
@@ -256,9 +256,9 @@ public final class ResultStore implements Closeable {
 
     /** Reads and checks everything on disk, no faster than this. It takes long, so give it a thread of its own. */
     public void verify(long bytesPerSecond) throws IOException {
-        Pace pace = new Pace(bytesPerSecond);
-        index.verify(pace);
-        log.verify(pace);
+        Throttle throttle = new Throttle(bytesPerSecond);
+        index.verify(throttle);
+        log.verify(throttle);
         checkpoints.readManifest();
     }
 

@@ -45,7 +45,7 @@ class ResultStoreTest {
             byte[] entry = batch.finish(0);
 
             assertThat(entry).hasSize(bytes);
-            assertThat(batch.size()).isZero();
+            assertThat(batch.bytes()).isEqualTo(new Batch().bytes());
             assertThat(store.apply(2, ByteBuffer.wrap(entry))).containsExactly(key(0), key(1));
             assertThat(store.get(key(0))).isEqualTo(value(0));
             assertThat(store.get(key(1))).containsExactly(2);

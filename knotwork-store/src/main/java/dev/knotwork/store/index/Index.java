@@ -5,7 +5,7 @@ import dev.knotwork.store.base.Folder;
 import dev.knotwork.store.base.Guard;
 import dev.knotwork.store.base.Hashes;
 import dev.knotwork.store.base.Limits;
-import dev.knotwork.store.base.Pace;
+import dev.knotwork.store.base.Throttle;
 import dev.knotwork.store.log.Frame;
 import dev.knotwork.store.log.Log;
 import dev.knotwork.store.log.Records;
@@ -228,10 +228,10 @@ public final class Index implements Closeable {
     }
 
     /** Reads and checks every run. It takes the {@link Guard} for itself, and only briefly. */
-    public void verify(Pace pace) throws IOException {
+    public void verify(Throttle throttle) throws IOException {
         for (IndexRun run : currentRuns()) {
             try {
-                run.verify(pace);
+                run.verify(throttle);
             } catch (CorruptStoreException e) {
                 // A run that was merged meanwhile may be gone, and the merge has checked it.
                 if (currentRuns().contains(run)) {

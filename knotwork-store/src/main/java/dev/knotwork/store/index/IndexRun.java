@@ -5,7 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.knotwork.store.base.CorruptStoreException;
 import dev.knotwork.store.base.Disk;
-import dev.knotwork.store.base.Pace;
+import dev.knotwork.store.base.Throttle;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -57,11 +57,11 @@ record IndexRun(RunInfo info, Path file, FileChannel channel, Summary summary) i
     }
 
     /** A second opening checks the filter on disk, and outlives a merge. */
-    void verify(Pace pace) throws IOException {
+    void verify(Throttle throttle) throws IOException {
         try (IndexRun own = open(file, info)) {
             ByteBuffer blocks = Blocks.buffer();
             for (long next = 0; entriesIn(next) > 0; next += blocks.limit() / Blocks.BYTES) {
-                pace.passed(own.read(next, blocks).limit());
+                throttle.passed(own.read(next, blocks).limit());
             }
         }
     }

@@ -27,11 +27,6 @@ public final class Batch {
         names = names || !Content.namedBy(value).isEmpty();
     }
 
-    /** How many results it holds. */
-    public int size() {
-        return size;
-    }
-
     /** How long the entry would be if it were finished now. A result adds its value and at most 25 bytes. */
     public int bytes() {
         return Frame.HEADER_BYTES + body.position();

@@ -7,7 +7,7 @@ import dev.knotwork.store.base.Folder;
 import dev.knotwork.store.base.Guard;
 import dev.knotwork.store.base.Hashes;
 import dev.knotwork.store.base.Limits;
-import dev.knotwork.store.base.Pace;
+import dev.knotwork.store.base.Throttle;
 import dev.knotwork.values.Key;
 import java.io.Closeable;
 import java.io.IOException;
@@ -160,10 +160,10 @@ public final class Log implements Closeable {
     }
 
     /** Reads and checks every batch. */
-    public void verify(Pace pace) throws IOException {
+    public void verify(Throttle throttle) throws IOException {
         try (LogReader reader = reader(0)) {
             for (Frame frame = reader.next(); frame != null; frame = reader.next()) {
-                pace.passed(frame.size());
+                throttle.passed(frame.size());
             }
         }
     }

@@ -23,7 +23,7 @@ public record Manifest(List<Key> chunks, List<Key> named, byte[] tail) {
 
     private static final int VERSION = 0x4b4d_0001;
 
-    public static Manifest parse(byte[] chunk) {
+    static Manifest parse(byte[] chunk) {
         ByteBuffer in = ByteBuffer.wrap(chunk);
         if (in.remaining() < Integer.BYTES || in.getInt() != VERSION) {
             throw new KnotworkException("Stored content is in a format that this version of Knotwork cannot read");

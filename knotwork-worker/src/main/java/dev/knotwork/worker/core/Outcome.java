@@ -20,7 +20,7 @@ public final class Outcome extends Keyed {
     /** One caller's own arguments, if the result holds objects of them. */
     public final @Nullable Arguments passed;
 
-    public Outcome(Key key, byte[] bytes) {
+    Outcome(Key key, byte[] bytes) {
         this(key, bytes, null);
     }
 

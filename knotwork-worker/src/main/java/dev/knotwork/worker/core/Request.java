@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** One frame's wish for the outcome of one call. It is answered exactly once. */
 public abstract class Request {
     public final Frame frame;
-    public final Callee callee;
+    final Callee callee;
     public final Key key;
     public final byte[] arguments;
 

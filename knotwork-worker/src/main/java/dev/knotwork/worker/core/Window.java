@@ -22,7 +22,10 @@ final class Window {
     /** A shorter wait costs more in timers than it saves. */
     private static final long LEAST_PATIENCE_NANOS = 200_000;
 
-    /** The least wait while more work is there for the taking, since a wider window then hides it. It grows with the round trip, which is long when the cluster is short of CPU. */
+    /**
+     * The least wait while more work is there for the taking, since a wider window then hides it. It grows with the
+     * round trip, which is long when the cluster is short of CPU.
+     */
     private static final long PLENTY_PATIENCE_NANOS = 4_000_000;
 
     /** The averages forget half of their past after this much work on each slot. */

@@ -26,7 +26,10 @@ final class Relaunch {
     /** The variable in which the next JVM finds the last words of this one. */
     static final String LAST_WORDS = "KNOTWORK_LAST_WORDS";
 
-    /** The JVM's sockets would outlive it. A process that native code has forked has the exit handler too. In the pause, which slows a worker that fails at every start, the shell reaps the JVM's children. */
+    /**
+     * The JVM's sockets would outlive it. A process that native code has forked has the exit handler too. In the pause,
+     * which slows a worker that fails at every start, the shell reaps the JVM's children.
+     */
     private static final String SCRIPT = """
             (($$ == %d)) || exit
             for file in /proc/$$/fd/*; do n=${file##*/}; ((n < 3)) || exec {n}>&-; done

@@ -4,12 +4,12 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 
 /** Holds a pass over the stored bytes to a limited rate. */
-public final class Pace {
+public final class Throttle {
     private final long bytesPerSecond;
     private final long startNanos = System.nanoTime();
     private long bytes;
 
-    public Pace(long bytesPerSecond) {
+    public Throttle(long bytesPerSecond) {
         if (bytesPerSecond <= 0) {
             throw new IllegalArgumentException("The rate must be positive, not " + bytesPerSecond);
         }
