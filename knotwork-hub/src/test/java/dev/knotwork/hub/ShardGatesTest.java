@@ -52,6 +52,20 @@ class ShardGatesTest {
 
         assertThat(unsaved).as("commits that were never sent").isEmpty();
         assertThat(heldBack).isGreaterThan(1000);
+        ShardGates fresh = new ShardGates(this::send);
+        fresh.shareAmong(HUBS);
+        for (int shard = 0; shard < SHARDS; shard++) {
+            assertThat(room(gates, shard)).as("room once all is saved").isEqualTo(room(fresh, shard));
+        }
+    }
+
+    /** How many empty values a shard's gate lets through. */
+    private static int room(ShardGates gates, int shard) {
+        int count = 0;
+        while (gates.admit(shard, new Merged(new Key(0, count)))) {
+            count++;
+        }
+        return count;
     }
 
     private void offer(Merged merged) {
