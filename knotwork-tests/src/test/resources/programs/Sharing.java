@@ -13,17 +13,32 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 
 /** Programs that share mutable objects. Each must print what it prints alone, in main and in a function, or fail. */
 public class Sharing {
     static final List<String> KINDS = List.of(
             "sum", "add", "slot", "draw", "reference", "buffer", "iterator", "passed", "field", "stop", "nested",
-            "overtaken", "forks", "alias", "scratch", "kept", "format", "memo");
+            "overtaken", "forks", "alias", "scratch", "kept", "format", "memo", "reached", "closure");
 
     private static final double[] SCRATCH = new double[50_000];
     private static final DecimalFormat FORMAT = new DecimalFormat("0.000", DecimalFormatSymbols.getInstance(Locale.ROOT));
     private static final Map<Integer, Long> MEMO = new HashMap<>();
+    private static final LongUnaryOperator BOUND = new Pricer()::price;
+    private static final LongUnaryOperator CLOSURE = closure();
+    private static Pricer singleton;
+
+    /** It keeps its input in a field while it works. */
+    static class Pricer {
+        long input;
+
+        long price(long n) {
+            input = n;
+            java.util.concurrent.locks.LockSupport.parkNanos(1_000_000);
+            return input;
+        }
+    }
 
     private final List<Long> seen = new ArrayList<>();
     private int offset = 7;
@@ -96,6 +111,8 @@ public class Sharing {
             }
             case "scratch" -> list.addAll(Knotwork.map(items, i -> scratch(i)));
             case "kept" -> list.addAll(Knotwork.map(items, i -> kept(i)));
+            case "reached" -> list.addAll(Knotwork.map(items, i -> bound(i) + captured(i) + got(i)));
+            case "closure" -> list.addAll(Knotwork.map(items, i -> CLOSURE.applyAsLong(slow(i))));
             case "format" -> {
                 return Knotwork.map(items, i -> format(i));
             }
@@ -138,6 +155,33 @@ public class Sharing {
             sum += (long) Arrays.stream(SCRATCH).sum();
         }
         return sum;
+    }
+
+    static LongUnaryOperator closure() {
+        Pricer own = new Pricer();
+        return n -> own.price(n) + 1;
+    }
+
+    static synchronized Pricer singleton() {
+        if (singleton == null) {
+            singleton = new Pricer();
+        }
+        return singleton;
+    }
+
+    @Knot
+    static long bound(int n) {
+        return BOUND.applyAsLong(n);
+    }
+
+    @Knot
+    static long captured(int n) {
+        return CLOSURE.applyAsLong(n);
+    }
+
+    @Knot
+    static long got(int n) {
+        return singleton().price(n);
     }
 
     @Knot

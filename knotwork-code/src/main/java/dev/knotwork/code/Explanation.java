@@ -21,7 +21,7 @@ public record Explanation(String function, @Nullable Key identity, String text) 
     /** Explains each function of a bundle, without running any of its code. */
     public static List<Explanation> of(Bundle bundle) {
         Catalog catalog = new Catalog(bundle.classes());
-        Identities identities = new Identities(bundle, catalog, new SideEffects(catalog));
+        Identities identities = new Identities(bundle, catalog);
         return identities.functions().stream()
                 .map(function -> of(function, identities))
                 .toList();
@@ -31,7 +31,7 @@ public record Explanation(String function, @Nullable Key identity, String text) 
     public static List<String> hints(Bundle bundle) {
         Catalog catalog = new Catalog(bundle.classes());
         SideEffects effects = new SideEffects(catalog);
-        Races races = new Races(catalog, effects);
+        Races races = new Races(catalog);
         return Stream.concat(
                         catalog.functions().stream()
                                 .flatMap(function ->

@@ -13,7 +13,6 @@ import dev.knotwork.code.reach.Shapes;
 import dev.knotwork.code.state.Races;
 import dev.knotwork.code.state.SettingGuard;
 import dev.knotwork.code.state.SharedState;
-import dev.knotwork.code.state.SideEffects;
 import dev.knotwork.values.Key;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassTransform;
@@ -29,7 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Gives each function of a bundle its identity, or refuses it. docs/reruns.md states the rules. */
 final class Identities {
     /** Changes with the rules, so that no result is trusted that weaker ones let through. */
-    private static final int VERSION = 4;
+    private static final int VERSION = 5;
 
     private static final ClassFile WITHOUT_DEBUG_INFORMATION = ClassFile.of(
             ClassFile.ConstantPoolSharingOption.NEW_POOL,
@@ -49,11 +48,11 @@ final class Identities {
     private final Map<Symbol, Key> known = new HashMap<>();
     private final Map<Symbol, String> refusals = new HashMap<>();
 
-    Identities(Bundle bundle, Catalog catalog, SideEffects effects) {
+    Identities(Bundle bundle, Catalog catalog) {
         this.bundle = bundle;
         this.catalog = catalog;
         this.state = new SharedState(catalog);
-        this.races = new Races(catalog, effects);
+        this.races = new Races(catalog);
         this.guard = new SettingGuard(catalog, bundle.surroundings(), state);
     }
 

@@ -33,7 +33,7 @@ public final class Program {
         this.classes = bundle.classes();
         Catalog catalog = new Catalog(classes);
         SideEffects effects = new SideEffects(catalog);
-        this.identities = new Identities(bundle, catalog, effects);
+        this.identities = new Identities(bundle, catalog);
         this.loader = new ProgramLoader(
                 bundle, new Weaver(classes, effects, fetched), identities.guard, dispatcher, this::routine);
         this.values = new Values(loader, chunks, true);

@@ -59,6 +59,9 @@ class OrderTest {
             map call turn | Knotwork.map(ONE, i -> cells[i] = f(i));
             map call turn | Knotwork.map(ONE, i -> list.add(f(i)));
             map call turn | Knotwork.map(ONE, i -> last = f(i));
+            map call turn | Knotwork.map(ONE, i -> NOTE.test(f(i)));
+            map call      | Knotwork.map(ONE, i -> KNOWN.test(f(i)));
+            call fork     | Knotwork.fork(() -> NOTE.test(f(1))).join();
             map call turn | Knotwork.map(List.of(cells), row -> row[0] = f(1));
             map call turn | var text = new java.text.DecimalFormat(); Knotwork.map(ONE, i -> text.format(f(i)));
             map call turn | var other = ONE.iterator(); Knotwork.map(ONE, i -> f(i) + other.next());
@@ -89,6 +92,7 @@ class OrderTest {
                         static final List<Integer> ONE = List.of(0);
                         static final ThreadLocal<int[]> LOCAL = ThreadLocal.withInitial(() -> new int[1]);
                         static final Map<Integer, Integer> MEMO = new ConcurrentHashMap<>();
+                        static final IntPredicate NOTE = new ArrayList<Integer>()::add, KNOWN = ONE::contains;
                         static int last;
                         static void say(int times) { System.out.print("".repeat(times)); }
                         @Knot static int f(int n) { return n; }
@@ -119,11 +123,11 @@ class OrderTest {
             BRIEF | static final Memo X = new Memo(); | return X.at(1) + X.at(2);
             BRIEF | static final List<Quick> X = List.of(new Quick()); | return X.stream().mapToInt(p -> p.price(1)).sum();
             NONE  | static final List<Quick> X = List.of(new Quick()); | return X.stream().mapToInt(p -> p.n).sum();
-            BRIEF | static final Map<Integer, Quick> X = Map.of(); | return Optional.ofNullable(X.get(1)).get().price(1);
-            BRIEF | static final Map<Integer, Quick> X = new ConcurrentHashMap<>(); | return X.get(1).price(1);
-            BRIEF | static final Map<Integer, int[]> X = new ConcurrentHashMap<>(); | return ++X.get(1)[0];
+            BRIEF | static final Map<Integer, Quick> X = Map.of(1, new Quick()); | return Optional.ofNullable(X.get(1)).get().price(1);
+            BRIEF | static final Map<Integer, Quick> X = new ConcurrentHashMap<>(Map.of(1, new Quick())); | return X.get(1).price(1);
+            BRIEF | static final Map<Integer, int[]> X = new ConcurrentHashMap<>(); | X.putIfAbsent(1, new int[1]); return ++X.get(1)[0];
             NONE  | static final Map<Integer, int[]> X = new ConcurrentHashMap<>(); | X.put(1, new int[1]); return X.get(1)[0];
-            BRIEF | static final Map<String, java.text.Format> X = new ConcurrentHashMap<>(); | return X.get("").format(g());
+            BRIEF | static final Map<String, java.text.Format> X = new ConcurrentHashMap<>(); | return X.computeIfAbsent("", java.text.DecimalFormat::new).format(g());
             NONE  | static final Map<Integer, LongAdder> X = new ConcurrentHashMap<>(); | X.get(1).add(1); return X.size();
             BRIEF | static Random x; static void seed(int n) { x = new Random(n); } | seed(1); return x.nextInt();
             NONE  | static int[] x; static int at(int n) { if (x == null) x = new int[2]; return x[n]; } | return at(1);

@@ -198,8 +198,8 @@ final class CallEffects {
         if (declared != null
                 && declared.code().isEmpty()
                 && (thorough || (discarded && summaries.entersLibrary(caller, target)))) {
-            boolean command = thorough && target.descriptor().endsWith(")V");
-            change(argument(arguments, command ? 0 : JdkCalls.changed(target, false)));
+            change(argument(
+                    arguments, thorough ? LibraryCalls.changedByAbstract(target) : JdkCalls.changed(target, false)));
         }
         Set<Origin> result = new LinkedHashSet<>();
         boolean counts = summaries.counts(caller, method, opcode, discarded);

@@ -1,149 +1,67 @@
 package dev.knotwork.code.flow;
 
-import dev.knotwork.code.classfile.Listing;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
-import java.lang.classfile.TypeKind;
-import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.instruction.ArrayLoadInstruction;
 import java.lang.classfile.instruction.ArrayStoreInstruction;
-import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.ConvertInstruction;
-import java.lang.classfile.instruction.DiscontinuedInstruction;
-import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
-import java.lang.classfile.instruction.LookupSwitchInstruction;
 import java.lang.classfile.instruction.MonitorInstruction;
 import java.lang.classfile.instruction.NewMultiArrayInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
 import java.lang.classfile.instruction.NewReferenceArrayInstruction;
-import java.lang.classfile.instruction.OperatorInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
-import java.lang.classfile.instruction.StackInstruction;
-import java.lang.classfile.instruction.StoreInstruction;
-import java.lang.classfile.instruction.TableSwitchInstruction;
-import java.lang.classfile.instruction.ThrowInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
-import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
-import java.lang.reflect.AccessFlag;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Finds one method's {@link Effects}, by running its code on the origins of values until nothing new turns up. */
-public final class Flow {
-    private static final Set<Origin> NONE = Set.of();
-
+/** Finds one method's {@link Effects}. */
+public final class Flow extends Interpreter {
     private final Classes classes;
-    private final MethodModel method;
-    private final Listing code;
-    private final int locals;
     private final Effects effects = new Effects();
     private final CallEffects calls;
-    private final @Nullable OriginFrame[] frames;
     private final @Nullable Trace trace;
-    private final BitSet open = new BitSet();
 
     /** @param trace is filled in with what each instruction does */
     public Flow(Summaries summaries, Classes classes, MethodModel method, @Nullable Trace trace) {
+        super(method);
         this.trace = trace;
         this.classes = classes;
-        this.method = method;
-        CodeAttribute attribute = (CodeAttribute) method.code().orElseThrow();
-        this.code = new Listing(attribute);
-        this.locals = attribute.maxLocals();
         this.calls = new CallEffects(summaries, classes, Symbol.of(method), effects, trace);
-        this.frames = new OriginFrame[code.instructions.size()];
     }
 
     public Effects run() {
-        OriginFrame first = new OriginFrame(locals);
-        int slot = 0;
-        int index = 0;
-        if (!method.flags().has(AccessFlag.STATIC)) {
-            first.setLocal(slot++, Set.of(new Origin.Part(new Origin.Parameter(index++), null)));
-        }
-        for (ClassDesc type : method.methodTypeSymbol().parameterList()) {
-            first.setLocal(slot, Set.of(new Origin.Part(new Origin.Parameter(index++), null)));
-            slot += size(type);
-        }
-        flowTo(0, first);
-        for (int at = 0; at >= 0; at = open.nextSetBit(0)) {
-            open.clear(at);
-            OriginFrame before = frames[at];
-            if (before != null) {
-                step(at, new OriginFrame(before, before.size()));
-            }
-        }
+        interpret();
         return effects;
     }
 
-    private void flowTo(int at, OriginFrame frame) {
-        OriginFrame known = frames[at];
-        if (known == null) {
-            frames[at] = new OriginFrame(frame, frame.size());
-        }
-        if (known == null || known.absorb(frame)) {
-            open.set(at);
-        }
+    @Override
+    void read(Set<Origin> value) {
+        calls.read(value);
     }
 
-    private void step(int at, OriginFrame frame) {
-        for (ExceptionCatch handler : code.handlers) {
-            if (code.covers(handler, at)) {
-                OriginFrame caught = new OriginFrame(frame, locals);
-                caught.push(NONE, 1);
-                flowTo(code.position(handler.handler()), caught);
-            }
-        }
-        Instruction instruction = code.instructions.get(at);
+    @Override
+    boolean execute(int at, Instruction instruction, OriginFrame frame) {
         if (trace != null) {
             trace.at = at;
         }
-        if (execute(at, instruction, frame)) {
-            flowTo(at + 1, frame);
-        }
-        if (!(instruction instanceof DiscontinuedInstruction)) {
-            Listing.targets(instruction).forEach(label -> flowTo(code.position(label), frame));
-        }
-    }
-
-    /** Returns whether the next instruction can follow. */
-    private boolean execute(int at, Instruction instruction, OriginFrame frame) {
         Opcode opcode = instruction.opcode();
         switch (instruction) {
             case ConstantInstruction constant ->
                 frame.push(
                         constant.constantValue() instanceof String text ? Set.of(new Origin.Text(text)) : NONE,
                         constant.typeKind().slotSize());
-            case LoadInstruction load ->
-                frame.push(
-                        load.typeKind() == TypeKind.REFERENCE ? frame.local(load.slot()) : NONE,
-                        load.typeKind().slotSize());
-            case StoreInstruction store ->
-                frame.setLocal(store.slot(), frame.pop(store.typeKind().slotSize()));
-            case StackInstruction _ -> frame.shuffle(opcode);
-            case ConvertInstruction convert -> {
-                frame.pop(convert.fromType().slotSize());
-                frame.push(NONE, convert.toType().slotSize());
-            }
-            case OperatorInstruction operator -> {
-                int size = operator.typeKind().slotSize();
-                calls.read(frame.pop(OriginFrame.operands(opcode, size)));
-                frame.push(NONE, opcode.name().contains("CMP") ? 1 : size);
-            }
             case ArrayLoadInstruction load -> {
                 Set<Origin> array = calls.read(frame.pop(2));
                 frame.push(
@@ -171,21 +89,13 @@ public final class Flow {
                 }
             }
             case MonitorInstruction _ -> frame.pop(1);
-            case BranchInstruction _ -> {
-                for (int i = OriginFrame.operands(opcode, 1); i > 0; i--) {
-                    calls.read(frame.pop(1));
-                }
-                return opcode != Opcode.GOTO && opcode != Opcode.GOTO_W;
-            }
             case ReturnInstruction exit -> {
                 effects.returned.addAll(calls.read(frame.pop(exit.typeKind().slotSize())));
                 return false;
             }
-            case TableSwitchInstruction _, LookupSwitchInstruction _, ThrowInstruction _ -> {
-                calls.read(frame.pop(1));
-                return false;
+            default -> {
+                return super.execute(at, instruction, frame);
             }
-            default -> {} // It moves no origins. The subroutines of very old classes are stepped over.
         }
         return true;
     }
@@ -265,15 +175,5 @@ public final class Flow {
             made.addAll(result);
             frame.push(made, 1);
         }
-    }
-
-    private static List<Set<Origin>> arguments(List<ClassDesc> types, OriginFrame frame) {
-        List<Set<Origin>> arguments = new ArrayList<>();
-        types.reversed().forEach(type -> arguments.addFirst(frame.pop(size(type))));
-        return arguments;
-    }
-
-    private static int size(ClassDesc type) {
-        return TypeKind.from(type).slotSize();
     }
 }

@@ -32,7 +32,7 @@ public final class Generators {
     }
 
     /** What a call on an object does, if that is a generator. */
-    static @Nullable Symbol changedBy(Classes classes, Symbol method) {
+    public static @Nullable Symbol changedBy(Classes classes, Symbol method) {
         Symbol change = null;
         if (method.name().matches("next.*|ints|longs|doubles|split.*|jump|leap")) {
             change = DRAWN;

@@ -1,6 +1,9 @@
 package dev.knotwork.code.flow;
 
 import dev.knotwork.code.classfile.Symbol;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.List;
@@ -55,27 +58,31 @@ public final class JdkCalls {
     private static final Pattern BINDS = Pattern.compile("java/lang/(\\w*ThreadLocal\\.set|ScopedValue.*\\.where)");
 
     /** Types whose objects never change, or only by a method with a name that says so. */
-    private static final Pattern PLAIN_TYPE =
-            Pattern.compile("java/(math|time|nio/file|nio/charset)/.*|java/io/(File|PrintStream)"
+    private static final Pattern PLAIN_TYPE = Pattern.compile(
+            "java/(math|time|nio/file|nio/charset)/.*|java/io/(File|PrintStream)"
                     + "|java/lang/(?!StringBu|Appendable|Runnable).*|java/util/(function/(?!.*Consumer)|stream/|logging/|concurrent/locks/).*"
                     + "|java/util/.*(List|Set|Map|Collection|Queue|Deque|Entry|Optional\\w*|Pattern|Comparator|Future)"
-                    + "|java/util/(UUID|Currency|Locale|Properties|Vector|Stack|Date)|dev/knotwork/.*|\\[.*");
+                    + "|java/util/(UUID|Currency|Locale|HexFormat|Base64.*|ResourceBundle|Properties|Vector|Stack|Date)|dev/knotwork/.*|\\[.*");
 
-    private static final Pattern LOOKS = Pattern.compile(
-            "(get|is|has|to|contains|peek)([A-Z].*)?|length|size|charAt|equals|hashCode|sum|\\w+Value|<init>");
+    private static final Pattern LOOKS =
+            Pattern.compile("(get|is|has|to|contains|peek)([A-Z].*)?|length|size|charAt|equals|hashCode|clone|sum"
+                    + "|(last)?[iI]ndexOf|substring|subSequence|\\w+Value|<init>");
 
     public static final Symbol REF_GET = new Symbol("dev/knotwork/Ref", "get", "()Ljava/lang/Object;");
 
     private JdkCalls() {}
 
     /** Whether it is not known to leave its receiver alone. A format, a digest or a matcher changes as it works. */
-    static boolean mayChangeReceiver(Symbol method) {
+    public static boolean mayChangeReceiver(Symbol method) {
+        if (method.owner().equals("java/util/BitSet")) {
+            return method.name().matches("and|andNot|or|xor");
+        }
         return !PLAIN_TYPE.matcher(method.owner()).matches()
                 && !LOOKS.matcher(method.name()).matches();
     }
 
     /** The position of the argument that it changes, counting a receiver as 0; or -1. */
-    static int changed(Symbol method, boolean isStatic) {
+    public static int changed(Symbol method, boolean isStatic) {
         String name = method.name();
         if (method.owner().startsWith("java/lang/ScopedValue") && name.equals("where")) {
             return isStatic ? 0 : 1;
@@ -94,8 +101,24 @@ public final class JdkCalls {
                 : -1;
     }
 
+    /** The position of an argument that it writes its answer into, beside any that it {@link #changed}; or -1. */
+    public static int filledBuffer(Symbol method, boolean isStatic) {
+        List<ClassDesc> types = method.type().parameterList();
+        for (int i = 0; i < types.size(); i++) {
+            if (types.get(i).displayName().matches("Appendable|Writer|OutputStream")) {
+                return isStatic ? i : i + 1;
+            }
+        }
+        return switch (isStatic ? "" : method.name()) {
+            case "getChars" -> 3;
+            case "format" -> method.descriptor().contains("StringBuffer;Ljava/text") ? 2 : -1;
+            case "appendReplacement", "appendTail" -> 1;
+            default -> -1;
+        };
+    }
+
     /** The position of the supplier whose container a collector fills, as with {@code toCollection}; or -1. */
-    static int filledSupplier(Symbol method, boolean isStatic) {
+    public static int filledSupplier(Symbol method, boolean isStatic) {
         if (!method.owner().equals("java/util/stream/Collectors")
                 && !method.name().equals("collect")) {
             return -1;
@@ -112,7 +135,7 @@ public final class JdkCalls {
     }
 
     /** Whether it returns a part or a view of its receiver, or of its first argument if it is static. */
-    static boolean returnsAPart(Symbol method) {
+    public static boolean returnsAPart(Symbol method) {
         return RETURNS_A_PART.matcher(method.name()).matches();
     }
 
@@ -149,5 +172,11 @@ public final class JdkCalls {
                     "java/lang/Boolean.getBoolean" -> new Origin.Property(key);
             default -> null;
         };
+    }
+
+    public static boolean takesLock(Instruction instruction) {
+        return instruction.opcode() == Opcode.MONITORENTER
+                || (instruction instanceof InvokeInstruction call
+                        && call.name().stringValue().matches("(try)?([lL]ock|[aA]cquire)(\\w*nterruptibly)?"));
     }
 }

@@ -17,7 +17,8 @@ public final class ThreadSafety {
     /** Also what is only written to, and so is no part of an answer. */
     private static final Pattern THREAD_SAFE = Pattern.compile("java/(util/concurrent|net|nio/channels)/.*"
             + "|java/io/(?!String|ByteArray|CharArray)\\w*(Writer|OutputStream|PrintStream)"
-            + "|java/lang/(\\w*ThreadLocal|ScopedValue).*|java/util/Collections\\.synchronized.*");
+            + "|java/lang/(\\w*ThreadLocal|ScopedValue).*|java/util/Collections\\.synchronized.*"
+            + "|java/util/(Hashtable|Properties)\\b.*|.*/cache/\\w*Cache");
 
     /** The generic type of a map whose values are buffers, formats and the like. */
     private static final Pattern OF_UNSAFE_VALUES = Pattern.compile(
@@ -36,6 +37,11 @@ public final class ThreadSafety {
                 .filter(type -> type.matches() && of(classes, field))
                 .map(type -> new Symbol("java/util/Map", "value", type.group(1)))
                 .orElse(null);
+    }
+
+    /** @param maker a class, or a method that returns a new object */
+    public static boolean of(String maker) {
+        return THREAD_SAFE.matcher(maker).matches();
     }
 
     /** Goes by its declared type, and by the call that gives it its value. */

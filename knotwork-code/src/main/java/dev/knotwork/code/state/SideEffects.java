@@ -5,15 +5,16 @@ import dev.knotwork.code.classfile.Listing;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.flow.Effects;
 import dev.knotwork.code.flow.Flow;
+import dev.knotwork.code.flow.JdkCalls;
 import dev.knotwork.code.flow.Origin;
 import dev.knotwork.code.flow.Summaries;
 import dev.knotwork.code.flow.Trace;
+import dev.knotwork.code.heap.Hazards;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.Facts;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
-import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
@@ -25,7 +26,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +39,7 @@ public final class SideEffects {
     private final Summaries summaries;
     private final Map<Symbol, Trace> traces = new HashMap<>();
     private @Nullable Set<Origin.Root> threadsState;
+    private @Nullable Hazards hazards;
 
     public SideEffects(Catalog catalog) {
         this.catalog = catalog;
@@ -46,7 +47,7 @@ public final class SideEffects {
         this.summaries = new Summaries(catalog, Summaries.Scope.EVERY_CHANGE);
     }
 
-    synchronized Effects of(MethodModel method) {
+    private Effects of(MethodModel method) {
         return summaries.of(method);
     }
 
@@ -77,6 +78,7 @@ public final class SideEffects {
                 turns.add(at);
             }
         });
+        turns.addAll(staticUses(body));
         for (int at = 0; at < code.instructions.size(); at++) {
             if (printsLast(code, at)) {
                 turns.add(at);
@@ -84,11 +86,25 @@ public final class SideEffects {
         }
         // An item that waited with a lock in hand would keep the earlier ones from finishing.
         for (int at = 0; at < code.instructions.size() && !turns.isEmpty(); at++) {
-            if (takesLock(code.instructions.get(at))) {
+            if (JdkCalls.takesLock(code.instructions.get(at))) {
                 turns.add(at);
             }
         }
         return turns;
+    }
+
+    /** A summary ends at a static field's lambdas and collections, so what they lead to is followed apart. */
+    private Set<Integer> staticUses(MethodModel branch) {
+        if (of(branch).reads.stream()
+                .noneMatch(root -> root instanceof Origin.Field(Symbol field)
+                        && field.descriptor().length() > 1
+                        && catalog.mayBeState(field))) {
+            return Set.of();
+        }
+        if (hazards == null) {
+            hazards = new Hazards(catalog);
+        }
+        return hazards.usesIn(branch);
     }
 
     /** Names what a method changes outside itself: that which this instruction touches, if it touches any. */
@@ -104,9 +120,15 @@ public final class SideEffects {
 
     /** Whether the lambda or method reference that an instruction makes changes anything but objects of its own. */
     public synchronized boolean changes(MethodModel maker, int at) {
+        Lambda lambda = Lambda.of(new Listing(maker.code().orElseThrow()).instructions.get(at));
+        MethodModel body =
+                lambda != null && catalog.authored.contains(lambda.target().owner())
+                        ? classes.resolve(lambda.target())
+                        : null;
         return trace(maker).step(at).writes().stream()
-                .map(Effects.Write::target)
-                .anyMatch(target -> target.root() instanceof Origin.Local || outlivesItem(target));
+                        .map(Effects.Write::target)
+                        .anyMatch(target -> target.root() instanceof Origin.Local || outlivesItem(target))
+                || (body != null && !Classes.isKnot(body) && !staticUses(body).isEmpty());
     }
 
     /**
@@ -167,28 +189,6 @@ public final class SideEffects {
             }
         }
         return false;
-    }
-
-    /** The instructions of a method that change some state. */
-    synchronized Set<Integer> changesOf(MethodModel method, Origin.Root root) {
-        return stepsOf(
-                method,
-                step -> step.writes().stream()
-                        .anyMatch(write -> write.target().root().equals(root)));
-    }
-
-    /** The instructions of a method that read some state. */
-    synchronized Set<Integer> readsOf(MethodModel method, Origin.Root root) {
-        return stepsOf(
-                method,
-                step -> step.reads().stream().anyMatch(read -> read.root().equals(root)));
-    }
-
-    private Set<Integer> stepsOf(MethodModel method, Predicate<Trace.Step> test) {
-        return trace(method).steps.entrySet().stream()
-                .filter(step -> test.test(step.getValue()))
-                .map(Map.Entry::getKey)
-                .collect(Collectors.toSet());
     }
 
     /** Printing is no part of an answer, so it is put in order only where that holds up no call. */
@@ -253,11 +253,5 @@ public final class SideEffects {
         return instruction instanceof InvokeInstruction call
                 && call.owner().asInternalName().matches("java/util/concurrent/atomic/(Atomic(Integer|Long)|LongAdder)")
                 && call.name().stringValue().matches("(getAnd)?([iI]ncrement|[dD]ecrement|[aA]dd)(AndGet)?");
-    }
-
-    static boolean takesLock(Instruction instruction) {
-        return instruction.opcode() == Opcode.MONITORENTER
-                || (instruction instanceof InvokeInstruction call
-                        && call.name().stringValue().matches("(try)?([lL]ock|[aA]cquire)(\\w*nterruptibly)?"));
     }
 }

@@ -46,7 +46,7 @@ public final class Waits {
     }
 
     /** A method, and the authors' helpers and lambdas that it reaches short of another function. */
-    Set<MethodModel> ownCode(MethodModel start) {
+    private Set<MethodModel> ownCode(MethodModel start) {
         Map<Symbol, MethodModel> found = new HashMap<>(Map.of(Symbol.of(start), start));
         for (Deque<MethodModel> open = new ArrayDeque<>(List.of(start)); !open.isEmpty(); ) {
             callsOf(open.remove()).flatMap(this::helpers).forEach(helper -> {
@@ -59,7 +59,7 @@ public final class Waits {
     }
 
     /** The methods that a call of one of the authors' types can run, overrides included, unless it calls a function. */
-    Stream<MethodModel> helpers(Symbol call) {
+    private Stream<MethodModel> helpers(Symbol call) {
         MethodModel declared = authored(call);
         if (declared == null || Classes.isKnot(declared)) {
             return Stream.empty();

@@ -1,0 +1,134 @@
+package dev.knotwork.code.heap;
+
+import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.flow.Effects;
+import dev.knotwork.code.flow.Generators;
+import dev.knotwork.code.flow.JdkCalls;
+import dev.knotwork.code.flow.Origin;
+import dev.knotwork.code.flow.Summaries;
+import dev.knotwork.code.flow.ThreadSafety;
+import java.lang.classfile.Opcode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Notes which shared objects an {@link OutsideCall} reads and changes. */
+final class Changes {
+    private static final Pattern EMPTIES = Pattern.compile("clear|reset|set|setLength|sumThenReset");
+    private static final Pattern FILLS = Pattern.compile("put.*|compute(IfAbsent)?|remove|clear|format.*|parse.*");
+    private static final Pattern TELLS_NOTHING = Pattern.compile("append|add|put");
+
+    private final Pass pass;
+    private final Heap heap;
+    private final Symbol method;
+    private final Opcode opcode;
+    private final boolean isStatic;
+    private final boolean library;
+    private final List<Set<Thing>> arguments;
+    private final Set<Thing> receivers;
+
+    Changes(Pass pass, Symbol method, Opcode opcode, boolean library, List<Set<Thing>> arguments) {
+        this.pass = pass;
+        this.heap = pass.heap;
+        this.method = method;
+        this.opcode = opcode;
+        this.isStatic = opcode == Opcode.INVOKESTATIC;
+        this.library = library;
+        this.arguments = arguments;
+        this.receivers = argument(isStatic ? -1 : 0);
+    }
+
+    /**
+     * @param helpers the objects that it was given, now or earlier, to work with
+     * @param filled the containers that a collector is supplied with
+     */
+    void note(Set<Thing> helpers, Set<Thing> filled) {
+        filled.forEach(this::change);
+        if (Summaries.isLogging(method)
+                || (Pass.rootOf(helpers).isEmpty()
+                        && arguments.stream()
+                                .allMatch(things -> Pass.rootOf(things).isEmpty()))) {
+            return;
+        }
+        Symbol generator = isStatic ? null : Generators.changedBy(heap.classes, method);
+        int changed = library ? -1 : JdkCalls.changed(method, isStatic);
+        boolean blind = method.descriptor().endsWith(")V")
+                || TELLS_NOTHING.matcher(method.name()).matches();
+        for (int i = 0; i < arguments.size(); i++) {
+            if (i != changed || !blind) {
+                pass.note(arguments.get(i), Site.ELEMENTS, Visit.Use.READ);
+            }
+        }
+        if (generator != null) {
+            // Drawing matters only once a function has seeded the generator.
+            pass.note(generator.equals(Generators.SEEDED) ? receivers : Set.of(), Site.ELEMENTS, Visit.Use.WRITE);
+            argument(method.name().equals("nextBytes") ? 1 : -1).forEach(this::change);
+        } else if (library) {
+            noteLibrarysChanges(helpers);
+        } else {
+            argument(changed).forEach(this::change);
+            argument(JdkCalls.filledBuffer(method, isStatic)).forEach(this::change);
+            if (!isStatic && !method.owner().endsWith("Iterator") && JdkCalls.mayChangeReceiver(method)) {
+                receivers.forEach(this::change);
+            }
+        }
+    }
+
+    private void noteLibrarysChanges(Set<Thing> helpers) {
+        List<Effects.Write> writes =
+                new ArrayList<>(heap.libraries.of(method, opcode).writes());
+        for (Thing receiver : receivers) {
+            if (receiver.exact() && receiver.isShared() && !heap.catalog.authored.contains(receiver.type())) {
+                writes.addAll(heap.libraries
+                        .of(new Symbol(receiver.type(), method.name(), method.descriptor()), opcode)
+                        .writes());
+            }
+        }
+        for (Effects.Write write : writes) {
+            if (write.target().root() instanceof Origin.Parameter(int index)) {
+                Symbol via = write.target().via();
+                Stream.concat(
+                                argument(index).stream(),
+                                helpers.stream()
+                                        .filter(helper -> via != null
+                                                && !receivers.contains(helper)
+                                                && heap.isA(helper.type(), via.owner())))
+                        .filter(thing -> thing.root() != null
+                                && !heap.libraries.isUpkeep(
+                                        write, thing.root(), receivers.contains(thing) ? method.owner() : thing.type()))
+                        .filter(thing -> via == null || !heap.catalog.authored.contains(via.owner()))
+                        .forEach(this::change);
+            }
+        }
+    }
+
+    private void change(Thing thing) {
+        if (!thing.isShared() || thing.site().lambda != null) {
+            return;
+        }
+        Set<Thing> one = Set.of(thing);
+        boolean empties = EMPTIES.matcher(method.name()).matches() && !pass.visit.body.isConditional(pass.at);
+        if (ThreadSafety.of(thing.type()) || ThreadSafety.of(thing.site().maker)) {
+            // Each call is safe, but a body that empties it means to have it to itself.
+            pass.note(empties ? one : Set.of(), Site.ELEMENTS, Visit.Use.WRITE);
+            return;
+        }
+        if (!thing.type().startsWith("[")) {
+            pass.note(one, Site.ELEMENTS, Visit.Use.FILL);
+        }
+        boolean stateless = heap.isA(thing.type(), "java/util/Map") || heap.isA(thing.type(), "java/text/Format");
+        if (empties || !stateless || !FILLS.matcher(method.name()).matches()) {
+            pass.note(one, Site.ELEMENTS, Visit.Use.WRITE);
+        }
+    }
+
+    private Set<Thing> argument(int index) {
+        return at(arguments, index);
+    }
+
+    static Set<Thing> at(List<Set<Thing>> arguments, int index) {
+        return index >= 0 && index < arguments.size() ? arguments.get(index) : Set.of();
+    }
+}
