@@ -62,8 +62,8 @@ Then 24 ways of sharing the authors' own objects were tried, and 13 gave wrong a
 | State read after a call inside a helper or an override (3) | Found, by following the state into helpers. So is a callback that makes a call. |
 | An object or a buffer in a concurrent map (2) | Found |
 | An object reached through a stream or an `Optional` (2) | Found |
-| State that a static lambda or method reference captured (2) | **Still missed.** A call through a JDK interface is not followed. |
-| A stateful singleton behind a `synchronized` getter (1) | **Still missed.** Distrusting that lock would serialize the commoner singleton that is only loaded under it. |
+| State that a static lambda or method reference captured (2) | Found later, by [following objects](following-objects.md). Summaries cannot follow a call through a JDK interface. |
+| A stateful singleton behind a `synchronized` getter (1) | Found by the same means. Distrusting every lock would have serialized the commoner singleton that is only loaded under it. |
 
 Each round of guessing found more, so the list in the manual is unlikely to be complete. The stress model, the
 benchmarks and the fault workload get no exclusion and no turns.

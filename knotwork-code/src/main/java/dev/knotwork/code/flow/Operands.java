@@ -112,7 +112,7 @@ public final class Operands extends Interpreter {
                 given = ConstantDescs.CD_void;
             }
             case BranchInstruction _
-            when opcode == Opcode.IFNONNULL -> {
+            when opcode == Opcode.IFNONNULL || opcode == Opcode.IFNULL -> {
                 taken.add(ConstantDescs.CD_Object);
                 given = ConstantDescs.CD_void;
             }

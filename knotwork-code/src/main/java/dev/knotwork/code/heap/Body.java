@@ -20,7 +20,6 @@ import java.lang.constant.ConstantDescs;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +32,8 @@ final class Body {
 
     /** For each instruction under a lock, the one that took the outermost. */
     private final Map<Integer, Integer> locks = new HashMap<>();
+
+    private final Map<Integer, Boolean> lazy = new HashMap<>();
 
     Body(MethodModel method) {
         this.method = method;
@@ -57,7 +58,10 @@ final class Body {
 
     /** Whether its operand is the constant 0, with no other way to get there. */
     boolean followsZero(int at) {
-        return code.instructions.get(at - 1).opcode() == Opcode.ICONST_0 && isOnlyWayIn(at - 1, at);
+        return code.instructions.get(at - 1).opcode() == Opcode.ICONST_0
+                && code.instructions.stream()
+                        .flatMap(step -> Listing.targets(step).stream())
+                        .noneMatch(target -> code.position(target) == at);
     }
 
     boolean takesLock() {
@@ -86,40 +90,49 @@ final class Body {
         return false;
     }
 
-    /** Whether this write gives a lazy constant its value: only while it is null, or after a test and with no input. */
+    /** Whether this write gives a lazy constant its value, or is the only one of a field before such a write. */
     boolean isLazy(int write) {
-        if (method.methodName().equalsString("hashCode")) {
-            return true;
-        }
-        boolean noInput = method.methodTypeSymbol().parameterCount() == 0;
-        boolean looked = false;
-        for (int at = 0; at < write; at++) {
-            looked |= isSameField(at, write) && !isPut(code.instructions.get(at));
-            if (looked && skips(at, write) && isOnlyWayIn(at, write)) {
-                boolean testsNull = code.instructions.get(at).opcode() == Opcode.IFNONNULL
-                        && Objects.requireNonNullElse(operands.at(at), List.<Set<Integer>>of()).stream()
-                                .flatMap(Set::stream)
-                                .anyMatch(source -> source >= 0 && isSameField(source, write));
-                boolean isFlag =
-                        ((FieldInstruction) code.instructions.get(write)).type().equalsString("Z");
-                if (testsNull || (noInput && !isFlag && isSameField(at - testLength(at), write))) {
-                    return true;
-                }
-            }
-        }
-        return false;
+        return lazy.computeIfAbsent(write, _ -> {
+            int end = code.instructions.size();
+            boolean once = IntStream.range(0, end)
+                            .filter(at -> isPut(code.instructions.get(at)) && isSameField(at, write))
+                            .count()
+                    == 1;
+            return method.methodName().equalsString("hashCode")
+                    || IntStream.range(write, once ? end : write + 1)
+                            .filter(last -> isPut(code.instructions.get(last)))
+                            .anyMatch(last -> IntStream.range(0, write)
+                                    .anyMatch(test -> guards(test, last) && depends(write, test)));
+        });
     }
 
-    /** How far back a comparison with zero loads its value. */
-    private int testLength(int branch) {
-        return branch >= 3 && code.instructions.get(branch - 1) instanceof OperatorInstruction ? 3 : 1;
+    /** Whether a branch lets a field be set only while it is null, or after a look at it in a method with no input. */
+    private boolean guards(int test, int write) {
+        if (!(code.instructions.get(test) instanceof BranchInstruction branch) || branch.opcode() == Opcode.GOTO) {
+            return false;
+        }
+        List<Set<Integer>> tested = operands.at(test);
+        boolean looked = tested != null
+                && tested.getFirst().stream().anyMatch(source -> source >= 0 && isSameField(source, write));
+        if (looked) {
+            return !reaches(write, test, branch.opcode() == Opcode.IFNONNULL);
+        }
+        return method.methodTypeSymbol().parameterCount() == 0
+                && IntStream.range(0, test).anyMatch(at -> isSameField(at, write) && !isPut(code.instructions.get(at)))
+                && depends(write, test);
     }
 
-    private boolean isOnlyWayIn(int branch, int write) {
-        return IntStream.range(0, branch)
-                .noneMatch(at -> Listing.targets(code.instructions.get(at)).stream()
-                        .map(code::position)
-                        .anyMatch(target -> target > branch && target <= write));
+    private boolean depends(int position, int test) {
+        return !reaches(position, test, true) || !reaches(position, test, false);
+    }
+
+    /** Whether an instruction can run if a branch always jumps, or never does. */
+    private boolean reaches(int position, int test, boolean jumps) {
+        int next = jumps
+                ? code.position(Listing.targets(code.instructions.get(test)).getFirst())
+                : test + 1;
+        return code.following(-1, test).contains(position)
+                || code.following(next - 1, test).contains(position);
     }
 
     /** Whether it is the body of an {@code if}, as the emptying of a full cache is. */
