@@ -136,11 +136,6 @@ public final class LocalCluster implements AutoCloseable {
         return file().nodes();
     }
 
-    /** The calls that each worker runs at once. */
-    public int slots() {
-        return file().slots();
-    }
-
     /** Each node is written down as it starts, so that {@code down} finds it even if this process is killed. */
     private void start(ClusterFile planned, List<LocalNode> down) throws IOException {
         ClusterFile file = planned;

@@ -15,10 +15,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A {@code @Knot} function and its arguments, as they were typed in a shell. */
-public record Invocation(Method function, @Nullable Object[] arguments) {
+record Invocation(Method function, @Nullable Object[] arguments) {
 
     /** @param name {@code Class.method}, or {@code Class.method(int,String)} to choose among overloads */
-    public static Invocation parse(ClassLoader loader, String name, List<String> json) {
+    static Invocation parse(ClassLoader loader, String name, List<String> json) {
         String plain = name.replaceFirst("\\(.*", "");
         int dot = plain.lastIndexOf('.');
         if (dot < 1) {

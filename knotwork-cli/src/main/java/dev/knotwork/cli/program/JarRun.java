@@ -8,14 +8,14 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A user's jar, loaded in this process, whose {@code @Knot} calls make up one run. */
-public final class JarRun {
+final class JarRun {
     private final Bundle bundle;
     private final Session session;
     private final MainDispatcher dispatcher;
     private final Program program;
     private volatile boolean published;
 
-    public JarRun(
+    JarRun(
             Bundle bundle,
             Session session,
             boolean patient,
@@ -27,15 +27,15 @@ public final class JarRun {
         this.program = Program.load(bundle, session.chunks(), dispatcher);
     }
 
-    public static String nameOf(Path jar) {
+    static String nameOf(Path jar) {
         return String.valueOf(jar.getFileName());
     }
 
-    public Program program() {
+    Program program() {
         return program;
     }
 
-    public MainDispatcher dispatcher() {
+    MainDispatcher dispatcher() {
         return dispatcher;
     }
 

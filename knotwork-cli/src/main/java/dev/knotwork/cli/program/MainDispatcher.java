@@ -18,7 +18,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the {@code @Knot} calls of a program that runs here into top-level calls on a cluster. */
-public final class MainDispatcher implements Dispatcher {
+final class MainDispatcher implements Dispatcher {
     /** How many lambdas of maps may be under way at once, and likewise of forks. Beyond it their callers run them. */
     private static final int MOST_THREADS = 16_384;
 
@@ -125,7 +125,7 @@ public final class MainDispatcher implements Dispatcher {
     }
 
     /** Adds the requests that were answered here, which the cluster never saw. */
-    public RunSummary withRepeats(RunSummary summary) {
+    RunSummary withRepeats(RunSummary summary) {
         return recent.addTo(summary);
     }
 

@@ -8,7 +8,7 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a program as the {@code java} launcher does: on a thread named main, until its last non-daemon thread ends. */
-public final class MainThread {
+final class MainThread {
     private final JarRun run;
     private final List<String> arguments;
     private final IntConsumer ended;
@@ -26,19 +26,19 @@ public final class MainThread {
     };
 
     /** @param ended is given the exit status */
-    public MainThread(JarRun run, List<String> arguments, IntConsumer ended) {
+    MainThread(JarRun run, List<String> arguments, IntConsumer ended) {
         this.run = run;
         this.arguments = arguments;
         this.ended = ended;
     }
 
-    public void start() {
+    void start() {
         Thread.ofPlatform().group(group).name("main").daemon(false).start(this::runMain);
         Thread.ofPlatform().name("knotwork-reaper").daemon().start(this::awaitEnd);
     }
 
     /** From now on calls fail because the run is ending, which is not the program's fault. True the first time. */
-    public boolean silence() {
+    boolean silence() {
         return !silent.getAndSet(true);
     }
 
@@ -52,7 +52,7 @@ public final class MainThread {
         }
     }
 
-    public static StackTraceElement[] withoutLauncher(StackTraceElement[] trace) {
+    static StackTraceElement[] withoutLauncher(StackTraceElement[] trace) {
         int end = trace.length;
         while (end > 0 && isLauncher(trace[end - 1].getClassName())) {
             end--;

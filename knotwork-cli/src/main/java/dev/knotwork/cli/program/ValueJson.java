@@ -44,7 +44,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A function's values as JSON. Reading is strict, because a guess would give the answer to another question. */
-public final class ValueJson {
+final class ValueJson {
     private static final ObjectMapper MAPPER = JsonMapper.builder()
             .addModules(new Jdk8Module(), new JavaTimeModule(), knotworkTypes())
             .annotationIntrospector(new SealedTypes())
@@ -81,7 +81,7 @@ public final class ValueJson {
         return MAPPER.readValue(json, MAPPER.constructType(type));
     }
 
-    public static String write(@Nullable Object value, Type type) throws JsonProcessingException {
+    static String write(@Nullable Object value, Type type) throws JsonProcessingException {
         return MAPPER.writerFor(MAPPER.constructType(type)).writeValueAsString(value);
     }
 

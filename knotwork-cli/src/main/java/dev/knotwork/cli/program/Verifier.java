@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * cluster's answer. The calls that a body makes are answered by the cluster and sampled in turn. So a check costs one
  * body however large the tree beneath it, and a difference is blamed on the function that causes it.
  */
-public final class Verifier {
+final class Verifier {
     /** A function's call number {@code n} is checked with chance {@code FIRST / n}: about 100 in a million. */
     private static final int FIRST = 8;
 
@@ -107,7 +107,7 @@ public final class Verifier {
     }
 
     /** Says what was found, and returns whether every function passed. */
-    public boolean report(PrintWriter err) {
+    boolean report(PrintWriter err) {
         reordered.forEach(function -> err.println("knotwork: " + Table.printable(function)
                 + " returned the same entries here in another order, as a HashMap with enums for keys does."
                 + " A sum over them can differ in its last digits, so prefer an EnumMap or a TreeMap."));
