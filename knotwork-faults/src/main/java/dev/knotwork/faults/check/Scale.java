@@ -17,6 +17,7 @@ import dev.knotwork.faults.workload.World;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The three failures that appear only at scale. Their values are checked with all others, under P1 to P3. */
@@ -68,27 +69,34 @@ final class Scale {
         return new Verdict("S2", finished > 0 && parents > slots, evidence, unfinished(Kind.DEEP));
     }
 
-    /** S3: a call with a crowd attached runs again in time when its worker is lost, and the crowd is answered. */
+    /** S3: a call with a crowd attached runs again in time whenever its worker is lost, and the crowd is answered. */
     private Verdict lostHolder() {
         List<Event> starts = of(Kind.CROWD, STARTED);
         if (starts.size() < 2) {
             return new Verdict("S3", false, "the crowd's worker was not lost", unfinished(Kind.CROWD));
         }
-        long again = starts.get(1).at();
-        long lost = of(Kind.CROWD, ALIVE).stream()
-                .mapToLong(Event::at)
-                .filter(at -> at < again)
+        Timeline timeline = new Timeline(history);
+        long callers = askedBy(Kind.CROWD, lastSeenBefore(starts, 1));
+        long gap = IntStream.range(1, starts.size())
+                .mapToLong(i -> timeline.longestUnexcused(
+                        lastSeenBefore(starts, i), starts.get(i).at()))
                 .max()
-                .orElse(starts.getFirst().at());
-        long callers = askedBy(Kind.CROWD, lost);
-        long gap = new Timeline(history).longestUnexcused(lost, again);
-        String evidence = "a worker was lost with %,d callers attached; its call ran again after %s; %d executions"
+                .orElseThrow();
+        String evidence = "a worker was lost with %,d callers attached; its call ran again within %s; %d executions"
                 .formatted(callers, seconds(gap), starts.size());
         return new Verdict(
                 "S3",
                 callers >= ATTACHED_CALLERS,
                 evidence,
                 gap > Liveness.REASSIGN_MILLIS ? List.of("that is too late") : unfinished(Kind.CROWD));
+    }
+
+    /** When the crowd's call last showed life before one of its later starts. */
+    private long lastSeenBefore(List<Event> starts, int index) {
+        return of(Kind.CROWD, ALIVE).stream()
+                .mapToLong(Event::at)
+                .filter(at -> at < starts.get(index).at())
+                .reduce(starts.get(index - 1).at(), Math::max);
     }
 
     private List<String> unfinished(Kind kind) {

@@ -304,6 +304,20 @@ class CheckerTest {
     }
 
     @Test
+    void timesEveryLossOfTheCrowdsWorker() {
+        crowd("HOT:5000", 1);
+        crowd("CROWD:5000", 50_000);
+        add(2000, ALIVE, "CROWD:5000", "");
+        add(3000, STARTED, "CROWD:5000", "");
+        add(4000, ALIVE, "CROWD:5000", "");
+        add(15_000, STARTED, "CROWD:5000", "");
+        assertThat(broken()).containsExactly("S3");
+
+        add(6000, ALIVE, "CROWD:5000", "");
+        assertThat(broken()).isEmpty();
+    }
+
+    @Test
     void letsCallsBeSlowButNotStopWhileAllDisksAreSlow() {
         add(900, SLOWED, "", "");
         add(14_000, LED, "", "");
