@@ -46,9 +46,52 @@ A child now starts at its worker's own hub. At 6ffadd1 the same cut cost 4.2 s, 
 
 ## On 132 machines
 
-[Guarantees](../docs/guarantees.md#on-separate-machines) has the figures. The delay that we had suspected beside the crowd did not come: while 70,000 callers
+This was at 6ffadd1, with 122 workers of 7 slots. All checks held but P4. The delay that we had suspected beside the crowd did not come: while 70,000 callers
 waited and no other fault was on, acceptance took 0.2 s at most.
 
 P4 broke in a way that `--drives` had not shown. A shard leader's disk was held to 20 operations a second. Over 9 s the slowest answers went from 1 s to 7 s, and then
-27 calls stood still for over 10 s and were answered together. The leader never gave up, since its test for a hung disk starts over at each sync of the Raft log. We suspect a
-checkpoint, which syncs several files on the thread that applies entries, but did not prove it. Timing a commit from its append to its application would catch that too.
+27 calls stood still for up to 10.7 s and were answered together. The leader never gave up, since its test for a hung disk started over at each sync of the Raft log. We suspect a
+checkpoint, which syncs several files on the thread that applies entries, but did not prove it. [Slow disks](slow-disks.md) has the fix, with which the same fault cost 2.5 to 3.2 s.
+
+## A busy machine
+
+Seven runs before 6ffadd1, at a machine load of 40 to 130, held all five promises with waits of 6.6 to 9.2 s. These cases came closest:
+
+| Case | At 6ffadd1, at a load of 15 to 36 | Worst on the busy machine |
+| --- | --- | --- |
+| Every separate hub loses one shard's leader | 7.4 s | 9.3 s |
+| A leader's disk hangs | 7.3 s | 9.2 s |
+| Every worker is cut from all separate hubs | 4.2 s | 12.7 s, as above |
+| A worker is killed | 2.8 s | 8.3 s |
+
+## A second loss, which the check passed
+
+With 12 one-slot workers on 6 cores, one kill made all 11 survivors start a child process, and a probe stood still for 22.3 s. Once a first loss started
+no child, the same load and kill cost 1.0 s. That only moved the storm to the second loss, so we tried two kills, 26 s apart:
+
+| Second victim | Cores | Children started | The crowd's call ran again after |
+| --- | --- | --- | --- |
+| Another worker | 6 | None | It was not lost again. |
+| The crowd's new holder | 6 | 9 | **13.1 s** |
+| The crowd's new holder | 26 | 8 | 2.4 s |
+
+**The harness said that the second of these held.** No probe was among the suspects, and S3 timed only the first loss. We saw the gap in the record. S3 now times every loss.
+
+## On 1,000 machines
+
+[Guarantees](../docs/guarantees.md#on-separate-machines) has the figures. P4 broke in the partition, which had cost 4.6 s on 207 machines. The logs show that this one did not come at once:
+
+| Seconds into the load | What happened |
+| --- | --- |
+| 100 to 109 | The workers of two hubs fell silent to them, in waves. |
+| 101.8 | A probe was accepted. |
+| 108 to 110 | Those hubs and two coordinators fell silent to the rest. |
+| 112.3 | The control leader gave up the first hub. The probe started at that moment, after 10.4 s. |
+| 113.5 | It gave up the second, and three calls were answered after 11.0 s. |
+| 117.5 | A call was answered after 17.4 s, though its result had been saved at 100.2. |
+| About 118 | The partition ended. |
+
+We think that each hub dealt a lost worker's calls to its other workers, which were cut next, and that the last call then waited for a child process.
+Neither is proved, since deals are not logged. We left the verdict as it is: a real network can also fail by degrees.
+
+The check reported one call where seven had waited, since it times only probes. This partition and the one-way cut after it also made 196 workers start a child process, and 19 on 207 machines.
