@@ -31,4 +31,9 @@ public interface Link {
 
     /** Sends what is queued if it can, and closes. {@link Endpoint#closed} follows in a later turn. */
     void close();
+
+    /** Whether the peer has missed a heartbeat, and so may be about to count as lost. */
+    default boolean isFading() {
+        return false;
+    }
 }
