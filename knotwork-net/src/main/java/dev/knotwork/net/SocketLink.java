@@ -30,7 +30,6 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     /** Half a second, less half of the time between sweeps. */
     private static final long HEARTBEAT_NANOS = 450_000_000;
 
-    private static final long FADING_NANOS = 750_000_000;
     private static final long SILENCE_NANOS = 4_000_000_000L;
 
     /** Longer than anyone waits, and short enough to add to a time. */
