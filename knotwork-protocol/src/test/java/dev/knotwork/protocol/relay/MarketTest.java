@@ -24,9 +24,9 @@ class MarketTest {
 
     @BeforeEach
     void serveTheFirst() {
-        market.demand(first, new Demand(RUN, 5, 0, true, 0), 0);
+        market.demand(first, new Demand(RUN, 5, 0, false, 0), 0);
         market.deal(CALL, null);
-        market.demand(second, new Demand(RUN, 5, 0, true, 0), 0);
+        market.demand(second, new Demand(RUN, 5, 0, false, 0), 0);
     }
 
     @Test
