@@ -42,3 +42,12 @@ than simulated, and each worker lost more of its core than simulated. The two er
 
 With 740 workers, the first attempt gave 91.4% over 132 s, with no change to the product. But a run of 28 s gave only 84.4%, where the simulator says 90.8% for 16 s.
 Most of those workers had been up for about a minute, and the simulator has no compiler. Each hub's thread was a third busy, against 77% simulated.
+
+## 800 at last
+
+The first run of two minutes on 800 gave 89.5%, just under the goal and two points under the 740. I guessed that the yardstick was wrong: the bare threads had started up to 4 s apart, in a test of 5 s, so
+machines on one host might not have competed as they do in a run. Started together for 10 s they gave the same sum within 0.4%, so that was not it. The second run, on JVMs that had worked
+a minute longer, gave 92.0%. We had decided to report it whatever it gave. Compiling is the likely difference, but two runs cannot tell that from noise.
+
+On 202 machines we also tried `--batching 2` everywhere, expecting half the frames and two points more. It gave 88.2% against 90.9%, in one run each, with the least busy worker at 94% and not 99%.
+The scheduler's thread took 1.8% of the sampled worker's core either way. Most of what we had taken for our own network cost was the machines' tunnels keeping in touch with each other, which bare threads pay too.

@@ -1,14 +1,16 @@
 # Draws the plot of performance-scale.md. In this folder, run: gnuplot workers.gnuplot
-$real << END
-38 91.5
+$long << END
 38 93.4
-122 91.3
-122 93.2
-740 84.4
-740 91.4
+202 90.9
+202 91.8
+800 89.5
+800 92.0
 END
-$simulated << END
-800 90.8
+$short << END
+202 84.4
+800 81.3
+986 79.8
+986 86.9
 END
 set terminal svg size 720,400 font "sans-serif,13" background "white"
 set output "by-workers.svg"
@@ -21,10 +23,10 @@ set border 3
 set tics nomirror
 set key bottom left
 set logscale x
-set xrange [25:1100]
+set xrange [25:1300]
 set yrange [70:100]
-set xtics (38, 122, 740)
+set xtics (38, 202, 800)
 unset mxtics
-plot $real with points title "Separate machines, runs of 24 to 132 s" linecolor "#0072b2" pointtype 7, \
-     $simulated with points title "Simulated, 16 s" linecolor "#d55e00" pointtype 6, \
+plot $long with points title "Runs of 100 to 148 s" linecolor "#0072b2" pointtype 7, \
+     $short with points title "Runs of under a minute, on newly started JVMs" linecolor "#d55e00" pointtype 6, \
      90 title "Goal" linecolor "black" dashtype 2
