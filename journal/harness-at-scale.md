@@ -79,7 +79,7 @@ no child, the same load and kill cost 1.0 s. That only moved the storm to the se
 
 ## On 1,000 machines
 
-[Guarantees](../docs/guarantees.md#on-separate-machines) has the figures. P4 broke in the partition, which had cost 4.6 s on 207 machines. The logs show that this one did not come at once:
+[Guarantees](../docs/guarantees.md#on-separate-machines) has the figures. At 813c933 P4 broke in the partition, which had cost 4.6 s on 207 machines. The logs show that this one did not come at once:
 
 | Seconds into the load | What happened |
 | --- | --- |
@@ -91,7 +91,40 @@ no child, the same load and kill cost 1.0 s. That only moved the storm to the se
 | 117.5 | A call was answered after 17.4 s, though its result had been saved at 100.2. |
 | About 118 | The partition ended. |
 
-We think that each hub dealt a lost worker's calls to its other workers, which were cut next, and that the last call then waited for a child process.
-Neither is proved, since deals are not logged. We left the verdict as it is: a real network can also fail by degrees.
+We first blamed the wait on a child process. That was wrong: the record has the probe starting in an ordinary worker,
+which had been running calls since the load began. We now think that each hub dealt a lost worker's calls to its other workers, which were cut off too, at 4 s each time.
+That is not proved, since deals are not logged, and the call of 17.4 s left no trace of where it waited. We left the verdict as it is: a real network can also fail by degrees.
 
-The check reported one call where seven had waited, since it times only probes. This partition and the one-way cut after it also made 196 workers start a child process, and 19 on 207 machines.
+The check reported one call where eight short ones had waited, since it times only probes. This partition and the one-way cut after it also made 196 workers start a child process, and 19 on 207 machines.
+
+### The change, and a repeat that did not test it
+
+Since d2260ae, `Market.spread` passes over a child that has been silent for 0.75 s, if another can take the call. We repeated the run once, with the same machines, seed and load.
+There was machine time for only 262 s, so the slow control leader and the power loss everywhere were left out. All eight checks held, and the partition cost 5.1 s.
+
+That looked like a cure, until we read the hubs' logs:
+
+| | First run | Repeat |
+| --- | --- | --- |
+| From the first worker that a hub gave up to the last | 9 s | 1.0 s |
+| Workers that the two cut hubs gave up | 72 and 70 | 70 and 6 |
+| Longest short call, from acceptance to answer | 17.4 s | 5.6 s |
+
+This time the same partition came almost at once. The old code had passed one on 207 machines in 4.6 s, so the repeat is no evidence for the change.
+
+### A partition that spreads, in the simulator
+
+We therefore played the first partition in a throwaway scenario, with 320 one-slot workers and four hubs. Each worker loses two of the hubs at a random moment within 10 s,
+and those hubs lose everything in the last 2 s. For 20 s one run submits 100 calls of 300 ms a second, beside trees that keep the workers busy. We timed each call from its submission until it was saved.
+
+| `Market`, over 50 seeds and 100,000 calls | Calls over 7 s | Over 10 s | Seeds with such a call | Longest |
+| --- | --- | --- | --- | --- |
+| Before the change | 246 | 15 | 12 | 13.8 s |
+| With it | 214 | 11 | 9 | 13.0 s |
+| Passing over a silent child whenever any other has been heard from | 380 | 14 | 10 | 14.2 s |
+
+The third row tries the obvious next step. `deal` makes three passes, and each asks only whether its own takers are all silent. So a silent child gets the call if it is the only idle one,
+or once the others have what they want. `dealEach`, which serves a backlog, does not ask at all. On a bare `Market` we saw all three happen.
+
+So the miss reproduces, and it remains. The change's gain is too small to tell from chance, and the stricter rule gained nothing. A likely reason is that the next victim
+is often still sound when it gets the call, which no rule about silence can foresee. On idle workers, over 10 seeds, no call took over 8.4 s with or without the change.
