@@ -117,11 +117,6 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     }
 
     @Override
-    public boolean isFading() {
-        return loop.attentive() - lastHeard >= FADING_NANOS;
-    }
-
-    @Override
     public void pace(long nanos) {
         pace = Math.clamp(nanos, 0, FOREVER);
         hurry(NEVER);

@@ -6,9 +6,6 @@ package dev.knotwork.protocol;
  * its loop's thread may use it.
  */
 public interface Link {
-    /** A silence this long has missed a heartbeat. */
-    long FADING_NANOS = 750_000_000;
-
     /** Begins the reason for a close that trying again will not cure: wrong credentials, role or version. */
     String REFUSED = "refused: ";
 
@@ -34,9 +31,4 @@ public interface Link {
 
     /** Sends what is queued if it can, and closes. {@link Endpoint#closed} follows in a later turn. */
     void close();
-
-    /** Whether the peer has been silent for {@link #FADING_NANOS}, and so may be about to count as lost. */
-    default boolean isFading() {
-        return false;
-    }
 }

@@ -190,17 +190,13 @@ public final class Market {
 
     /**
      * Gives each child a contiguous run, as even in length as their limits allow. When there are fewer tasks than
-     * children, those served last get them, since they have the run's code loaded. A child that has gone quiet gets
-     * none while there is another, or a spreading fault could lose the same call several times in a row.
+     * children, those served last get them, since they have the run's code loaded.
      */
     private List<Task> spread(List<Task> tasks, ToIntFunction<Position> limit) {
         if (tasks.isEmpty()) {
             return tasks;
         }
         List<Position> takers = select(limit);
-        if (!takers.stream().allMatch(taker -> taker.link.isFading())) {
-            takers.removeIf(taker -> taker.link.isFading());
-        }
         if (takers.size() > tasks.size()) {
             takers.sort(LATEST_SERVED);
             takers = takers.subList(0, tasks.size());

@@ -94,11 +94,6 @@ public final class SimLink implements Link {
     }
 
     @Override
-    public boolean isFading() {
-        return node.attentive() - lastHeard >= FADING_NANOS;
-    }
-
-    @Override
     public void pace(long nanos) {
         pace = nanos;
     }
