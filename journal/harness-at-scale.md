@@ -64,6 +64,8 @@ Seven runs before 6ffadd1, at a machine load of 40 to 130, held all five promise
 | Every worker is cut from all separate hubs | 4.2 s | 12.7 s, as above |
 | A worker is killed | 2.8 s | 8.3 s |
 
+At d172de3, at a load of 55 to 80, the first case took 9.7 s, the third 9.0 s and the last 6.6 s. We put that down to the load, but did not repeat them on a quiet machine.
+
 ## A second loss, which the check passed
 
 With 12 one-slot workers on 6 cores, one kill made all 11 survivors start a child process, and a probe stood still for 22.3 s. Once a first loss started
