@@ -101,7 +101,7 @@ The check reported one call where eight short ones had waited, since it times on
 
 ### The change, and a repeat that did not test it
 
-Since d2260ae, `Market.spread` passes over a child that has been silent for 0.75 s, if another can take the call. We repeated the run once, with the same machines, seed and load.
+In d2260ae we made `Market.spread` pass over a child that had been silent for 0.75 s, if another could take the call. We repeated the run once, with the same machines, seed and load.
 There was machine time for only 262 s, so the slow control leader and the power loss everywhere were left out. All eight checks held, and the partition cost 5.1 s.
 
 That looked like a cure, until we read the hubs' logs:
@@ -125,8 +125,10 @@ and those hubs lose everything in the last 2 s. For 20 s one run submits 100 cal
 | With it | 214 | 11 | 9 | 13.0 s |
 | Passing over a silent child whenever any other has been heard from | 380 | 14 | 10 | 14.2 s |
 
-The third row tries the obvious next step. `deal` makes three passes, and each asks only whether its own takers are all silent. So a silent child gets the call if it is the only idle one,
-or once the others have what they want. `dealEach`, which serves a backlog, does not ask at all. On a bare `Market` we saw all three happen.
+The third row tries the obvious next step. `deal` makes three passes, and each asked only whether its own takers were all silent. So a silent child still got the call if it was the only idle one,
+or once the others had what they wanted. `dealEach`, which serves a backlog, did not ask at all. On a bare `Market` we saw all three happen.
 
 So the miss reproduces, and it remains. The change's gain is too small to tell from chance, and the stricter rule gained nothing. A likely reason is that the next victim
 is often still sound when it gets the call, which no rule about silence can foresee. On idle workers, over 10 seeds, no call took over 8.4 s with or without the change.
+
+**We removed the rule** in a4d5f1f, and the miss stays among the [known ones](../docs/guarantees.md#known-misses).
