@@ -64,7 +64,16 @@ Seven runs before 6ffadd1, at a machine load of 40 to 130, held all five promise
 | Every worker is cut from all separate hubs | 4.2 s | 12.7 s, as above |
 | A worker is killed | 2.8 s | 8.3 s |
 
-At d172de3, at a load of 55 to 80, the first case took 9.7 s, the third 9.0 s and the last 6.6 s. We put that down to the load, but did not repeat them on a quiet machine.
+At d172de3, at a load of 55 to 80, the first case took 9.7 s, the third 9.0 s and the last 6.6 s. We put that down to the load, and repeated only the two cuts at dd86cbe to confirm it. **That run broke P4**:
+
+| Cores | Machine load | Hubs lose a shard's leader | Workers lose the hubs |
+| --- | --- | --- | --- |
+| 8 | 9 at the start, 35 at the end | 7.8 s | **12.7 s** |
+| 8 | About 55 at the end | 7.4 s | 9.5 s |
+| 16, beside the run above | The same | 8.2 s | 6.3 s |
+
+We had deleted the first run's logs, so the other two were made to find the cause. In the second, a worker started a child process 4.4 s after the cut. The child was up 2.1 s later,
+and began its first call 3.2 s after that. So the 4.2 s that this cut once cost was a good case, and the machine's load is not the whole cause. The cut also came sooner here, at 31 s and not 338 s, when the JVMs were less warm.
 
 ## A second loss, which the check passed
 
