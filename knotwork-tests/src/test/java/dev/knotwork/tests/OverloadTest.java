@@ -23,7 +23,6 @@ class OverloadTest {
     private static final int PARTS = 4;
     private static final long PART_NANOS = 5_000_000;
     private static final int CAPACITY_PER_SECOND = (int) (SLOTS * 1_000_000_000L / (PARTS * PART_NANOS));
-    private static final int SECONDS = Boolean.getBoolean("knotwork.full") ? 60 : 8;
 
     static final class Functions {
         @Knot
@@ -50,7 +49,8 @@ class OverloadTest {
             assertThat(client.call(() -> Functions.whole(-1))).isEqualTo(2);
             Map<Long, CompletableFuture<Long>> accepted = new ConcurrentHashMap<>();
             Queue<Long> refusalNanos = new ConcurrentLinkedQueue<>();
-            long offered = 10L * CAPACITY_PER_SECOND * SECONDS;
+            // Not a constant: workers initialize this class too, and do not have the property.
+            long offered = 10L * CAPACITY_PER_SECOND * (Boolean.getBoolean("knotwork.full") ? 60 : 8);
             long began = System.nanoTime();
             try (ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor()) {
                 for (long i = 0; i < offered; i++) {
