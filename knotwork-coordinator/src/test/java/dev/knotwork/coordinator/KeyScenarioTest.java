@@ -220,6 +220,19 @@ class KeyScenarioTest extends Scenario {
     }
 
     @Test
+    void workersThatFallSilentTogetherCountAsOneLoss() {
+        say(neighbour, new Claim(KEY));
+        say(stranger, new Claim(KEY));
+        network.run(4000);
+        holder.link.close();
+        network.run(5);
+        assertThat(neighbour.take(Granted.class)).containsExactly(new Granted(KEY, Suspicion.SLIGHT));
+        neighbour.link.close();
+        network.run(2000);
+        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(KEY, Suspicion.SLIGHT));
+    }
+
+    @Test
     void aWatcherIsNeverGrantedAndStillGetsTheValue() {
         say(neighbour, new Watch(KEY));
         say(stranger, new Claim(KEY));

@@ -153,10 +153,10 @@ public final class Hub implements Endpoint {
                 upstream(hello).closed(link);
             }
         } else if (hello.role() == Role.WORKER) {
-            Suspicion loss = workers.closed(link, directory != null && directory.ample(), loop.now());
-            if (loss != Suspicion.NONE) {
+            if (workers.isStaying(link)) {
                 LOG.info("Lost worker {}: {}", hello.name(), reason);
             }
+            Suspicion loss = workers.closed(link, directory != null && directory.ample(), loop.now());
             claims.closed(link, loss, loop.now());
             relays.closed(link, loss);
             polls.closed(link);

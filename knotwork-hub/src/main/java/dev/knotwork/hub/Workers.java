@@ -35,6 +35,9 @@ final class Workers {
     private final Map<String, Long> movedAt = new HashMap<>();
     private long pace;
 
+    /** Until when another silent loss is part of the same event as the last. */
+    private long sameEventUntil = Long.MIN_VALUE;
+
     private static final class Member {
         final long since;
         long heardAt;
@@ -74,8 +77,13 @@ final class Workers {
         if (member == null || member.leaving) {
             return Suspicion.NONE;
         }
-        boolean sudden = now - member.heardAt < FADED_NANOS;
-        return sudden && !ample ? Suspicion.STRONG : Suspicion.SLIGHT;
+        if (now - member.heardAt < FADED_NANOS) {
+            return ample ? Suspicion.SLIGHT : Suspicion.STRONG;
+        }
+        // This worker was silent before the last one's calls were passed on, so it cannot be their second victim.
+        boolean sameEvent = now < sameEventUntil;
+        sameEventUntil = now + FADED_NANOS;
+        return sameEvent ? Suspicion.NONE : Suspicion.SLIGHT;
     }
 
     void reported(Link link, Report report, long now) {
