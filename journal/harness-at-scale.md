@@ -75,6 +75,14 @@ At d172de3, at a load of 55 to 80, the first case took 9.7 s, the third 9.0 s an
 We had deleted the first run's logs, so the other two were made to find the cause. In the second, a worker started a child process 4.4 s after the cut. The child was up 2.1 s later,
 and began its first call 3.2 s after that. So the 4.2 s that this cut once cost was a good case, and the machine's load is not the whole cause. The cut also came sooner here, at 31 s and not 338 s, when the JVMs were less warm.
 
+## One cut, counted twice
+
+Why did one cut start a child at all? The hub gave up its first worker, passed that one's calls to the second, and gave up the second 5 ms later. Two half suspicions made a whole.
+But a call cannot have silenced a worker that was silent before it arrived, so a silent loss within 3 s of another at the same hub now counts for nothing (839285a).
+
+The two cuts then held P4 twice on 8 cores, at a load of 55 to 69. The longest waits, 7.7 and 8.7 s, both came from the other cut. `bin/faults` held with 5.4 s, and 300 simulated seeds passed.
+The whole set of partitions, the drives and the large cluster have not been run with this change.
+
 ## A second loss, which the check passed
 
 With 12 one-slot workers on 6 cores, one kill made all 11 survivors start a child process, and a probe stood still for 22.3 s. Once a first loss started
