@@ -81,6 +81,8 @@ Why did one cut start a child at all? The hub gave up its first worker, passed t
 But a call cannot have silenced a worker that was silent before it arrived, so a silent loss within 3 s of another at the same hub now counts for nothing (839285a).
 
 The two cuts then held P4 twice on 8 cores, at a load of 55 to 69. The longest waits, 7.7 and 8.7 s, both came from the other cut. `bin/faults` held with 5.4 s, and 300 simulated seeds passed.
+But the fix is partial. One of the two runs still started two children, probably because each of the two hubs counted its own first loss. The better rule would blame a worker only for
+calls that it was given before it fell silent. The present one also makes later losses' claims wait a second more, and never blames a stream of silences under 3 s apart.
 The whole set of partitions, the drives and the large cluster have not been run with this change.
 
 ## A second loss, which the check passed
