@@ -16,6 +16,7 @@ enum Scenario {
     FROZEN_WORKER,
     CUT_OFF_WORKER,
     LOST_PATH,
+    SPREAD,
     FILL,
     FILL_BINARY,
     QUIET,
@@ -44,6 +45,7 @@ enum Scenario {
             case FROZEN_WORKER -> Scale.lostWorker(trial, Faults.Kind.PAUSE, false);
             case CUT_OFF_WORKER -> Scale.lostWorker(trial, Faults.Kind.PARTITION, false);
             case LOST_PATH -> Scale.lostWorker(trial, Faults.Kind.POWER_LOSS, true);
+            case SPREAD -> Spread.play(trial);
             case FILL -> Scale.fill(trial, Programs.tree(500, 2, 1500 * MICROS));
             case FILL_BINARY -> Scale.fill(trial, Programs.tree(2, 18, 1500 * MICROS));
             case QUIET -> Scale.quiet(trial);

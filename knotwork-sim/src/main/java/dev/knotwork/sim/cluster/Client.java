@@ -93,6 +93,15 @@ public final class Client implements Network.Tap {
         }
     }
 
+    /** Makes one more call. */
+    public void add(long id) {
+        boolean looking = !calls.isEmpty();
+        unsent.add(id);
+        if (!looking) {
+            look();
+        }
+    }
+
     private void submit(long id) {
         Call call = new Call(Program.FUNCTION, "f", new Untyped(), new Object[] {id});
         calls.add(call);

@@ -1,5 +1,7 @@
 package dev.knotwork.sim.cluster;
 
+import java.util.function.ToLongFunction;
+
 import static dev.knotwork.sim.net.Clock.MILLIS;
 import static dev.knotwork.sim.net.Clock.SECONDS;
 
@@ -86,6 +88,30 @@ public final class Faults {
         world.hubs.stream().filter(_ -> clock.oneIn(2)).forEach(victims::add);
         world.workerMachines.stream().skip(1).filter(_ -> clock.oneIn(2)).forEach(victims::add);
         return strike(kind, List.copyOf(victims));
+    }
+
+    /** Parts some machines from the rest for good. Each machine drops the other side's packets from its own moment. */
+    public void spread(List<Machine> few, ToLongFunction<Machine> delay) {
+        world.oracle.allowReruns();
+        announce("A partition begins to spread around " + few, true);
+        List<Machine> servers = world.servers();
+        List<Machine> all = Stream.of(
+                        servers.stream(),
+                        world.workerMachines.stream(),
+                        world.clients.stream().map(client -> client.machine))
+                .flatMap(machines -> machines)
+                .toList();
+        for (Machine machine : all) {
+            clock.after(delay.applyAsLong(machine), () -> {
+                log.accept("The partition reaches " + machine);
+                for (Machine other : servers.contains(machine) ? all : servers) {
+                    if (few.contains(machine) != few.contains(other)) {
+                        machine.cutFrom.add(other);
+                        other.cutFrom.add(machine);
+                    }
+                }
+            });
+        }
     }
 
     public void strike(Kind kind, List<Machine> victims, long nanos) {
