@@ -49,14 +49,10 @@ final class Frames {
         header.putInt(0, checksum(frame, 0, size));
     }
 
-    /**
-     * Sends a frame with one write to the socket. Its array is free for reuse afterwards. While a socket is backed up,
-     * TLS keeps the very buffer that it was given, so that must be off the heap, where {@link Sockets#isBackedUp} looks.
-     */
+    /** Sends a frame with one write to the socket. Its array is free for reuse afterwards. */
     static void send(Channel channel, byte[] frame, int size, long patience) {
         seal(frame, size, patience);
-        channel.writeAndFlush(channel.alloc().directBuffer(size).writeBytes(frame, 0, size))
-                .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+        channel.writeAndFlush(Buffers.copyOf(frame, size)).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
     }
 
     static void send(Channel channel, WireWriter frame, long patience) {

@@ -190,7 +190,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
         if (channel != null) {
             lastWrite = now;
             Frames.send(channel, bytes, patience);
-            if (channel.isActive() && Sockets.isBackedUp(channel)) {
+            if (channel.isActive() && Buffers.isBackedUp(channel)) {
                 abort(WARNING, peer + " is not reading what it is sent");
             }
         }

@@ -1,13 +1,9 @@
 package dev.knotwork.net;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -26,25 +22,10 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
 
-/** How Netty is set up: the transport, its memory, and TLS. */
+/** How Netty is set up: the transport and TLS. */
 final class Sockets {
     /** Epoll has timers finer than a millisecond. Loading it makes a JVM warn, unless native access was enabled. */
     private static final boolean EPOLL = Sockets.class.getModule().isNativeAccessEnabled() && Epoll.isAvailable();
-
-    /** The classic pool, in chunks of 2 MB, since the adaptive one has been reported to run out of memory. */
-    private static final PooledByteBufAllocator ALLOCATOR =
-            new PooledByteBufAllocator(true, 8, 8, 8192, 8, 64, 16, false);
-
-    private static final long MEMORY = Runtime.getRuntime().maxMemory();
-
-    /** The most that one link may have waiting for its peer to read. */
-    static final int BACKLOG_LIMIT = Math.clamp(MEMORY / 4, 64 << 20, 512 << 20);
-
-    /** The same, once all links together have most of the memory that the JVM allows for buffers. */
-    private static final int CROWDED_BACKLOG_LIMIT = 1 << 20;
-
-    /** A link is not writable from when this much waits on it, until half of that has gone. */
-    private static final WriteBufferWaterMark WRITABLE = new WriteBufferWaterMark(4 << 20, 8 << 20);
 
     /** Does a server's signing and verifying, so that its listener is quick to answer and strangers get two cores. */
     private static final Executor HANDSHAKERS = pool("knotwork-handshake", 2);
@@ -79,20 +60,12 @@ final class Sockets {
     static void configure(SocketChannel channel) {
         channel.config()
                 .setTcpNoDelay(true)
-                .setAllocator(ALLOCATOR)
+                .setAllocator(Buffers.POOL)
                 .setConnectTimeoutMillis(0)
-                .setWriteBufferWaterMark(WRITABLE)
+                .setWriteBufferWaterMark(Buffers.WRITABLE)
                 // A few reads for each socket in a turn, so that one busy peer cannot hold up the others.
                 .setRecvByteBufAllocator(
                         new AdaptiveRecvByteBufAllocator(8192, 8192, 256 * 1024).maxMessagesPerRead(4));
-    }
-
-    static boolean isBackedUp(Channel channel) {
-        long backlog = channel.isWritable()
-                ? WRITABLE.high() - channel.bytesBeforeUnwritable()
-                : WRITABLE.low() + channel.bytesBeforeWritable();
-        return backlog > CROWDED_BACKLOG_LIMIT
-                && (backlog > BACKLOG_LIMIT || ALLOCATOR.metric().usedDirectMemory() > MEMORY / 4 * 3);
     }
 
     /** Mutual TLS 1.3. Its time limits are left to the loop, whose clock allows for its own pauses. */
@@ -105,22 +78,10 @@ final class Sockets {
         engine.setSSLParameters(parameters);
         SslHandler handler = caller ? new SslHandler(engine) : new SslHandler(engine, HANDSHAKERS);
         handler.setHandshakeTimeoutMillis(0);
-        handler.setCumulator(Sockets::gatherOnHeap);
+        handler.setCumulator(Buffers::gatherOnHeap);
         // Closing a socket with unread bytes resets it, which could destroy our last frame on its way.
         handler.setCloseNotifyReadTimeoutMillis(1000);
         return handler;
-    }
-
-    /** The JDK decrypts bytes that are off the heap 512 at a time, by way of two copies. One copy here is cheaper. */
-    private static ByteBuf gatherOnHeap(ByteBufAllocator allocator, ByteBuf held, ByteBuf read) {
-        try {
-            ByteBuf both = allocator.heapBuffer(held.readableBytes() + read.readableBytes());
-            both.writeBytes(held).writeBytes(read);
-            held.release();
-            return both;
-        } finally {
-            read.release();
-        }
     }
 
     /** Closes at once, without the farewell of TLS, which would wait behind whatever is unsent. */

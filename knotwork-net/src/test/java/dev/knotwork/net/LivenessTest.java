@@ -91,7 +91,7 @@ class LivenessTest {
     @Test
     void oneFrameMayAskForMoreThanALinkCanHaveWaiting() throws Exception {
         byte[] value = new byte[256 * 1024];
-        int requests = Sockets.BACKLOG_LIMIT / value.length * 5 / 4;
+        int requests = Buffers.BACKLOG_LIMIT / value.length * 5 / 4;
         node.shard.onMessage = (link, message) -> link.send(new Saved(((Watch) message).key(), value), 0);
         Link link = node.caller.open(node.address, new Hello(Hello.Role.HUB, "hub-1", 0));
 

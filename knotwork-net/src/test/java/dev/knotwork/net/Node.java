@@ -1,5 +1,7 @@
 package dev.knotwork.net;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Hello;
 import java.nio.file.Path;
@@ -34,5 +36,9 @@ final class Node implements AutoCloseable {
         caller.close();
         hub.close();
         shard.close();
+        // Netty's leak detector needs a collection and a later allocation to see a leak. This count needs neither.
+        assertThat(Buffers.POOL.pinnedDirectMemory() + Buffers.POOL.pinnedHeapMemory())
+                .as("bytes that did not go back to the pool")
+                .isZero();
     }
 }
