@@ -16,15 +16,14 @@ import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.values.content.ChunkStore;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The client's side of the protocol, for one run. Only methods that say so may be called off the loop's thread. */
+/**
+ * The client's side of the protocol, for one run: it passes each message and tick to the part that it concerns. Only
+ * methods that say so may be called off the loop's thread.
+ */
 public final class RunEndpoint implements Endpoint {
     static final String CLOSED = "The connection to the cluster has been closed.";
 
@@ -41,66 +40,47 @@ public final class RunEndpoint implements Endpoint {
 
     private final Loop loop;
     private final List<Address> seeds;
-    private final RunMessage.Open open;
+    private final long run;
     private final Consumer<String> notices;
     private final Uplink uplink;
     private final Chunks chunks;
+    private final Announcement announcement;
     private final Jobs jobs;
+    private final Arrivals arrivals;
+    private final Progress progress = new Progress();
     private final SendWindow window = new SendWindow();
     private final Transfers transfers;
     private final Questions questions;
     private final Outage outage;
     private final CompletableFuture<@Nullable Void> connected = new CompletableFuture<>();
     private final CompletableFuture<@Nullable Void> left = new CompletableFuture<>();
-    private final CompletableFuture<@Nullable Void> opened = new CompletableFuture<>();
     private final long startedAt;
 
-    /** Callers block until accepted, or come through a {@link SendWindow}, which bounds this. */
-    private final Queue<Call> arrivals = new ConcurrentLinkedQueue<>();
-
-    private final AtomicBoolean waking = new AtomicBoolean();
-    private final AtomicLong answered = new AtomicLong();
-    private final AtomicLong expected = new AtomicLong();
-
     private int failedLinks;
-
-    /** The cluster hears of the run at its first call or upload, so that a session which only asks questions opens none. */
-    private boolean announced;
-
-    private long expectedSent;
     private long nextSweep;
     private long nextBusyNotice;
     private long shardHeardAt;
-    private long answeredAt = -1;
-    private volatile @Nullable KnotworkException ended;
-    private volatile boolean unanswered;
-    private volatile boolean cutOff;
-    private volatile long longestStall;
 
     /** @param notices takes lines for the user, on the loop's thread */
     public RunEndpoint(Loop loop, List<Address> seeds, RunMessage.Open open, Consumer<String> notices) {
         this.loop = loop;
         this.seeds = seeds;
-        this.open = open;
+        this.run = open.run();
         this.notices = notices;
-        uplink = new Uplink(loop, new Hello(Hello.Role.CLIENT, open.user(), Hello.HUB), seeds, open.run());
+        uplink = new Uplink(loop, new Hello(Hello.Role.CLIENT, open.user(), Hello.HUB), seeds, run);
         chunks = new Chunks(loop, uplink);
-        transfers = new Transfers(loop, chunks, this::opening);
+        announcement = new Announcement(loop, uplink, open);
+        transfers = new Transfers(loop, chunks, announcement::request);
         questions = new Questions(uplink);
         outage = new Outage(notices);
-        jobs = new Jobs(open.run());
+        jobs = new Jobs(run);
+        arrivals = new Arrivals(loop, jobs);
         startedAt = loop.now();
     }
 
     /** Any thread. */
     public void submit(Call call) {
         arrivals.add(call);
-        KnotworkException why = ended;
-        if (why != null) {
-            failArrivals(why);
-        } else if (!waking.get() && waking.compareAndSet(false, true)) {
-            loop.execute(() -> waking.set(false));
-        }
     }
 
     /** Any thread. */
@@ -119,23 +99,13 @@ public final class RunEndpoint implements Endpoint {
     }
 
     /** Any thread. */
-    long answered() {
-        return answered.get();
+    Progress progress() {
+        return progress;
     }
 
     /** Any thread. */
     boolean hasUnanswered() {
-        return unanswered || !arrivals.isEmpty();
-    }
-
-    /** Any thread. */
-    boolean isCutOff() {
-        return cutOff;
-    }
-
-    /** The longest time between two answers with calls outstanding. Any thread. */
-    long longestStall() {
-        return longestStall;
+        return progress.unanswered || !arrivals.isEmpty();
     }
 
     /** Completes at {@link #leave}. Any thread. */
@@ -145,7 +115,7 @@ public final class RunEndpoint implements Endpoint {
 
     /** Any thread. */
     void expect(long calls) {
-        expected.addAndGet(calls);
+        announcement.expect(calls);
     }
 
     void ask(String verb, List<String> arguments, CompletableFuture<String> reply) {
@@ -153,8 +123,8 @@ public final class RunEndpoint implements Endpoint {
     }
 
     void cancel(CompletableFuture<String> reply) {
-        end(cancelled());
-        if (announced) {
+        arrivals.end(cancelled());
+        if (announcement.isMade()) {
             ask("cancel", List.of(id()), reply);
         } else {
             reply.complete("");
@@ -163,25 +133,23 @@ public final class RunEndpoint implements Endpoint {
 
     /** Any thread. */
     String id() {
-        return HexFormat.of().toHexDigits(open.run());
+        return HexFormat.of().toHexDigits(run);
     }
 
     /** The loop has stopped, so nobody may be left waiting for it. */
     void abort(Throwable failure) {
-        end(new KnotworkException("The client has failed: " + failure, failure));
+        arrivals.end(new KnotworkException("The client has failed: " + failure, failure));
         connected.completeExceptionally(failure);
         leave();
     }
 
     /** Fails whatever still waits. The cluster finishes what it has accepted. */
     void leave() {
-        end(new KnotworkException(CLOSED + " Accepted calls still finish, and making them again fetches the results."));
+        arrivals.end(new KnotworkException(
+                CLOSED + " Accepted calls still finish, and making them again fetches the results."));
         questions.failAskedBy(Long.MAX_VALUE, CLOSED);
         transfers.close(CLOSED + " Read a Ref that a call returned before closing it.");
-        if (announced) {
-            uplink.send(new RunMessage.Close(open.run()), 0);
-        }
-        announced = false;
+        announcement.close();
         left.complete(null);
     }
 
@@ -207,14 +175,14 @@ public final class RunEndpoint implements Endpoint {
     @Override
     public void received(Link from, Message message) {
         switch (message) {
-            case WorkMessage.Answer answer when answer.run() == open.run() -> answer(answer);
+            case WorkMessage.Answer answer when answer.run() == run -> answer(answer);
             case KeyMessage about -> {
                 shardHeardAt = loop.now();
                 chunks.received(about);
             }
-            case RunMessage about when about.run() == open.run() -> received(about);
+            case RunMessage about when about.run() == run -> received(about);
             case NodeMessage.Outdated _ -> {
-                end(new KnotworkException(OUTDATED));
+                arrivals.end(new KnotworkException(OUTDATED));
                 questions.failAskedBy(Long.MAX_VALUE, OUTDATED);
                 transfers.close(OUTDATED);
                 leave();
@@ -227,10 +195,7 @@ public final class RunEndpoint implements Endpoint {
 
     private void received(RunMessage message) {
         switch (message) {
-            case RunMessage.Opened _ -> {
-                uplink.bindToEpoch();
-                opened.complete(null);
-            }
+            case RunMessage.Opened _ -> announcement.confirmed();
             case RunMessage.Accepted accepted -> {
                 outage.heardLeader(loop.now());
                 jobs.accepted(accepted.job());
@@ -246,7 +211,7 @@ public final class RunEndpoint implements Endpoint {
             case RunMessage.Allowance allowance -> window.allow(allowance.calls(), allowance.bytes());
             case RunMessage.Resync _ -> repeat();
             case RunMessage.Unavailable unavailable -> outage.begin(unavailable.reason(), loop.now());
-            case RunMessage.Cancel _ -> end(cancelled());
+            case RunMessage.Cancel _ -> arrivals.end(cancelled());
             default -> {}
         }
     }
@@ -256,32 +221,20 @@ public final class RunEndpoint implements Endpoint {
         outage.heardLeader(now);
         Call call = jobs.answered(answer.ticket());
         if (call != null) {
-            if (answeredAt >= 0 && now - answeredAt > longestStall) {
-                longestStall = now - answeredAt;
-            }
-            answeredAt = jobs.isEmpty() ? -1 : now;
-            answered.incrementAndGet();
-            unanswered = !jobs.isEmpty();
+            progress.countAnswer(now, !jobs.isEmpty());
             call.answer(answer.outcome());
         }
     }
 
     @Override
     public long tick(long now) {
-        for (Call call; (call = arrivals.poll()) != null; ) {
-            call.since = now;
-            jobs.add(call);
-        }
-        KnotworkException why = ended;
-        if (why != null) {
-            jobs.failAll(why);
-        }
-        unanswered = !jobs.isEmpty();
+        arrivals.handOver(now);
+        progress.unanswered = !jobs.isEmpty();
         if (left.isDone()) {
             return Long.MAX_VALUE;
         }
         if (!jobs.isEmpty()) {
-            announceOnce();
+            announcement.make();
         }
         if (now >= nextSweep) {
             nextSweep = now + SWEEP_NANOS;
@@ -296,7 +249,7 @@ public final class RunEndpoint implements Endpoint {
     /** Tells those who have waited too long why. */
     private void sweep(long now) {
         long overdue = now - GIVE_UP_NANOS;
-        cutOff = outage.beganBy(overdue);
+        progress.cutOff = outage.beganBy(overdue);
         questions.failAskedBy(overdue, outage.reason());
         questions.repeatStale(now);
         chunks.expire(now);
@@ -304,10 +257,7 @@ public final class RunEndpoint implements Endpoint {
         if (shardHeardAt <= overdue) {
             transfers.failBegunBy(overdue, outage.reason() + " The call was not accepted.");
         }
-        if (announced && expectedSent != expected.get()) {
-            expectedSent = expected.get();
-            uplink.send(new RunMessage.Expect(open.run(), expectedSent), 0);
-        }
+        announcement.sendExpected();
         if (!jobs.isEmpty()) {
             outage.notice(now);
         }
@@ -320,48 +270,12 @@ public final class RunEndpoint implements Endpoint {
     }
 
     private void repeat() {
-        if (announced) {
-            announce();
-        }
+        announcement.repeat();
         jobs.repeatAll();
         questions.repeatAll(loop.now());
     }
 
-    /** Completes once the control leader knows of the run. Any thread. */
-    private CompletableFuture<?> opening() {
-        if (!opened.isDone()) {
-            loop.execute(this::announceOnce);
-        }
-        return opened;
-    }
-
-    private void announceOnce() {
-        if (!announced && !left.isDone()) {
-            announced = true;
-            announce();
-        }
-    }
-
-    private void announce() {
-        uplink.send(open, 0);
-        expectedSent = 0;
-    }
-
     private KnotworkException cancelled() {
         return new KnotworkException("Run " + id() + " was cancelled.");
-    }
-
-    private void end(KnotworkException why) {
-        if (ended == null) {
-            ended = why;
-            jobs.failAll(why);
-            failArrivals(why);
-        }
-    }
-
-    private void failArrivals(KnotworkException why) {
-        for (Call call; (call = arrivals.poll()) != null; ) {
-            call.fail(why);
-        }
     }
 }

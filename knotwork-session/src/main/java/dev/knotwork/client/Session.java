@@ -103,7 +103,7 @@ public final class Session implements AutoCloseable {
 
     /** How many calls have been answered. */
     public long answered() {
-        return endpoint.answered();
+        return endpoint.progress().answered.get();
     }
 
     /** Whether any call is still waiting. */
@@ -113,12 +113,12 @@ public final class Session implements AutoCloseable {
 
     /** Whether the cluster has been unavailable for so long that a new call would fail. */
     public boolean isCutOff() {
-        return endpoint.isCutOff();
+        return endpoint.progress().cutOff;
     }
 
     /** The longest that the run has gone from one answer to the next with calls outstanding. */
     public Duration longestStall() {
-        return Duration.ofNanos(endpoint.longestStall());
+        return Duration.ofNanos(endpoint.progress().longestStall);
     }
 
     /** Asks the control leader, and returns its JSON. */

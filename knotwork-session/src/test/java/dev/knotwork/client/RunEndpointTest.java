@@ -230,6 +230,6 @@ class RunEndpointTest {
         assertThat(calls).allMatch(Call::isDone);
         IntStream.range(0, calls.size())
                 .forEach(i -> assertThat(calls.get(i).result()).isEqualTo("call " + i));
-        assertThat(bench.endpoint.answered()).isEqualTo(calls.size());
+        assertThat(bench.endpoint.progress().answered.get()).isEqualTo(calls.size());
     }
 }
