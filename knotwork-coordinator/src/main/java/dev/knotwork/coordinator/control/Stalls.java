@@ -51,7 +51,6 @@ final class Stalls {
 
     private final Map<Key, Map<Key, Stall>> graph = new LinkedHashMap<>();
     private final Consumer<Message> tellAll;
-    private final Set<Long> brokenRuns = new LinkedHashSet<>();
     private int edges;
     private boolean grown;
     private long nextSearch;
@@ -102,9 +101,9 @@ final class Stalls {
                 return waits.isEmpty();
             });
             if (grown) {
-                grown = !search();
+                Set<Long> brokenRuns = new LinkedHashSet<>();
+                grown = !search(brokenRuns);
                 brokenRuns.forEach(run -> tellAll.accept(new Abstain(run)));
-                brokenRuns.clear();
             }
             edges = graph.values().stream().mapToInt(Map::size).sum();
             nextSearch = now + Math.max(SEARCH_NANOS, edges * SEARCH_NANOS_PER_EDGE);
@@ -139,8 +138,12 @@ final class Stalls {
         return List.of(edge.run(), edge.parentLabel(), edge.childLabel());
     }
 
-    /** Searches depth first, and breaks each edge that leads back onto the path. Returns whether it got through. */
-    private boolean search() {
+    /**
+     * Searches depth first, and breaks each edge that leads back onto the path. Returns whether it got through.
+     *
+     * @param brokenRuns takes the runs of those edges
+     */
+    private boolean search(Set<Long> brokenRuns) {
         Set<Key> seen = new HashSet<>();
         Map<Key, Integer> depths = new HashMap<>();
         List<Step> path = new ArrayList<>();

@@ -267,7 +267,7 @@ final class Calls {
         for (Request request; (request = call.waiters) != null; ) {
             detach(call, request, outcome);
             if (tooDeep) {
-                request.frame.run.abstainUntil = outbox.now + ABSTAIN_NANOS;
+                request.frame.run.abstain(ABSTAIN_NANOS);
             }
             if (hopeless) {
                 giveUp(request.frame, outcome);

@@ -110,6 +110,10 @@ final class Run {
         return held > 0 && surge.isHigh(dealing ? Math.max(2 * window.size, DEALT_PARENTS * engine.slots()) : 0);
     }
 
+    void abstain(long nanos) {
+        abstainUntil = Math.max(abstainUntil, outbox.now + nanos);
+    }
+
     boolean hasMemory() {
         return budget.free(usedBytes) > 0;
     }

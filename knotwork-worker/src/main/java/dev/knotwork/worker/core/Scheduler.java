@@ -14,6 +14,7 @@ import dev.knotwork.values.call.Outcomes;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -102,11 +103,7 @@ public final class Scheduler implements Endpoint {
 
     /** In {@link Quarantine}: starts tasks at once, so that no thief gets them. Returns whether their run is open. */
     public boolean adopt(WorkMessage.Tasks tasks) {
-        Trader trader = runs.get(tasks.run());
-        if (trader != null) {
-            tasks.tasks().forEach(trader.run::start);
-        }
-        return trader != null;
+        return ifOpen(tasks.run(), trader -> tasks.tasks().forEach(trader.run::start));
     }
 
     /** In {@link Quarantine}: runs the call of an adopted task, whose claim is with the worker that sent it. */
@@ -158,31 +155,12 @@ public final class Scheduler implements Endpoint {
                     outbox.send(new KeyMessage.Release(granted.key(), granted.suspicion()), 0);
                 }
             }
-            case WorkMessage.Tasks tasks -> {
-                Trader trader = runs.get(tasks.run());
-                if (trader != null) {
-                    trader.take(tasks.tasks());
-                }
-            }
-            case WorkMessage.Scatter scatter -> {
-                Trader trader = runs.get(scatter.run());
-                if (trader != null) {
-                    trader.run.tasks.addAll(scatter.tasks());
-                }
-            }
-            case WorkMessage.Give give -> {
-                Trader trader = runs.get(give.run());
-                if (trader != null) {
-                    trader.give(give.count());
-                }
-            }
+            case WorkMessage.Tasks tasks -> ifOpen(tasks.run(), trader -> trader.take(tasks.tasks()));
+            case WorkMessage.Scatter scatter ->
+                ifOpen(scatter.run(), trader -> trader.run.tasks.addAll(scatter.tasks()));
+            case WorkMessage.Give give -> ifOpen(give.run(), trader -> trader.give(give.count()));
             case WorkMessage.Runs open -> changeRuns(open.runs());
-            case WorkMessage.Abstain order -> {
-                Trader trader = runs.get(order.run());
-                if (trader != null) {
-                    trader.run.abstainUntil = Math.max(trader.run.abstainUntil, outbox.now + AFTER_CYCLE_NANOS);
-                }
-            }
+            case WorkMessage.Abstain order -> ifOpen(order.run(), trader -> trader.run.abstain(AFTER_CYCLE_NANOS));
             case WorkMessage.Break order -> stalls.breakCycle(order);
             case NodeMessage.Poll poll -> {
                 report(true, 0);
@@ -191,6 +169,15 @@ public final class Scheduler implements Endpoint {
             case NodeMessage other -> uplink.received(link, other);
             default -> throw new IllegalArgumentException("A worker has no use for " + message.getClass());
         }
+    }
+
+    /** A message can outlive its run. Returns whether this one is open. */
+    private boolean ifOpen(long run, Consumer<Trader> action) {
+        Trader trader = runs.get(run);
+        if (trader != null) {
+            action.accept(trader);
+        }
+        return trader != null;
     }
 
     private void changeRuns(List<WorkMessage.OpenRun> open) {
