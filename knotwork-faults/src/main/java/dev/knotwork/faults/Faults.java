@@ -36,6 +36,8 @@ import picocli.CommandLine.Option;
                 + " It exits 0 only if all held. The subcommands do the same for a cluster that is already running.",
         subcommands = {LoadCommand.class, RereadCommand.class, NoteCommand.class, CheckCommand.class})
 public final class Faults implements Callable<Integer> {
+    private static final int SLOTS = 12;
+
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,
@@ -77,6 +79,12 @@ public final class Faults implements Callable<Integer> {
     @Option(names = "--hubs", paramLabel = "N", description = "Separate hubs. Default: ${DEFAULT-VALUE}.")
     int hubs = 2;
 
+    @Option(
+            names = "--workers",
+            paramLabel = "N",
+            description = "Workers, which share " + SLOTS + " slots or have one each. Default: ${DEFAULT-VALUE}.")
+    int workers = 3;
+
     @Option(names = "--base-port", paramLabel = "P", description = "The first of 14 ports. Default: free ones.")
     @Nullable
     Integer basePort;
@@ -100,6 +108,7 @@ public final class Faults implements Callable<Integer> {
         if (dir != null && Files.exists(dir)) {
             throw new KnotworkException(dir + " exists. Name a new folder, since the harness damages what is in it.");
         }
+        ClusterShape.requireRange("--workers", workers, 2, 100);
         if (faults.isEmpty()) {
             Stream.of(Fault.values()).filter(it -> it.needsDrives() == drives).forEach(faults::add);
         }
@@ -166,8 +175,12 @@ public final class Faults implements Callable<Integer> {
     }
 
     private ClusterShape shape() {
-        List<String> options = new ArrayList<>(
-                List.of("--shards=5", "--hubs=" + hubs, "--workers=3", "--slots=4", "--worker-heap=1g"));
+        List<String> options = new ArrayList<>(List.of(
+                "--shards=5",
+                "--hubs=" + hubs,
+                "--workers=" + workers,
+                "--slots=" + Math.max(1, SLOTS / workers),
+                "--worker-heap=1g"));
         if (basePort != null) {
             options.add("--base-port=" + basePort);
         }

@@ -15,16 +15,15 @@ import static dev.knotwork.faults.record.Event.Type.REREAD;
 import static dev.knotwork.faults.record.Event.Type.STARTED;
 import static dev.knotwork.faults.record.Event.Type.TOLD;
 
+import dev.knotwork.faults.check.Waits.Wait;
 import dev.knotwork.faults.record.Event;
 import dev.knotwork.faults.record.History;
 import dev.knotwork.faults.workload.Call;
 import dev.knotwork.faults.workload.Call.Kind;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -48,9 +47,6 @@ final class Liveness {
     /** The calls that some body finished before any re-read could have asked for them. */
     private final Set<String> made = new HashSet<>();
 
-    /** A time in which a call that holds its slot only briefly was neither started, started again nor answered. */
-    private record Wait(String call, long until, long millis) {}
-
     Liveness(History history) {
         this.history = history;
         this.timeline = new Timeline(history);
@@ -62,11 +58,11 @@ final class Liveness {
     Verdict finish() {
         List<String> violations = new ArrayList<>();
         history.requests().stream().filter(this::isUnfinished).forEach(it -> violations.add(ending(it)));
-        List<Wait> waits = waits();
-        waits.stream()
-                .filter(wait -> wait.millis() > REASSIGN_MILLIS)
-                .forEach(wait -> violations.add(wait.call() + " stood still for " + seconds(wait.millis()) + ", ending "
-                        + timeline.when(wait.until())));
+        Waits waits = new Waits(history, timeline);
+        List<Wait> reassignments = waits.reassignments();
+        List<Wait> answers = waits.answers();
+        addOverdue(reassignments, "stood still for", violations);
+        addOverdue(answers, "was answered after", violations);
         List<Event> told = Stream.concat(history.of(TOLD).stream(), history.of(FAILED).stream())
                 .toList();
         for (Timeline.Spell outage : timeline.outages()) {
@@ -76,19 +72,36 @@ final class Liveness {
             }
         }
         timeline.slowSpells().forEach(slow -> checkProgress(slow, violations));
-        String longest = waits.stream()
-                .max(Comparator.comparingLong(Wait::millis))
-                .map(wait -> seconds(wait.millis()) + ", ending " + timeline.when(wait.until()))
-                .orElse("unknown");
         String evidence =
-                "%,d calls accepted, %,d of them left by their client and %,d cancelled; %d outages; longest reassignment %s"
+                "%,d calls accepted, %,d of them left by their client and %,d cancelled; %d outages; longest reassignment %s; slowest of %,d short calls %s"
                         .formatted(
                                 history.of(ACCEPTED).size(),
                                 history.of(ABANDONED).size(),
                                 history.of(CANCELLED).size(),
                                 timeline.outages().size(),
-                                longest);
-        return new Verdict("P4", !waits.isEmpty(), evidence, violations);
+                                longest(reassignments),
+                                answers.size(),
+                                longest(answers));
+        return new Verdict("P4", !reassignments.isEmpty(), evidence, violations);
+    }
+
+    /** The longest come first, since a report shows only a few. */
+    private void addOverdue(List<Wait> waits, String what, List<String> violations) {
+        waits.stream()
+                .filter(wait -> wait.millis() > REASSIGN_MILLIS)
+                .sorted(Comparator.comparingLong(Wait::millis).reversed())
+                .forEach(wait -> violations.add(wait.call() + " " + what + " " + describe(wait)));
+    }
+
+    private String longest(List<Wait> waits) {
+        return waits.stream()
+                .max(Comparator.comparingLong(Wait::millis))
+                .map(this::describe)
+                .orElse("unknown");
+    }
+
+    private String describe(Wait wait) {
+        return seconds(wait.millis()) + ", ending " + timeline.when(wait.until());
     }
 
     /** P5: overload refuses new calls, which then never run, and costs no accepted call. */
@@ -136,7 +149,7 @@ final class Liveness {
         long middle = (slow.from() + slow.to()) / 2;
         if (history.of(RECEIVED).stream()
                 .filter(it -> it.at() >= middle && it.at() < slow.to() && it.since() > slow.from())
-                .noneMatch(it -> isProbe(Call.parse(it.call())))) {
+                .noneMatch(it -> Call.parse(it.call()).isProbe())) {
             violations.add("no new result came in the second half of the slow spell " + timeline.when(slow.from()));
         }
         long[] led = LongStream.concat(
@@ -151,10 +164,6 @@ final class Liveness {
                         + timeline.when(led[i]));
             }
         }
-    }
-
-    private static boolean isProbe(Call call) {
-        return call.kind() == Kind.HOLD || call.kind() == Kind.RELAY;
     }
 
     /** A sound call that ends in an error has not finished, and neither has one that is never accepted or turned down. */
@@ -176,40 +185,6 @@ final class Liveness {
         return "%s did not finish: it was last %s %s %s"
                 .formatted(last.call(), last.type(), timeline.when(last.at()), last.text())
                 .strip();
-    }
-
-    /**
-     * Follows each probe from acceptance through each start to its answer. A step includes the time that the call ran
-     * before its worker was lost, so the longest is an upper bound on reassignment, whatever the fault and whenever it was.
-     */
-    private List<Wait> waits() {
-        Map<Long, List<Event>> probes = new HashMap<>();
-        for (List<Event> events : history.calls()) {
-            Call call = Call.parse(events.getFirst().call());
-            if (isProbe(call)) {
-                events.stream()
-                        .filter(it -> it.type() == ACCEPTED || it.type() == STARTED || it.type() == RECEIVED)
-                        .forEach(probes.computeIfAbsent(call.id(), _ -> new ArrayList<>())::add);
-            }
-        }
-        List<Wait> waits = new ArrayList<>();
-        for (List<Event> steps : probes.values()) {
-            steps.sort(Comparator.comparingLong(Event::at));
-            int answer = steps.size() - 1;
-            while (answer > 0
-                    && (steps.get(answer).type() != RECEIVED
-                            || steps.get(answer).request().isEmpty())) {
-                answer--;
-            }
-            for (int i = 1; i <= answer; i++) {
-                Event step = steps.get(i);
-                waits.add(new Wait(
-                        step.call(),
-                        step.at(),
-                        timeline.longestUnexcused(steps.get(i - 1).at(), step.at())));
-            }
-        }
-        return waits;
     }
 
     private static boolean has(List<Event> events, Event.Type type) {

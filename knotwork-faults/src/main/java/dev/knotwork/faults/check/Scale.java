@@ -32,9 +32,7 @@ final class Scale {
     }
 
     List<Verdict> verdicts() {
-        return Stream.of(Kind.HOT, Kind.DEEP).allMatch(kind -> of(kind, SENT).isEmpty())
-                ? List.of()
-                : List.of(hotKey(), deepTrees(), lostHolder());
+        return of(Kind.HOT, SENT).isEmpty() ? List.of() : List.of(hotKey(), deepTrees(), lostHolder());
     }
 
     /** S1: simultaneous requests for one key cause one execution. After a fault there may be more. */

@@ -8,6 +8,8 @@ import java.util.Locale;
 public enum Fault {
     KILL_WORKER,
     FREEZE_WORKER,
+    /** The worker that holds one call, five times in turn. */
+    KILL_HOLDER,
     KILL_HUB,
     FREEZE_HUB,
     /** The leader of control or of a shard. */

@@ -62,6 +62,7 @@ public final class Injector {
         switch (fault) {
             case KILL_WORKER -> kill(fault, List.of(worker), LOST);
             case FREEZE_WORKER -> freeze(fault, List.of(worker), LOST);
+            case KILL_HOLDER -> new Hunt(nodes, load.startQuarry(), notes).run();
             case KILL_HUB -> kill(fault, List.of(hub), LOST);
             case FREEZE_HUB -> freeze(fault, List.of(hub), LOST);
             case KILL_LEADER -> kill(fault, List.of(leader), LOST);
@@ -208,8 +209,7 @@ public final class Injector {
     }
 
     private List<LocalNode> shuffled(String role) {
-        List<LocalNode> some = new ArrayList<>(nodes.all());
-        some.removeIf(node -> !node.name().startsWith(role));
+        List<LocalNode> some = new ArrayList<>(nodes.running(role));
         Collections.shuffle(some, random);
         return some;
     }

@@ -79,6 +79,12 @@ public final class Nodes implements AutoCloseable {
         return cluster.nodes();
     }
 
+    List<LocalNode> running(String role) {
+        return all().stream()
+                .filter(node -> node.name().startsWith(role) && node.process().isPresent())
+                .toList();
+    }
+
     /** Starts those that are down, and returns when all have joined and caught up. */
     public synchronized void restart() throws IOException {
         requireRunning();

@@ -61,6 +61,16 @@ final class Client implements AutoCloseable {
         }
     }
 
+    /** Tries until the call is accepted. */
+    Request insist(Call call) throws InterruptedException {
+        Optional<Request> request = send(call);
+        while (request.isEmpty()) {
+            Thread.sleep(200);
+            request = send(call);
+        }
+        return request.get();
+    }
+
     /** A stream does not say when a call is accepted. But once one is answered, no outage may end it. */
     void stream(List<Call> calls) {
         Deque<Request> open = new ArrayDeque<>(calls.stream().map(Request::new).toList());

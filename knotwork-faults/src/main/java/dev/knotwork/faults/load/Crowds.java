@@ -29,9 +29,9 @@ final class Crowds {
     void gather() throws InterruptedException {
         Call hot = new Call(Kind.HOT, System.currentTimeMillis() + HOT.toMillis());
         System.out.printf("%,d callers are asking for one key.%n", hot.callers());
-        send(hot).await();
+        client.insist(hot).await();
         Call crowd = new Call(Kind.CROWD, System.currentTimeMillis() + CROWD.toMillis());
-        Client.Request request = send(crowd);
+        Client.Request request = client.insist(crowd);
         Optional<String> holder = Optional.empty();
         while (holder.isEmpty() && System.currentTimeMillis() < crowd.id()) {
             Thread.sleep(1000);
@@ -41,15 +41,6 @@ final class Crowds {
         System.out.println(holder.map(it -> "KILL " + it + ", within " + (secondsLeft - 10) + " s.")
                 .orElse("The crowd did not gather in time, so no worker need be killed."));
         request.await();
-    }
-
-    private Client.Request send(Call call) throws InterruptedException {
-        Optional<Client.Request> request = client.send(call);
-        while (request.isEmpty()) {
-            Thread.sleep(200);
-            request = client.send(call);
-        }
-        return request.get();
     }
 
     private Optional<String> holderOnceBegun(long callers) {

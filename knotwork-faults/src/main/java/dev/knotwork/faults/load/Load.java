@@ -10,6 +10,7 @@ import dev.knotwork.faults.record.Recorder;
 import dev.knotwork.faults.workload.Call;
 import dev.knotwork.faults.workload.Call.Kind;
 import dev.knotwork.faults.workload.Functions;
+import dev.knotwork.faults.workload.Quarry;
 import dev.knotwork.faults.workload.World;
 import dev.knotwork.protocol.Status;
 import java.io.IOException;
@@ -31,6 +32,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -98,7 +100,7 @@ public final class Load implements AutoCloseable {
 
     private void begin(SplittableRandom seeds) throws IOException {
         for (int i = 0; i < CLIENTS + 2; i++) {
-            clients.add(new Client(target, world, recorder));
+            addClient();
         }
         // Workers load the code before anything is timed.
         try (Cluster cluster = target.connect(_ -> {})) {
@@ -132,14 +134,35 @@ public final class Load implements AutoCloseable {
      * @return how long the crowds take
      */
     public Duration addScale() {
-        Client trees = new Client(target, world, recorder);
-        Client crowds = new Client(target, world, recorder);
-        clients.addAll(List.of(trees, crowds));
-        for (int i = 0; i <= world.slots() / SLOTS_PER_DEEP_TREE; i++) {
-            repeat(Duration.ofMillis(200), () -> call(trees, new Call(Kind.DEEP, 2 * singles.incrementAndGet())));
-        }
-        once(new Crowds(target, crowds)::gather);
+        addDeepTrees(() -> false);
+        once(new Crowds(target, addClient())::gather);
         return Crowds.TIME;
+    }
+
+    /** Asks for a call that runs until it is released, through a crowd of callers. Deep trees fill every slot meanwhile. */
+    public Quarry startQuarry() {
+        Quarry quarry = new Quarry(world, new Call(Kind.QUARRY, singles.incrementAndGet()));
+        addDeepTrees(quarry::isReleased);
+        Client client = addClient();
+        once(() -> client.insist(quarry.call()).await());
+        return quarry;
+    }
+
+    private void addDeepTrees(BooleanSupplier enough) {
+        Client client = addClient();
+        for (int i = 0; i <= world.slots() / SLOTS_PER_DEEP_TREE; i++) {
+            repeat(Duration.ofMillis(200), () -> {
+                if (!enough.getAsBoolean()) {
+                    call(client, new Call(Kind.DEEP, 2 * singles.incrementAndGet()));
+                }
+            });
+        }
+    }
+
+    private Client addClient() {
+        Client client = new Client(target, world, recorder);
+        clients.add(client);
+        return client;
     }
 
     private static void warmUp(Cluster cluster, World world, int workers) {
@@ -214,15 +237,15 @@ public final class Load implements AutoCloseable {
         callTogether(List.of(new Call(Kind.CYCLE, ring), new Call(Kind.CYCLE, ring + 1)));
     }
 
-    /** Each goes through a client of its own. */
+    /** Each has a client and a thread of its own, so that a wait for one is not recorded as a wait for another. */
     private void callTogether(List<Call> calls) throws InterruptedException {
-        List<Client.Request> accepted = new ArrayList<>();
-        for (int i = 0; i < calls.size(); i++) {
-            clients.get(i).send(calls.get(i)).ifPresent(accepted::add);
-        }
-        for (Client.Request request : accepted) {
-            request.await();
-        }
+        List<Callable<Boolean>> callers = IntStream.range(0, calls.size())
+                .<Callable<Boolean>>mapToObj(i -> () -> {
+                    call(clients.get(i), calls.get(i));
+                    return true;
+                })
+                .toList();
+        runTogether(callers);
     }
 
     /** Submits as fast as calls are accepted or refused, without waiting for their answers. */
@@ -241,10 +264,12 @@ public final class Load implements AutoCloseable {
             }
             return true;
         };
-        try (ExecutorService flooders = Executors.newVirtualThreadPerTaskExecutor()) {
-            flooders.invokeAll(IntStream.range(0, Math.max(FLOODERS, FLOODERS_PER_SLOT * world.slots()))
-                    .mapToObj(_ -> flooder)
-                    .toList());
+        runTogether(Collections.nCopies(Math.max(FLOODERS, FLOODERS_PER_SLOT * world.slots()), flooder));
+    }
+
+    private static void runTogether(List<Callable<Boolean>> tasks) throws InterruptedException {
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            executor.invokeAll(tasks);
         }
     }
 

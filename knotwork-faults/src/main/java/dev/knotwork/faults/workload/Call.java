@@ -41,7 +41,9 @@ public record Call(Kind kind, long id) {
         /** Runs until the time that is its id, while a crowd of callers asks for it. */
         HOT,
         /** The same with a larger crowd, for its worker to be killed. */
-        CROWD
+        CROWD,
+        /** Runs with a crowd attached until it is {@linkplain Quarry#release released}, while its workers are killed. */
+        QUARRY
     }
 
     public static final int RING = 3;
@@ -88,7 +90,24 @@ public record Call(Kind kind, long id) {
 
     /** How many parents ask for it at once. It is more than the check needs, since some are lost with their workers. */
     public int callers() {
-        return kind == Kind.HOT ? 22_000 : kind == Kind.CROWD ? 70_000 : 0;
+        return switch (kind) {
+            case HOT -> 22_000;
+            case CROWD, QUARRY -> 70_000;
+            default -> 0;
+        };
+    }
+
+    /** Whether the load keeps a few such calls under way at all times, in order to time them. */
+    public boolean isProbe() {
+        return kind == Kind.HOLD || kind == Kind.RELAY;
+    }
+
+    /** Whether it takes about a second at most on a sound cluster. A flood queues behind itself, and so do huge results. */
+    public boolean isShort() {
+        return switch (kind) {
+            case DRAW, THROW, BLOB, REF, ECHO, PARENT, TREE, INPUT, HOLD, RELAY, FLAKY, GUARD -> true;
+            case HUGE, FLOOD, CYCLE, DEEP, HOT, CROWD, QUARRY -> false;
+        };
     }
 
     /** Whether this is the error that it is meant to end in. */

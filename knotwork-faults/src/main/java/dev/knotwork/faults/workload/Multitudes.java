@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -60,7 +61,11 @@ public final class Multitudes {
     static void hold(World world, Call call) {
         System.out.println(
                 HOLDER + workerName() + ", process " + ProcessHandle.current().pid());
-        while (System.currentTimeMillis() < call.id()) {
+        showLifeUntil(world, call, () -> System.currentTimeMillis() >= call.id());
+    }
+
+    static void showLifeUntil(World world, Call call, BooleanSupplier done) {
+        while (!done.getAsBoolean()) {
             world.recorder().add(ALIVE, 0, "", call.name(), "");
             Functions.sleep(TICK_MILLIS);
         }

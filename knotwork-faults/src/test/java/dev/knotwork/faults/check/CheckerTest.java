@@ -152,10 +152,55 @@ class CheckerTest {
 
     @Test
     void allowsTenSecondsForReassignment() {
-        reassignAfter(10_000);
+        loseQuarryFor(10_000);
 
         assertThat(broken()).isEmpty();
-        assertThat(verdicts().get(3).evidence()).contains("10.00 s");
+        assertThat(verdicts().get(3).evidence()).contains("longest reassignment 10.00 s");
+    }
+
+    @Test
+    void timesEveryLossOfAQuarry() {
+        loseQuarryFor(1000, 1000, 10_001, 1000);
+
+        assertThat(verdicts().get(3).violations()).singleElement().asString().contains("stood still for 10.00 s");
+    }
+
+    @Test
+    void allowsAnyShortCallTenSecondsFromAcceptanceToAnswer() {
+        run(20, "PARENT:1", "a");
+        reread("PARENT:1", "a");
+        ask(1000, "PARENT:1", 11_000, "a");
+        assertThat(broken()).isEmpty();
+
+        ask(1000, "PARENT:1", 11_001, "a");
+        assertThat(broken()).containsExactly("P4");
+    }
+
+    @Test
+    void doesNotRestartTheClockOfAnAnswerAtASecondLoss() {
+        add(7000, STARTED, "HOLD:2", "");
+        reassignAfter(9900);
+
+        assertThat(verdicts().get(3).violations()).singleElement().asString().contains("answered after 10.30 s");
+    }
+
+    @Test
+    void timesAPlannedErrorLikeAnAnswer() {
+        String request = request(1000, "FLAKY:50", SENT, ACCEPTED);
+        events.add(new Event(11_001, ERRED, 1000, request, "FLAKY:50", ""));
+        run(END, "FLAKY:50", "a");
+        reread("FLAKY:50", "a");
+
+        assertThat(broken()).containsExactly("P4");
+    }
+
+    @Test
+    void letsAFloodQueue() {
+        run(30_000, "FLOOD:2", "a");
+        ask(1000, "FLOOD:2", 30_100, "a");
+        reread("FLOOD:2", "a");
+
+        assertThat(broken()).isEmpty();
     }
 
     @Test
@@ -163,6 +208,7 @@ class CheckerTest {
         reassignAfter(10_001);
 
         assertThat(broken()).containsExactly("P4");
+        assertThat(verdicts().get(3).violations()).contains("HOLD:2 stood still for 10.00 s, ending at 11.01 s");
     }
 
     @Test
@@ -278,6 +324,7 @@ class CheckerTest {
 
     @Test
     void needsMoreWaitingParentsThanSlotsAndEveryTreeFinished() {
+        crowd("HOT:5000", 1);
         String right = Functions.expected(WORLD, Call.parse("DEEP:2")).orElseThrow();
         ask(10, "DEEP:2", 30, right);
         reread("DEEP:2", right);
@@ -343,6 +390,18 @@ class CheckerTest {
         }
         ask(900, call, 21_000, "a");
         reread(call, "a");
+    }
+
+    private void loseQuarryFor(long... gaps) {
+        long at = 1000;
+        for (long gap : gaps) {
+            add(at, STARTED, "QUARRY:1", "");
+            add(at + 5000, ALIVE, "QUARRY:1", "");
+            at += 5000 + gap;
+        }
+        run(at, "QUARRY:1", "a");
+        ask(900, "QUARRY:1", at + 100, "a");
+        reread("QUARRY:1", "a");
     }
 
     private void reassignAfter(long millis) {
