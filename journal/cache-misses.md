@@ -46,3 +46,16 @@ A young generation small enough to stay in the processor's cache. With 96 MB, an
 move (slots 6.5 us a call against 6.2), and collection rose from 0.5 us to 5-7, since most calls in flight then outlive a collection.
 
 After all this the profile is flat: no method of the slots takes more than 7%, nor any of the scheduler or the hub more than 5%.
+
+## One way to keep the reads
+
+Six classes each kept the sum of their `touch` reads in a field that nothing read, and the store tested it in a branch. All now call
+`Prefetch.keep`, which is the branch. The store had compared with `Long.MIN_VALUE`, but one caller sums ints, and a compiler may then
+prove the branch dead and drop the reads. The loops stay apart, since a shared one would call `touch` through a site with many receivers.
+
+On three cores of a busy machine, taking turns, we saw no difference:
+
+| | Fields | `Prefetch.keep` |
+| --- | --- | --- |
+| Stress model at COST 0, thousands of calls a second, four seeds | 210, 232, 212, 263 | 249, 247, 214, 218 |
+| `RoleBenchmark`, median of nine rounds, ns a key at the hub and the shard | 337 and 444 | 342 and 430 |

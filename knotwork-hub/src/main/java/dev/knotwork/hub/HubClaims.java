@@ -22,6 +22,7 @@ import dev.knotwork.protocol.relay.Stance;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
 import dev.knotwork.values.Keyed;
+import dev.knotwork.values.Prefetch;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -36,10 +37,6 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     private final ShardGates gates = new ShardGates(merged -> sendUp(Objects.requireNonNull(merged.commit), 0));
     private long forwarded;
     private long unsavedBytes;
-
-    /** Keeps the compiler from dropping the reads of {@link #expect}. */
-    @SuppressWarnings("UnusedVariable")
-    private long touched;
 
     private static final class Cached extends Keyed {
         final byte[] value;
@@ -97,9 +94,11 @@ final class HubClaims extends Claims<HubClaims.Merged> {
 
     /** Readies the table and the cache for messages about these keys. */
     void expect(List<Key> keys) {
+        long sum = 0;
         for (Key key : prefetch(keys)) {
-            touched += cache.get(key) == null ? 0 : 1;
+            sum += cache.get(key) == null ? 0 : 1;
         }
+        Prefetch.keep(sum);
     }
 
     /** Takes a message from a shard's leader. */

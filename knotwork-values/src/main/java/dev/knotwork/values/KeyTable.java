@@ -28,10 +28,6 @@ public final class KeyTable<E extends KeyTable.Entry> {
     private @Nullable Entry[] buckets = new Entry[LEAST_BUCKETS];
     private int size;
 
-    /** Keeps the compiler from dropping the reads of {@link #prefetch}. */
-    @SuppressWarnings("UnusedVariable")
-    private long touched;
-
     public int size() {
         return size;
     }
@@ -64,7 +60,7 @@ public final class KeyTable<E extends KeyTable.Entry> {
                 sum += entry.touch();
             }
         }
-        touched = sum;
+        Prefetch.keep(sum);
         return absent;
     }
 

@@ -10,6 +10,7 @@ import dev.knotwork.store.log.Frame;
 import dev.knotwork.store.log.Log;
 import dev.knotwork.store.log.Records;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.Prefetch;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -86,24 +87,17 @@ public final class Index implements Closeable {
                 sum += run.summary().touch(hash);
             }
         }
-        consume(sum);
+        Prefetch.keep(sum);
     }
 
     /** The same, for the tables alone. */
     void prefetchRecent(long[] hashes, int from, int to) {
-        consume(filling.touch(hashes, from, to) + (spilling == null ? 0 : spilling.touch(hashes, from, to)));
+        Prefetch.keep(filling.touch(hashes, from, to) + (spilling == null ? 0 : spilling.touch(hashes, from, to)));
     }
 
     /** See {@link Screen#test}. For the writer. */
     boolean[] screen(long[] hashes, int count) {
         return screen.test(hashes, count, runs);
-    }
-
-    /** Java cannot prefetch, but it can read into a branch that the processor runs past and the compiler must keep. */
-    static void consume(long read) {
-        if (read == Long.MIN_VALUE) {
-            Thread.onSpinWait();
-        }
     }
 
     private byte @Nullable [] read(long[] positions, Key key, long from, long to) throws IOException {

@@ -1,6 +1,7 @@
 package dev.knotwork.store.index;
 
 import dev.knotwork.store.base.Hashes;
+import dev.knotwork.values.Prefetch;
 import java.util.Arrays;
 
 /**
@@ -40,7 +41,7 @@ final class Screen {
         for (int i = from; i < to; i++) {
             sum += summary.touch(sorted[i]);
         }
-        Index.consume(sum);
+        Prefetch.keep(sum);
         for (int i = from; i < to; i++) {
             if (summary.mayHold(sorted[i])) {
                 passed[numbers[i]] = true;

@@ -3,6 +3,7 @@ package dev.knotwork.worker.call;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.hooks.TailCall;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.Prefetch;
 import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.Group;
@@ -57,10 +58,6 @@ final class Branches extends Group {
     private final AtomicInteger limit;
 
     private volatile boolean anyThrew;
-
-    /** Keeps the compiler from dropping the reads of {@link #lookAhead}. */
-    @SuppressWarnings("UnusedVariable")
-    private int touched;
 
     Branches(
             UserStrand parent,
@@ -123,7 +120,7 @@ final class Branches extends Group {
         for (int i = from; i < Math.min(items.length, from + LOOK_AHEAD); i++) {
             sum += endings.get(i) instanceof Outcome outcome ? outcome.bytes.length : 0;
         }
-        touched = sum;
+        Prefetch.keep(sum);
     }
 
     private @Nullable Object deliver(int index, UserStrand parent) throws Throwable {

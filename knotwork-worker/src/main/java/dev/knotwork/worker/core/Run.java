@@ -3,6 +3,7 @@ package dev.knotwork.worker.core;
 import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.values.Prefetch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -71,10 +72,6 @@ final class Run {
     boolean plenty;
 
     private long usedBytes;
-
-    /** Keeps the compiler from dropping the reads of {@link #lookAhead}. */
-    @SuppressWarnings("UnusedVariable")
-    private long touched;
 
     /** A task takes some round trips to turn into work, so only so many may start in one. */
     private int recentTasks;
@@ -203,9 +200,11 @@ final class Run {
     /** Lets the trips to memory for a group's next few requests overlap. */
     private void lookAhead(Group group, int count) {
         Iterator<Request> queued = group.queued.iterator();
+        long sum = 0;
         for (int i = 0; i < count && queued.hasNext(); i++) {
-            touched += calls.touch(queued.next());
+            sum += calls.touch(queued.next());
         }
+        Prefetch.keep(sum);
     }
 
     /**

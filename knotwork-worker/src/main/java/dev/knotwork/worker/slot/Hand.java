@@ -1,5 +1,6 @@
 package dev.knotwork.worker.slot;
 
+import dev.knotwork.values.Prefetch;
 import java.util.Objects;
 import java.util.Queue;
 import org.jctools.queues.SpmcArrayQueue;
@@ -16,10 +17,6 @@ final class Hand {
     private final Queue<Strand> unbegun = new SpmcArrayQueue<>(2 * MOST_STEPS);
     private final @Nullable Strand[] taken = new Strand[MOST_STEPS];
 
-    /** Keeps the compiler from dropping the reads of {@link Strand#touch}. */
-    @SuppressWarnings("UnusedVariable")
-    private long touched;
-
     /** Takes as many steps as suit the lane, and returns the first. Only its slot may call this, when it is empty. */
     @Nullable
     Strand fillFrom(RunLane lane) {
@@ -29,7 +26,7 @@ final class Hand {
             Strand strand = taken[i];
             sum += strand == null ? 0 : strand.touch();
         }
-        touched = sum;
+        Prefetch.keep(sum);
         for (int i = 1; i < count; i++) {
             Strand strand = Objects.requireNonNull(taken[i]);
             (strand.hasBegun() ? begun : unbegun).add(strand);

@@ -1,5 +1,6 @@
 package dev.knotwork.worker.slot;
 
+import dev.knotwork.values.Prefetch;
 import dev.knotwork.worker.core.Frame;
 import dev.knotwork.worker.core.Scheduler;
 import dev.knotwork.worker.restart.Restart;
@@ -47,10 +48,6 @@ public final class Inbox {
     private final Runnable wakeScheduler;
     private final List<News> ahead = new ArrayList<>(LOOK_AHEAD);
 
-    /** Keeps the compiler from dropping the reads of {@link News#touch}. */
-    @SuppressWarnings("UnusedVariable")
-    private long touched;
-
     public Inbox(int slots, Runnable wakeScheduler) {
         this.wakeScheduler = wakeScheduler;
         queues = Stream.<Queue<News>>iterate(
@@ -96,7 +93,7 @@ public final class Inbox {
         for (News news : ahead) {
             sum += news.touch(scheduler);
         }
-        touched = sum;
+        Prefetch.keep(sum);
         return !ahead.isEmpty();
     }
 }
