@@ -16,23 +16,30 @@ import java.util.stream.Stream;
 
 /** Commands that start another JVM on this one's classes, with the flags that {@code bin/knotwork} would give it. */
 public final class Jvm {
+    private static final String MAIN = "dev.knotwork.cli.Main";
+
     private Jvm() {}
 
     /** What {@code bin/knotwork} runs for a command other than a node, up to the arguments. */
     public static List<String> command() {
-        return command(flagsIn("common"));
+        return command(flagsIn("common"), MAIN);
     }
 
     /** What {@code bin/knotwork} runs for a node, up to the arguments. */
     public static List<String> command(Role role, List<String> moreFlags) {
+        return command(role, moreFlags, MAIN);
+    }
+
+    /** The same, with another main class. */
+    public static List<String> command(Role role, List<String> moreFlags, String main) {
         List<String> flags = new ArrayList<>(flagsIn("common"));
         flags.addAll(flagsIn("node"));
         flags.addAll(flagsIn(role.toString()));
         flags.addAll(moreFlags);
-        return command(flags);
+        return command(flags, main);
     }
 
-    private static List<String> command(List<String> flags) {
+    private static List<String> command(List<String> flags, String main) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(flags);
@@ -45,7 +52,7 @@ public final class Jvm {
         Stream.of(System.getenv().getOrDefault("KNOTWORK_JAVA_OPTS", "").split("\\s+"))
                 .filter(flag -> !flag.isEmpty())
                 .forEach(command::add);
-        command.addAll(List.of("-cp", classPath(), "dev.knotwork.cli.Main"));
+        command.addAll(List.of("-cp", classPath(), main));
         return command;
     }
 

@@ -1,11 +1,7 @@
 package dev.knotwork.cli.node;
 
-import static java.util.stream.Collectors.joining;
-
 import dev.knotwork.cli.common.Span;
 import dev.knotwork.cli.local.ClusterShape;
-import dev.knotwork.cli.local.Jvm;
-import dev.knotwork.cli.local.Role;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.net.SocketLoop;
 import dev.knotwork.protocol.Address;
@@ -13,11 +9,9 @@ import dev.knotwork.worker.Worker;
 import dev.knotwork.worker.WorkerConfig;
 import dev.knotwork.worker.restart.Restart;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -29,7 +23,7 @@ import picocli.CommandLine.Option;
         header = "Runs one worker in the foreground.",
         description = "A worker runs calls. It keeps no files and listens on no port, and waits for the cluster if"
                 + " that is down. Its name is the machine's and its process id, unless given.")
-public final class WorkerCommand extends NodeCommand {
+public sealed class WorkerCommand extends NodeCommand permits WorkerChild {
     @Option(names = "--slots", paramLabel = "K", description = "Calls to run at once. Default: the machine's cores.")
     int slots = Runtime.getRuntime().availableProcessors();
 
@@ -46,14 +40,18 @@ public final class WorkerCommand extends NodeCommand {
             description = "How long it may take to finish its calls when told to stop, such as 5m. Default: 30s.")
     Duration drain = Duration.ofSeconds(30);
 
-    @Override
-    void start(Credentials credentials) throws IOException {
+    WorkerConfig config() throws IOException {
         ClusterShape.requireRange("--slots", slots, 1, ClusterShape.MAX_SLOTS);
         ClusterShape.requireRange("--batching", batching, 1, 8);
         List<Address> addresses = cluster.required();
         String host = Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
         String name = nameOr(host + "-" + ProcessHandle.current().pid());
-        WorkerConfig config = new WorkerConfig(name, addresses, slots, batching, ownCommand(name, addresses));
+        return new WorkerConfig(name, addresses, slots, batching, WorkerChild.command(name, addresses, slots));
+    }
+
+    @Override
+    void start(Credentials credentials) throws IOException {
+        WorkerConfig config = config();
         Restart.allow();
         CompletableFuture<Worker> worker = new CompletableFuture<>();
         SocketLoop loop = keep(SocketLoop.start(
@@ -65,7 +63,7 @@ public final class WorkerCommand extends NodeCommand {
                 },
                 Restart::after));
         keep(() -> drain(worker.join(), loop));
-        LOG.info("{} has {} slots, and works for {}", name, slots, addresses);
+        LOG.info("{} has {} slots, and works for {}", config.name(), config.slots(), config.cluster());
     }
 
     private void drain(Worker worker, SocketLoop loop) throws InterruptedException {
@@ -84,18 +82,5 @@ public final class WorkerCommand extends NodeCommand {
     void halt() {
         Restart.forgo(0);
         super.halt();
-    }
-
-    /** Starts another worker like this one, with the heap and the cores that {@code up} may have given it. */
-    private List<String> ownCommand(String name, List<Address> addresses) {
-        List<String> flags = new ArrayList<>(Jvm.flagsIn("child"));
-        ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
-                .filter(flag -> flag.startsWith("-Xmx") || flag.startsWith("-XX:ActiveProcessorCount"))
-                .forEach(flags::add);
-        List<String> command = new ArrayList<>(Jvm.command(Role.WORKER, flags));
-        String list = addresses.stream().map(Address::toString).collect(joining(","));
-        String childName = name.substring(0, Math.min(name.length(), 90)) + ".child";
-        command.addAll(List.of("worker", "--name=" + childName, "--cluster=" + list, "--slots=" + slots));
-        return command;
     }
 }
