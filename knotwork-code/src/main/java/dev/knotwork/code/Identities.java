@@ -42,10 +42,8 @@ final class Identities {
     private final Catalog catalog;
     private final SharedState state;
     private final Races races;
-    private final Set<Symbol> guarded = ConcurrentHashMap.newKeySet();
-    private final Map<Symbol, Scratch> scratch = new ConcurrentHashMap<>();
     private final Map<Doubt, Key> beyond = new EnumMap<>(Doubt.class);
-    private final Map<Symbol, Key> known = new HashMap<>();
+    private final Map<Symbol, Finding> known = new ConcurrentHashMap<>();
     private final Map<Symbol, String> refusals = new HashMap<>();
 
     Identities(Bundle bundle, Catalog catalog) {
@@ -56,12 +54,31 @@ final class Identities {
         this.guard = new SettingGuard(catalog, bundle.surroundings(), state);
     }
 
-    /** A function's first calls arrive together, and must share one analysis. */
-    synchronized Key of(Symbol function) {
-        return known.computeIfAbsent(function, this::analyse);
+    Key of(Symbol function) {
+        return findingOf(function).identity();
     }
 
-    private Key analyse(Symbol function) {
+    /** A function's first calls arrive together, and must share one analysis. */
+    private Finding findingOf(Symbol function) {
+        Finding finding = known.get(function);
+        if (finding != null) {
+            return finding;
+        }
+        synchronized (this) {
+            return known.computeIfAbsent(function, this::analyse);
+        }
+    }
+
+    /** Does not wait for an analysis that is under way. */
+    byte[] findings() {
+        return Finding.encode(known);
+    }
+
+    synchronized void adopt(byte[] findings) {
+        Finding.decode(findings).forEach(known::putIfAbsent);
+    }
+
+    private Finding analyse(Symbol function) {
         String refusal = refusals.get(function);
         if (refusal != null) {
             throw new KnotworkException(refusal);
@@ -71,12 +88,9 @@ final class Identities {
         try {
             state.check(method, reach);
             Set<Origin.Root> reads = state.readByAuthors(reach);
-            scratch.put(function, races.scratchOf(method, reach));
+            Scratch scratch = races.scratchOf(method, reach);
             Set<String> seenByLibraries = guard.seenByLibraries(reach);
-            if (!seenByLibraries.isEmpty()) {
-                guarded.add(function);
-            }
-            return new Digest()
+            Key identity = new Digest()
                     .add(VERSION, Runtime.version().feature(), function, Shapes.genericType(method))
                     .add(catalog.facts(method).digest, reach.digest())
                     .add(bundle.surroundings().seenBy(function, reads))
@@ -84,6 +98,7 @@ final class Identities {
                     .add(seenByLibraries)
                     .add(beyond.computeIfAbsent(reach.doubt(), this::digestBeyond))
                     .finish();
+            return new Finding(identity, scratch, !seenByLibraries.isEmpty());
         } catch (KnotworkException refused) {
             // A million calls must not each repeat the analysis.
             refusals.put(function, String.valueOf(refused.getMessage()));
@@ -91,14 +106,14 @@ final class Identities {
         }
     }
 
-    /** What {@link Races} says of a function whose identity is known. */
+    /** What {@link Races} says of a function. */
     Scratch scratchOf(Symbol function) {
-        return scratch.getOrDefault(function, Scratch.NONE);
+        return findingOf(function).scratch();
     }
 
-    /** Whether the libraries of a function whose identity is known may ask the {@link #guard}. */
+    /** Whether a function's libraries may ask the {@link #guard}. */
     boolean isGuarded(Symbol function) {
-        return guarded.contains(function);
+        return findingOf(function).guarded();
     }
 
     /** The authors' functions, in order of class. */

@@ -58,7 +58,7 @@ final class SlotEngine implements Engine, RunLane.Owner, Slots.Witness {
         name = config.name();
         chunks = new Chunks(loop, uplink);
         programs = new Programs(chunks);
-        dock = Dock.ofThisProcess(uplink, this::wakeScheduler);
+        dock = Dock.ofThisProcess(uplink, programs::inherit, this::wakeScheduler);
         distrust = new Distrust(config.slots() + Slots.RESERVES, Restart.lastWords(), System.nanoTime());
         if (dock == null) {
             Restart.whenTheJvmEnds(distrust.lastWords);
@@ -69,6 +69,7 @@ final class SlotEngine implements Engine, RunLane.Owner, Slots.Witness {
                 ? dock
                 : new Suspects(
                         () -> Dock.command(config.ownCommand(), uplink),
+                        programs::findings,
                         distrust,
                         this::finish,
                         (frame, change) -> ((RunLane) frame.lane()).countBlocked(change));

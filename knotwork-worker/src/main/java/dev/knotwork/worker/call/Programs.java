@@ -12,6 +12,8 @@ import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.slot.RunLane;
 import dev.knotwork.worker.slot.Strand;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The programs that this worker has loaded. One that is dropped lives on while any of its calls does. */
@@ -20,15 +22,20 @@ public final class Programs {
 
     /** Lets many strands wait for one download without holding a lock of the cache. */
     private final class Loading {
-        private @Nullable Program program;
+        private volatile @Nullable Program program;
 
         synchronized Program load(Key bundle) {
-            if (program == null) {
+            Program known = program;
+            if (known == null) {
                 CallDispatcher dispatcher = new CallDispatcher(results);
-                program = Program.load(bundle, chunks, dispatcher);
-                dispatcher.loader = program.loader();
+                program = known = Program.load(bundle, chunks, dispatcher);
+                dispatcher.loader = known.loader();
             }
-            return program;
+            byte[] findings = inherited.remove(bundle);
+            if (findings != null) {
+                known.adopt(findings);
+            }
+            return known;
         }
     }
 
@@ -45,11 +52,26 @@ public final class Programs {
             .executor(Runnable::run)
             .build();
 
+    /** In a child process, the findings that its parent has sent and no program has taken yet. */
+    private final Map<Key, byte[]> inherited = new ConcurrentHashMap<>();
+
     /** Tasks come in long rows with the same function. */
     private volatile @Nullable Function last;
 
     public Programs(ChunkStore chunks) {
         this.chunks = new CachedChunks(chunks);
+    }
+
+    /** See {@link Program#findings}. There are none for a program that is not loaded. Any thread may call it. */
+    public byte[] findings(Key bundle) {
+        Loading loading = loaded.getIfPresent(bundle);
+        Program program = loading == null ? null : loading.program;
+        return program == null ? new byte[0] : program.findings();
+    }
+
+    /** Spares the tasks that follow an analysis which another process has made. Any thread may call it. */
+    public void inherit(Key bundle, byte[] findings) {
+        inherited.put(bundle, findings);
     }
 
     /** Makes the strand that starts a task or runs a granted call. */

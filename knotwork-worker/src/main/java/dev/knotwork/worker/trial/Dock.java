@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +54,7 @@ public final class Dock implements Quarantine {
     /** Tasks wait here until the hub has named their run. */
     private final Queue<WorkMessage.Tasks> arrived = new ConcurrentLinkedQueue<>();
 
-    private Dock(Path folder, Runnable onArrival) throws IOException {
+    private Dock(Path folder, BiConsumer<Key, byte[]> onFindings, Runnable onArrival) throws IOException {
         // If the machine runs out of memory, the kernel is to kill this process and not its parent.
         Files.writeString(Path.of("/proc/self/oom_score_adj"), "1000");
         notebook = new Notebook(folder.resolve(NOTEBOOK));
@@ -62,6 +63,7 @@ public final class Dock implements Quarantine {
                 message -> {
                     switch (message) {
                         case KeyMessage.Failed verdict -> verdicts.put(verdict.key(), verdict.failure());
+                        case KeyMessage.Saved findings -> onFindings.accept(findings.key(), findings.value());
                         case WorkMessage.Tasks tasks -> arrived.add(tasks);
                         default -> {}
                     }
@@ -77,12 +79,16 @@ public final class Dock implements Quarantine {
         return builder;
     }
 
-    /** Returns null unless this process is such a child. */
-    public static @Nullable Dock ofThisProcess(Uplink uplink, Runnable onArrival) {
+    /**
+     * Returns null unless this process is such a child.
+     *
+     * @param onFindings takes a bundle's key, and what the parent has found out about its functions
+     */
+    public static @Nullable Dock ofThisProcess(Uplink uplink, BiConsumer<Key, byte[]> onFindings, Runnable onArrival) {
         Optional.ofNullable(System.getenv(HUB)).map(Address::parse).ifPresent(uplink::startAt);
         String folder = System.getenv(FOLDER);
         try {
-            return folder == null ? null : new Dock(Path.of(folder), onArrival);
+            return folder == null ? null : new Dock(Path.of(folder), onFindings, onArrival);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,5 +1,6 @@
 package dev.knotwork.worker.trial;
 
+import dev.knotwork.values.Key;
 import dev.knotwork.worker.core.Callee;
 import dev.knotwork.worker.core.Frame;
 import dev.knotwork.worker.core.Quarantine;
@@ -7,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 
@@ -26,19 +28,21 @@ public final class Suspects implements Quarantine {
     private final Set<Frame> diverted = ConcurrentHashMap.newKeySet();
 
     /**
+     * @param findings gives what this worker has found out about the functions of a bundle, from any thread
      * @param finish takes a frame and its outcome to the scheduler, from any thread
      * @param countBlocked changes how many threads count as blocked in a frame's lane
      */
     public Suspects(
             Supplier<ProcessBuilder> command,
+            Function<Key, byte[]> findings,
             Distrust distrust,
             BiConsumer<Frame, byte[]> finish,
             ObjIntConsumer<Frame> countBlocked) {
         this.countBlocked = countBlocked;
         this.distrust = distrust;
         this.finish = finish;
-        offenders = new Trials(command, this::ended, this::convicted);
-        ordinary = new Trials(command, this::ended, this::convicted);
+        offenders = new Trials(command, findings, this::ended, this::convicted);
+        ordinary = new Trials(command, findings, this::ended, this::convicted);
     }
 
     @Override

@@ -13,8 +13,10 @@ import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.restart.Restart;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -22,6 +24,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +55,7 @@ final class Trials {
     private record Verdict(long mark, byte[] failure) {}
 
     private final Supplier<ProcessBuilder> command;
+    private final Function<Key, byte[]> findings;
     private final BiConsumer<Frame, byte[]> finish;
     private final BiConsumer<Trials, Notebook.Note> convicted;
 
@@ -68,10 +72,12 @@ final class Trials {
     /** The actions are called from other threads. */
     Trials(
             Supplier<ProcessBuilder> command,
+            Function<Key, byte[]> findings,
             BiConsumer<Frame, byte[]> finish,
             BiConsumer<Trials, Notebook.Note> convicted) {
         this.convicted = convicted;
         this.command = command;
+        this.findings = findings;
         this.finish = finish;
         Restart.essential("trials").start(this::serve);
     }
@@ -147,6 +153,7 @@ final class Trials {
     /** Sends a child every trial, until it dies or is no longer needed. Returns whether it lives. */
     private boolean feed(Child current, boolean oneAtATime) throws InterruptedException {
         verdicts.forEach((key, verdict) -> current.send(new KeyMessage.Failed(key, verdict.failure())));
+        Set<Long> introduced = new HashSet<>();
         long sent = 0;
         long busyAt = System.nanoTime();
         while (current.process.isAlive()) {
@@ -159,6 +166,9 @@ final class Trials {
                 sent = trial.getKey();
                 Frame frame = trial.getValue();
                 Task task = frame.asTask(new Ticket(sent, 0));
+                if (introduced.add(Distrust.markOf(frame))) {
+                    current.send(new KeyMessage.Saved(task.bundle(), findings.apply(task.bundle())));
+                }
                 current.send(new WorkMessage.Tasks(frame.runId(), List.of(task)));
             }
             if (news.tryAcquire(50, TimeUnit.MILLISECONDS)) {
