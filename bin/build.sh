@@ -39,17 +39,8 @@ make_build() {
   mv knotwork-cli/target/lib "$staging" &&
     cp knotwork-cli/target/knotwork-cli-*.jar knotwork-cli/src/main/resources/jvm/*.args "$staging" || return
   [[ -d $1 ]] || mv "$staging" "$1" || return
-  cache_classes "$1" >"$log" 2>&1 </dev/null 9>&- || echo "knotwork: commands will start slowly. See $PWD/$log."
+  bin/cache-classes "$1" >"$log" 2>&1 9>&- || echo "knotwork: commands will start slowly. See $PWD/$log."
   remove_unused_builds "$1"
-}
-
-# Loading classes is a third of the CPU that a node takes to start, and half of a short command's.
-cache_classes() {
-  local scratch=$PWD/target/builds/.training
-  rm -rf "$scratch" && mkdir -m 700 "$scratch" || return
-  KNOTWORK_CREDENTIALS=$scratch timeout --foreground -k 10 180 "$JAVA_HOME/bin/java" "@$1/common.args" "@$1/cached.args" \
-    -XX:TieredStopAtLevel=1 "-XX:AOTCacheOutput=$scratch/classes.aot" -cp "$1/*" dev.knotwork.cli.Training "$scratch" &&
-    mv "$scratch/classes.aot" "$1" && rm -rf "$scratch"
 }
 
 # A build is in use if a process names it. A recent one is spared too, since a process may be about to.

@@ -57,6 +57,11 @@
       <fileMode>0755</fileMode>
     </file>
     <file>
+      <source>../bin/cache-classes</source>
+      <outputDirectory>bin</outputDirectory>
+      <fileMode>0755</fileMode>
+    </file>
+    <file>
       <source>../pom.xml</source>
       <outputDirectory>maven/dev/knotwork/knotwork/${project.version}</outputDirectory>
       <destName>knotwork-${project.version}.pom</destName>

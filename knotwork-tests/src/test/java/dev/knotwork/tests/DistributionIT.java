@@ -34,8 +34,15 @@ class DistributionIT {
     }
 
     @Test
-    void theArchiveRunsTheMainJobOnAClusterOfItsOwn() throws Exception {
+    void theArchiveCachesItsClassesAndRunsTheMainJobOnAClusterOfItsOwn() throws Exception {
         StressCase job = StressCase.ONE_SCENARIO;
+        Command.start(Map.of(), home.resolve("bin/cache-classes")).await().output();
+
+        // In this mode a JVM fails if it cannot use its cache.
+        Map<String, String> strict = Map.of("KNOTWORK_JAVA_OPTS", "-XX:AOTMode=on");
+        assertThat(home.resolve("lib/classes.aot")).isNotEmptyFile();
+        assertThat(Command.start(strict, knotwork, "--version").await().output())
+                .contains(VERSION);
 
         assertThat(job.executionsOf(Command.start(Map.of(), knotwork, job.arguments())))
                 .isEqualTo(job.distinctCalls());
