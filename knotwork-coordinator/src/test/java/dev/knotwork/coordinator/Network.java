@@ -78,6 +78,9 @@ final class Network {
         private boolean dead;
         Endpoint endpoint;
 
+        /** Since when its heartbeats have been lost. */
+        long mutedAt = Long.MAX_VALUE;
+
         /** Real time, which includes this network's own cost of sending. */
         long spentNanos;
 
@@ -164,6 +167,12 @@ final class Network {
         @Override
         public long patience() {
             return patience;
+        }
+
+        /** Heartbeats are taken for granted, until the other end's node is muted. */
+        @Override
+        public long quietNanos() {
+            return peer == null ? 0 : Math.max(0, now - peer.owner.mutedAt);
         }
 
         @Override

@@ -1,5 +1,7 @@
 package dev.knotwork.hub;
 
+import dev.knotwork.protocol.relay.Silences;
+import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Hello.Role;
@@ -61,7 +63,8 @@ public final class Hub implements Endpoint {
     private final long memoryBytes = Math.min(Runtime.getRuntime().maxMemory() / 8, 512L << 20);
     private final Upstream control;
     private final List<Upstream> shards = new ArrayList<>();
-    private final HubClaims claims = new HubClaims(shards, memoryBytes);
+    private final Silences silences = new Silences(this::reconsider, this::quiet);
+    private final HubClaims claims = new HubClaims(shards, silences::isLate, memoryBytes);
     private final Workers workers = new Workers();
     private final Polls polls = new Polls(workers::staying, POLL_NANOS);
     private final Clients clients;
@@ -79,7 +82,7 @@ public final class Hub implements Endpoint {
         this.control = new Upstream(loop, hello(Hello.CONTROL), config.coordinators(), this::newControlLeader);
         this.clients = new Clients(control);
         this.outages = new Outages(control);
-        this.relays = new Relays(control, workers);
+        this.relays = new Relays(control, workers, silences::isLate);
         this.gate = new EpochGate(control);
         this.referrals = new Referrals(config, control, workers, clients);
     }
@@ -109,6 +112,7 @@ public final class Hub implements Endpoint {
             case CLIENT -> clients.opened(link, loop.now());
             case WORKER -> {
                 workers.opened(link, loop.now());
+                silences.opened(link);
                 if (!referrals.redirect(link, directory, loop.now())) {
                     relays.opened(link);
                 }
@@ -156,13 +160,15 @@ public final class Hub implements Endpoint {
             if (workers.isStaying(link)) {
                 LOG.info("Lost worker {}: {}", hello.name(), reason);
             }
-            Suspicion loss = workers.closed(link, directory != null && directory.ample(), loop.now());
+            Loss loss = lossOf(link);
+            workers.closed(link);
+            silences.closed(link);
             claims.closed(link, loss, loop.now());
             relays.closed(link, loss);
             polls.closed(link);
             reportSoon();
         } else {
-            claims.closed(link, Suspicion.NONE, loop.now());
+            claims.closed(link, Loss.NO_DEATH, loop.now());
             clients.closed(link);
         }
     }
@@ -187,8 +193,32 @@ public final class Hub implements Endpoint {
             outages.tick(now, outage == 0);
             report();
         }
+        next = Math.min(next, silences.tick(now));
         next = Math.min(next, Math.min(claims.tick(now), relays.tick(now)));
         return Math.min(next, Math.min(polls.tick(now), nextReport));
+    }
+
+    private void reconsider() {
+        claims.reconsider();
+        relays.reconsider();
+    }
+
+    private void quiet(Link worker) {
+        if (lives() > 0) {
+            relays.quiet(worker, lossOf(worker));
+        }
+    }
+
+    /**
+     * Strong suspicion starts a process wherever a call goes next, so it waits until the cluster can afford no further
+     * loss. A worker that falls silent was most likely frozen or cut off, so one such loss is never enough.
+     */
+    private Loss lossOf(Link worker) {
+        return workers.isStaying(worker) ? new Loss(Math.max(lives(), silences.isQuiet(worker) ? 2 : 1)) : Loss.NO_DEATH;
+    }
+
+    private int lives() {
+        return directory == null ? 0 : directory.lives();
     }
 
     private void fromWorker(Link worker, Message message) {
@@ -196,7 +226,7 @@ public final class Hub implements Endpoint {
             case KeyMessage key -> claims.received(worker, key);
             case WorkMessage work -> relays.fromWorker(worker, work, loop.now());
             case Report report -> {
-                workers.reported(worker, report, loop.now());
+                workers.reported(worker, report);
                 control.send(report, Patience.LAZY);
             }
             case Printed printed -> control.send(printed, Patience.LAZY);

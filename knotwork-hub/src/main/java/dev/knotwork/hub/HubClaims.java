@@ -1,5 +1,6 @@
 package dev.knotwork.hub;
 
+import java.util.function.Predicate;
 import static dev.knotwork.protocol.relay.Patience.sendDown;
 
 import dev.knotwork.protocol.KeyMessage;
@@ -33,6 +34,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     private static final int ENTRY_BYTES = 64;
 
     private final List<Upstream> shards;
+    private final Predicate<Link> isLate;
     private final KeyCache<Cached> cache;
     private final ShardGates gates = new ShardGates(merged -> sendUp(Objects.requireNonNull(merged.commit), 0));
     private long forwarded;
@@ -72,8 +74,9 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     }
 
     /** @param shards empty until the hub learns how many there are */
-    HubClaims(List<Upstream> shards, long cacheBytes) {
+    HubClaims(List<Upstream> shards, Predicate<Link> isLate, long cacheBytes) {
         this.shards = shards;
+        this.isLate = isLate;
         this.cache = new KeyCache<>(cacheBytes, cached -> ENTRY_BYTES + cached.value.length);
     }
 
@@ -170,6 +173,11 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     }
 
     @Override
+    protected boolean isLate(Link waiter) {
+        return isLate.test(waiter);
+    }
+
+    @Override
     protected void asked(Merged merged, Link from) {
         Stance before = merged.told;
         settle(merged, Patience.upFrom(from));
@@ -221,7 +229,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
 
     private void request(Merged merged, long patience) {
         Stance wanted =
-                merged.waiters() == 0 ? Stance.NONE : merged.find(Stance.CLAIM) == null ? Stance.WATCH : Stance.CLAIM;
+                merged.waiters() == 0 ? Stance.NONE : claimant(merged) == null ? Stance.WATCH : Stance.CLAIM;
         if (merged.granted || merged.told.isAbove(wanted)) {
             sendUp(new Release(merged.key(), merged.suspicion), patience);
             merged.told = Stance.NONE;

@@ -1,5 +1,7 @@
 package dev.knotwork.hub;
 
+import dev.knotwork.protocol.Loss;
+import java.util.function.Predicate;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.WorkMessage;
@@ -23,14 +25,16 @@ import org.jspecify.annotations.Nullable;
 final class Relays {
     private final Upstream control;
     private final Workers workers;
+    private final Predicate<Link> isLate;
     private Map<Long, RunRelay> relays = new LinkedHashMap<>();
 
     /** Null until a control leader has said, since an empty list would make a worker drop what it brings along. */
     private @Nullable Runs runs;
 
-    Relays(Upstream control, Workers workers) {
+    Relays(Upstream control, Workers workers, Predicate<Link> isLate) {
         this.control = control;
         this.workers = workers;
+        this.isLate = isLate;
     }
 
     void opened(Link worker) {
@@ -39,8 +43,16 @@ final class Relays {
         }
     }
 
-    void closed(Link worker, Suspicion loss) {
+    void closed(Link worker, Loss loss) {
         relays.values().forEach(relay -> relay.closed(worker, loss));
+    }
+
+    void quiet(Link worker, Loss loss) {
+        relays.values().forEach(relay -> relay.quiet(worker, loss));
+    }
+
+    void reconsider() {
+        relays.values().forEach(RunRelay::reconsider);
     }
 
     void newLeader() {
@@ -101,7 +113,7 @@ final class Relays {
 
     private RunRelay relayOf(long run) {
         RunRelay relay = relays.get(run);
-        return relay != null ? relay : new RunRelay(run, control, workers::takesWork);
+        return relay != null ? relay : new RunRelay(run, control, workers::takesWork, isLate);
     }
 
     private void with(long run, Consumer<RunRelay> action) {

@@ -1,5 +1,6 @@
 package dev.knotwork.hub;
 
+import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.Task;
@@ -42,11 +43,11 @@ final class RunRelay {
     }
 
     /** @param takesWork whether a worker may be given more than it wants */
-    RunRelay(long run, Upstream control, Predicate<Link> takesWork) {
+    RunRelay(long run, Upstream control, Predicate<Link> takesWork, Predicate<Link> isLate) {
         this.run = run;
         this.control = control;
         this.takesWork = takesWork;
-        this.market = new Market(run);
+        this.market = new Market(run, isLate);
         this.reported = new Demand(run, 0, 0, false, 0);
     }
 
@@ -107,10 +108,19 @@ final class RunRelay {
         due = 0;
     }
 
-    void closed(Link worker, Suspicion loss) {
-        List<Task> orphans =
-                market.closed(worker).stream().map(task -> task.after(loss)).toList();
-        sendUp(market.deal(orphans, null));
+    void closed(Link worker, Loss loss) {
+        sendUp(market.deal(after(loss, market.closed(worker)), null));
+        due = 0;
+    }
+
+    /** Has a quiet worker's calls dealt again. They go up, as whatever cut it off may reach its neighbours next. */
+    void quiet(Link worker, Loss loss) {
+        sendUp(after(loss, market.recall(worker)));
+        due = 0;
+    }
+
+    /** Some worker has become late, or has been heard again. */
+    void reconsider() {
         due = 0;
     }
 
@@ -164,6 +174,10 @@ final class RunRelay {
     /** Whether two counts differ by more than one part in {@code parts} of the larger. */
     private static boolean apart(int a, int b, int parts) {
         return Math.abs(a - b) > Math.max(a, b) / parts;
+    }
+
+    private static List<Task> after(Loss loss, List<Task> tasks) {
+        return tasks.stream().map(task -> task.after(loss)).toList();
     }
 
     private void sendUp(List<Task> tasks) {

@@ -40,7 +40,7 @@ final class Upstream {
         return leader;
     }
 
-    /** How long there has been no leader, or 0 if there is one. */
+    /** How long it is since a leader was heard, or 0 if there is one. */
     long outage(long now) {
         return leader == null ? now - lostAt : 0;
     }
@@ -67,7 +67,7 @@ final class Upstream {
         terms.remove(link);
         if (link == leader) {
             leader = null;
-            lostAt = loop.now();
+            lostAt = loop.now() - link.quietNanos();
             choose();
         }
     }

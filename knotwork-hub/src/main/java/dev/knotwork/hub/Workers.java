@@ -1,5 +1,6 @@
 package dev.knotwork.hub;
 
+import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
@@ -28,19 +29,12 @@ final class Workers {
     /** A worker that comes back this soon could not reach the hub it was sent to, so it is not sent again. */
     private static final long SETTLE_NANOS = 15_000_000_000L;
 
-    /** A worker that has been silent this long was frozen or cut off. One that a call kills closes its link at once. */
-    private static final long FADED_NANOS = 3_000_000_000L;
-
     private final SequencedMap<Link, Member> members = new LinkedHashMap<>();
     private final Map<String, Long> movedAt = new HashMap<>();
     private long pace;
 
-    /** Until when another silent loss is part of the same event as the last. */
-    private long sameEventUntil = Long.MIN_VALUE;
-
     private static final class Member {
         final long since;
-        long heardAt;
         boolean leaving;
 
         @Nullable
@@ -48,7 +42,6 @@ final class Workers {
 
         Member(long since) {
             this.since = since;
-            heardAt = since;
         }
 
         /** A worker without slots is draining, or is another's child process, which only tries suspect calls. */
@@ -64,33 +57,15 @@ final class Workers {
         }
     }
 
-    /**
-     * Returns how much the worker's going says against its calls, which is nothing if it was sent away. Strong
-     * suspicion starts a process wherever they go next, so it is kept for a sudden end in a cluster that can ill afford
-     * another.
-     *
-     * @param ample whether the cluster can afford it
-     */
-    Suspicion closed(Link link, boolean ample, long now) {
-        Member member = members.remove(link);
+    void closed(Link link) {
+        members.remove(link);
         repace();
-        if (member == null || member.leaving) {
-            return Suspicion.NONE;
-        }
-        if (now - member.heardAt < FADED_NANOS) {
-            return ample ? Suspicion.SLIGHT : Suspicion.STRONG;
-        }
-        // This worker was silent before the last one's calls were passed on, so it cannot be their second victim.
-        boolean sameEvent = now < sameEventUntil;
-        sameEventUntil = now + FADED_NANOS;
-        return sameEvent ? Suspicion.NONE : Suspicion.SLIGHT;
     }
 
-    void reported(Link link, Report report, long now) {
+    void reported(Link link, Report report) {
         Member member = members.get(link);
         if (member != null) {
             member.report = report;
-            member.heardAt = now;
         }
     }
 

@@ -117,6 +117,11 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     }
 
     @Override
+    public long quietNanos() {
+        return loop.attentive() - lastHeard;
+    }
+
+    @Override
     public void pace(long nanos) {
         pace = Math.clamp(nanos, 0, FOREVER);
         hurry(NEVER);
@@ -206,7 +211,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
         if (!open) {
             return;
         }
-        if (loop.attentive() - lastHeard >= SILENCE_NANOS) {
+        if (quietNanos() >= SILENCE_NANOS) {
             abort(peer + " has been silent for 4 seconds");
             return;
         }

@@ -40,7 +40,7 @@ public final class SocketLoop implements Loop, AutoCloseable {
     private static final long SWEEP_NANOS = 100_000_000;
     private static final long TASK_BUDGET_NANOS = 2_000_000;
     private static final int TASKS_PER_CLOCK_CHECK = 32;
-    private static final long LONGEST_ATTENTIVE_STEP = 1_000_000_000;
+    private static final long LONGEST_ATTENTIVE_STEP = 500_000_000;
     private static final long FAREWELL_NANOS = 1_000_000_000;
 
     private final Credentials credentials;
@@ -256,7 +256,7 @@ public final class SocketLoop implements Loop, AutoCloseable {
     }
 
     /**
-     * A clock for judging others by. It stands still, after the first second, while this loop is paused or starved, so
+     * A clock for judging others by. It stands still, after half a second, while this loop is paused or starved, so
      * the loop reads its sockets many times before it calls anyone silent.
      */
     long attentive() {

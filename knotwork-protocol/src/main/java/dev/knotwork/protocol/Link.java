@@ -26,6 +26,9 @@ public interface Link {
      */
     long patience();
 
+    /** How long the other end has not been heard, not counting the time for which this end was paused. */
+    long quietNanos();
+
     /** Leaves at least this long between frames, whatever their patience, unless one is full. */
     void pace(long nanos);
 

@@ -9,9 +9,9 @@ public sealed interface NodeMessage extends Message {
      * Down, from a hub to each new worker or client and again on every change, and from the control leader to hubs.
      *
      * @param hubs the hubs that workers should use: the separate ones if there are any, or else the coordinators
-     * @param ample whether there are workers enough to risk a second on a call that may have killed one
+     * @param lives how many workers the cluster can afford to lose to one call, which is none if it has only one
      */
-    record Directory(List<Address> coordinators, List<Address> hubs, int shards, boolean ample)
+    record Directory(List<Address> coordinators, List<Address> hubs, int shards, int lives)
             implements NodeMessage {}
 
     /**

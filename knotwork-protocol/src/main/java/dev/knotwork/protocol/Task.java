@@ -27,7 +27,7 @@ public record Task(
     }
 
     /** The same task after the loss of its worker. */
-    public Task after(Suspicion loss) {
+    public Task after(Loss loss) {
         return new Task(bundle, routine, arguments, depth, ticket, suspicion.plus(loss));
     }
 }

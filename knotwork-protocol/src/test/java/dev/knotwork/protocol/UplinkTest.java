@@ -47,7 +47,7 @@ class UplinkTest {
         Address coordinator = Address.parse("c:1");
         uplink.startAt(beside);
         assertThat(dial()).isEqualTo(beside);
-        uplink.received(wires, new NodeMessage.Directory(List.of(beside, coordinator), List.of(FAR), 1, false));
+        uplink.received(wires, new NodeMessage.Directory(List.of(beside, coordinator), List.of(FAR), 1, 0));
 
         assertThat(sentTo(FAR)).isEqualTo(beside);
         assertThat(sentTo(coordinator)).isEqualTo(coordinator);
@@ -96,6 +96,11 @@ class UplinkTest {
 
         @Override
         public long patience() {
+            return 0;
+        }
+
+        @Override
+        public long quietNanos() {
             return 0;
         }
 

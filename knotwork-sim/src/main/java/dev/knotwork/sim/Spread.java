@@ -71,7 +71,7 @@ final class Spread implements Network.Tap {
         times.note(trial, "answered", times.answered);
         trial.note("workers given a strong suspect", times.withSuspects.size());
         times.saved.forEach((id, nanos) -> Violation.unless(
-                nanos < 100 * SECONDS, () -> "P4: short call " + id + " was saved after " + nanos / MILLIS + " ms"));
+                nanos < 10 * SECONDS, () -> "P4: short call " + id + " was saved after " + nanos / MILLIS + " ms"));
     }
 
     /** Cuts off half of the hubs, up to two coordinators and a tenth of the workers. */

@@ -11,6 +11,6 @@ import java.util.List;
 public record ControlConfig(String name, List<Address> coordinators, int shards, long memoryBytes) {
     /** The directory of this cluster while it has no separate hubs. */
     Directory directory() {
-        return new Directory(coordinators, coordinators, shards, false);
+        return new Directory(coordinators, coordinators, shards, 0);
     }
 }

@@ -24,8 +24,8 @@ final class Dealer {
     private long regroupAt;
     private long due;
 
-    Dealer(long run, Predicate<Task> unanswered) {
-        this.market = new Market(run);
+    Dealer(long run, Predicate<Task> unanswered, Predicate<Link> isLate) {
+        this.market = new Market(run, isLate);
         this.queue = new Undealt(unanswered);
     }
 
@@ -56,6 +56,17 @@ final class Dealer {
     void closed(Link hub) {
         queue.release(hub);
         putBack(market.closed(hub));
+    }
+
+    /** Deals a quiet hub's calls again. Whoever answers first ends each. */
+    void quiet(Link hub) {
+        queue.release(hub);
+        putBack(market.recall(hub));
+    }
+
+    /** Some hub has become late, or has been heard again. */
+    void reconsider() {
+        due = 0;
     }
 
     /** Takes tasks that a hub gave up. A stolen call that finds no taker is dropped, and its victim takes it back. */

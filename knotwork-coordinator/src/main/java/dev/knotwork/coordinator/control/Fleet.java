@@ -1,5 +1,6 @@
 package dev.knotwork.coordinator.control;
 
+import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
@@ -35,9 +36,6 @@ final class Fleet {
 
     private static final long LOAD_NANOS = 900_000_000;
     private static final long FORGET_NANOS = 30_000_000_000L;
-
-    /** A call that kills two workers then leaves at least half. */
-    private static final int AMPLE_WORKERS = 4;
 
     private final Set<Link> links = new LinkedHashSet<>();
     private final Map<Link, HubReport> hubs = new LinkedHashMap<>();
@@ -151,12 +149,11 @@ final class Fleet {
                 .distinct()
                 .map(Address::parse)
                 .toList();
-        boolean ample = hubs.values().stream()
-                        .mapToInt(report -> report.hub().workers())
-                        .sum()
-                >= AMPLE_WORKERS;
+        // A call that kills every worker that it may then leaves at least half.
+        int half = hubs.values().stream().mapToInt(report -> report.hub().workers()).sum() / 2;
+        int lives = Math.min(half, Suspicion.MOST_LIVES);
         Directory directory = new Directory(
-                plain.coordinators(), separate.isEmpty() ? plain.hubs() : separate, plain.shards(), ample);
+                plain.coordinators(), separate.isEmpty() ? plain.hubs() : separate, plain.shards(), lives);
         if (!directory.equals(announced)) {
             announced = directory;
             tellAll(directory);

@@ -1,5 +1,6 @@
 package dev.knotwork.coordinator.control;
 
+import dev.knotwork.protocol.relay.Silences;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.NodeMessage.Report;
 import dev.knotwork.protocol.NodeMessage.Usage;
@@ -40,6 +41,8 @@ final class RunBook {
     private final long memoryBytes;
     private final Backlog backlog = new Backlog();
     private final Admission admission;
+    private final Silences silences =
+            new Silences(() -> eachDealer(Dealer::reconsider), hub -> eachDealer(dealer -> dealer.quiet(hub)));
     private final Map<Long, Run> open = new LinkedHashMap<>();
     private final SequencedMap<Long, Run> ended = new LinkedHashMap<>();
 
@@ -87,18 +90,16 @@ final class RunBook {
     }
 
     void opened(Link hub) {
+        silences.opened(hub);
         if (announced != null) {
             hub.send(announced, 0);
         }
     }
 
     void closed(Link hub) {
-        all().forEach(run -> {
-            run.clientHubs.remove(hub);
-            if (run.dealer != null) {
-                run.dealer.closed(hub);
-            }
-        });
+        silences.closed(hub);
+        all().forEach(run -> run.clientHubs.remove(hub));
+        eachDealer(dealer -> dealer.closed(hub));
     }
 
     void received(Link hub, RunMessage message, long now) {
@@ -153,7 +154,7 @@ final class RunBook {
         if (announced == null) {
             announce(now);
         }
-        long next = Long.MAX_VALUE;
+        long next = silences.tick(now);
         for (Run run : List.copyOf(open.values())) {
             if (run.tick(now)) {
                 writer.writeLazily(run.header(), now); // Its time, for the next leader.
@@ -167,6 +168,10 @@ final class RunBook {
         }
         announce(now);
         return next;
+    }
+
+    private void eachDealer(Consumer<Dealer> action) {
+        open.keySet().forEach(id -> withDealer(id, action));
     }
 
     private void announce(long now) {
@@ -253,7 +258,7 @@ final class RunBook {
 
     private void reopen(Run run) {
         if (run.dealer == null) {
-            run.dealer = new Dealer(run.id, run::awaits);
+            run.dealer = new Dealer(run.id, run::awaits, silences::isLate);
             ended.remove(run.id);
             open.put(run.id, run);
             announced = null;

@@ -1,5 +1,7 @@
 package dev.knotwork.coordinator.shard;
 
+import dev.knotwork.protocol.relay.Silences;
+import dev.knotwork.protocol.Loss;
 import static dev.knotwork.protocol.relay.Patience.sendDown;
 
 import dev.knotwork.coordinator.member.Appends;
@@ -42,6 +44,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     private final Linger linger;
     private final Committer committer;
     private final Hearing hearing;
+    private final Silences silences = new Silences(this::reconsider, _ -> {});
 
     /** Keys that have claimants, and wait for the hearing to end or for the disk to catch up. */
     private final Set<Pending> ungranted = new LinkedHashSet<>();
@@ -72,6 +75,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     @Override
     public void opened(Link link) {
         hearing.greeted(link);
+        silences.opened(link);
     }
 
     @Override
@@ -115,12 +119,13 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     @Override
     public void closed(Link link, String reason) {
         hearing.lost(link);
-        closed(link, Suspicion.NONE, loop.now());
+        silences.closed(link);
+        closed(link, Loss.NO_DEATH, loop.now());
     }
 
     @Override
     public long tick(long now) {
-        long next = Math.min(super.tick(now), committer.tick(now));
+        long next = Math.min(silences.tick(now), Math.min(super.tick(now), committer.tick(now)));
         heard = heard || now >= hearing.end();
         if (mayGrant() && !ungranted.isEmpty()) {
             List<Pending> waiting = List.copyOf(ungranted);
@@ -143,6 +148,11 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     @Override
     protected byte @Nullable [] lookUp(Key key) {
         return results.get(key);
+    }
+
+    @Override
+    protected boolean isLate(Link hub) {
+        return silences.isLate(hub);
     }
 
     @Override

@@ -1,5 +1,8 @@
 package dev.knotwork.protocol.relay;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
+import dev.knotwork.protocol.Loss;
 import static dev.knotwork.protocol.relay.Patience.sendDown;
 
 import dev.knotwork.protocol.KeyMessage;
@@ -39,6 +42,9 @@ public abstract class Claims<P extends Pending> {
     private final HotKeys hot = new HotKeys();
     private long requests;
 
+    /** Keys that a late claimant was passed over for. */
+    private final Set<P> passedOver = new LinkedHashSet<>();
+
     private record Reservation<P>(long until, List<P> keys) {}
 
     protected abstract P create(Key key);
@@ -54,6 +60,9 @@ public abstract class Claims<P extends Pending> {
 
     /** Acts on any other change of waiters or holder: grants the key if it should, and drops it if nobody wants it. */
     protected abstract void settle(P pending, long patience);
+
+    /** Whether a waiter may have been cut off. */
+    protected abstract boolean isLate(Link waiter);
 
     /** The key's holder left, and did not turn up here again. */
     protected void unreserved(P pending) {
@@ -84,11 +93,10 @@ public abstract class Claims<P extends Pending> {
     /**
      * Forgets a link that closed.
      *
-     * @param loss unless it is none, the link's end has died, so what it held gains this and is granted at once.
-     *     Otherwise it may be alive and still computing, so what it held is reserved for a hearing.
+     * @param loss after a death, what the link held is granted at once. Otherwise it is reserved for a hearing.
      */
-    public final void closed(Link link, Suspicion loss, long now) {
-        boolean died = loss != Suspicion.NONE;
+    public final void closed(Link link, Loss loss, long now) {
+        boolean died = loss.isDeath();
         List<P> touched = new ArrayList<>();
         List<P> reserved = new ArrayList<>();
         for (P pending : table.values()) {
@@ -106,8 +114,20 @@ public abstract class Claims<P extends Pending> {
             }
         }
         touched.forEach(pending -> settle(pending, 0));
+        reconsider();
         if (!reserved.isEmpty()) {
             reservations.add(new Reservation<>(now + HEARING_NANOS, reserved));
+        }
+    }
+
+    /** Settles the keys that waited for a late claimant, which may have been heard since. */
+    public final void reconsider() {
+        List<P> keys = List.copyOf(passedOver);
+        passedOver.clear();
+        for (P pending : keys) {
+            if (get(pending.key()) == pending) {
+                settle(pending, 0);
+            }
         }
     }
 
@@ -151,9 +171,22 @@ public abstract class Claims<P extends Pending> {
         table.remove(pending);
     }
 
+    /** The earliest claimant that is not late. One that is counts as a watcher until it is heard again. */
+    protected final @Nullable Link claimant(P pending) {
+        for (int i = 0; i < pending.waiters(); i++) {
+            if (pending.stance(i) == Stance.CLAIM) {
+                if (!isLate(pending.waiter(i))) {
+                    return pending.waiter(i);
+                }
+                passedOver.add(pending);
+            }
+        }
+        return null;
+    }
+
     /** Makes the earliest claimant the holder, if there is one. */
     protected final boolean grant(P pending) {
-        Link claimant = pending.find(Stance.CLAIM);
+        Link claimant = claimant(pending);
         if (claimant != null) {
             pending.holder = claimant;
             sendDown(claimant, new Granted(pending.key(), pending.suspicion));

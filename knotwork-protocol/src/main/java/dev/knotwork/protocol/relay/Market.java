@@ -27,6 +27,7 @@ public final class Market {
     private static final Comparator<Position> LATEST_SERVED = Comparator.comparingLong(trader -> -trader.served);
 
     private final long run;
+    private final Predicate<Link> isLate;
     private final Map<Link, Position> traders = new LinkedHashMap<>();
     private final Map<Ticket, Dealt> tickets = new LinkedHashMap<>();
     private long turn;
@@ -44,8 +45,10 @@ public final class Market {
      */
     public record Totals(int want, int need, int idleNeed, int spare, int asked) {}
 
-    public Market(long run) {
+    /** @param isLate whether a child may have been cut off. Such a one is neither dealt to, asked nor counted. */
+    public Market(long run, Predicate<Link> isLate) {
         this.run = run;
+        this.isLate = isLate;
     }
 
     /** Sends tasks in messages of bounded size. An empty list is sent too. */
@@ -98,11 +101,18 @@ public final class Market {
 
     /** Forgets a child, and returns the top-level calls that it had not answered. */
     public List<Task> closed(Link link) {
-        List<Task> orphans = new ArrayList<>();
-        if (traders.remove(link) != null) {
-            tickets.values().removeIf(dealt -> dealt.to() == link && orphans.add(dealt.task()));
-        }
+        List<Task> orphans = recall(link);
+        traders.remove(link);
         return orphans;
+    }
+
+    /** Returns the top-level calls that a child has not answered, to be dealt again. It is not told, and may yet answer. */
+    public List<Task> recall(Link link) {
+        List<Task> recalled = new ArrayList<>();
+        if (traders.containsKey(link)) {
+            tickets.values().removeIf(dealt -> dealt.to() == link && recalled.add(dealt.task()));
+        }
+        return recalled;
     }
 
     /** Deals each child what it wants, from a supply that is told which child and how many. */
@@ -179,6 +189,9 @@ public final class Market {
         long spare = 0;
         long asked = 0;
         for (Position trader : traders.values()) {
+            if (isLate.test(trader.link)) {
+                continue;
+            }
             want += trader.want;
             need += trader.need();
             idleNeed += trader.idle ? trader.want : 0;
@@ -226,7 +239,7 @@ public final class Market {
     private List<Position> select(ToIntFunction<Position> amount) {
         List<Position> selected = new ArrayList<>();
         for (Position trader : traders.values()) {
-            if (amount.applyAsInt(trader) > 0) {
+            if (amount.applyAsInt(trader) > 0 && !isLate.test(trader.link)) {
                 selected.add(trader);
             }
         }

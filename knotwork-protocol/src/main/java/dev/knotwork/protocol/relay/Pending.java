@@ -54,7 +54,7 @@ public class Pending extends KeyTable.Entry {
     }
 
     /** The earliest waiter with this stance. */
-    public final @Nullable Link find(Stance stance) {
+    private @Nullable Link find(Stance stance) {
         for (int i = 0; i < size; i++) {
             if (stance(i) == stance) {
                 return waiter(i);

@@ -94,6 +94,11 @@ public final class SimLink implements Link {
     }
 
     @Override
+    public long quietNanos() {
+        return node.attentive() - lastHeard;
+    }
+
+    @Override
     public void pace(long nanos) {
         pace = nanos;
     }
@@ -186,7 +191,7 @@ public final class SimLink implements Link {
     }
 
     void sweep() {
-        if (node.attentive() - lastHeard >= (open ? SILENCE_NANOS : CONNECT_NANOS)) {
+        if (quietNanos() >= (open ? SILENCE_NANOS : CONNECT_NANOS)) {
             abort("silence");
         } else if (open && loop.now() - lastWrite >= HEARTBEAT_NANOS) {
             loop.spendOnFrame();

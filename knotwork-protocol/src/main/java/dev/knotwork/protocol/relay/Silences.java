@@ -1,0 +1,84 @@
+package dev.knotwork.protocol.relay;
+
+import dev.knotwork.protocol.Link;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Notices which children of a node have stopped being heard, long before their links close. Without it, a lost child's
+ * work could pass to another that is already cut off, and wait out a second silence there.
+ *
+ * <p>Neither step here is a death. The child keeps its claims, so no body runs twice, and it is used again as soon as
+ * it is heard.
+ */
+public final class Silences {
+    /** A heartbeat is overdue, so the child is given nothing new. */
+    private static final long LATE_NANOS = 800_000_000;
+
+    /** Two more are overdue, so its top-level calls are dealt to others as well. */
+    private static final long QUIET_NANOS = 1_500_000_000;
+
+    private static final long CHECK_NANOS = 100_000_000;
+
+    private final Set<Link> children = new LinkedHashSet<>();
+    private final Set<Link> late = new HashSet<>();
+    private final Set<Link> quiet = new HashSet<>();
+    private final Runnable onChange;
+    private final Consumer<Link> onQuiet;
+    private long nextCheck;
+
+    /**
+     * @param onChange runs when a child has become late, or has been heard again
+     * @param onQuiet is told of a child once in each silence
+     */
+    public Silences(Runnable onChange, Consumer<Link> onQuiet) {
+        this.onChange = onChange;
+        this.onQuiet = onQuiet;
+    }
+
+    public void opened(Link child) {
+        children.add(child);
+    }
+
+    public void closed(Link child) {
+        children.remove(child);
+        late.remove(child);
+        quiet.remove(child);
+    }
+
+    /** As of the last check, so that the answer never changes without {@code onChange}. */
+    public boolean isLate(Link child) {
+        return !late.isEmpty() && late.contains(child);
+    }
+
+    public boolean isQuiet(Link child) {
+        return quiet.contains(child);
+    }
+
+    /** Returns when to call it again. */
+    public long tick(long now) {
+        if (now >= nextCheck) {
+            nextCheck = now + CHECK_NANOS;
+            check();
+        }
+        return nextCheck;
+    }
+
+    private void check() {
+        boolean changed = false;
+        for (Link child : children) {
+            changed |= child.quietNanos() >= LATE_NANOS ? late.add(child) : late.remove(child);
+        }
+        if (changed) {
+            quiet.retainAll(late);
+            onChange.run();
+        }
+        for (Link child : children) {
+            if (child.quietNanos() >= QUIET_NANOS && quiet.add(child)) {
+                onQuiet.accept(child);
+            }
+        }
+    }
+}
