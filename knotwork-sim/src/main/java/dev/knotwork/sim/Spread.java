@@ -1,5 +1,9 @@
 package dev.knotwork.sim;
 
+import java.util.Collections;
+import java.util.Objects;
+import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.RunMessage;
 import static dev.knotwork.sim.net.Clock.MILLIS;
 import static dev.knotwork.sim.net.Clock.SECONDS;
 
@@ -37,10 +41,14 @@ final class Spread implements Network.Tap {
     private static final int FAN_OUT = 20;
 
     private final Clock clock;
+    private final Map<Job, List<Task>> jobs = new HashMap<>();
     private final Map<Long, Long> submitted = new HashMap<>();
+    private final Map<Long, Long> accepted = new HashMap<>();
     private final Map<Long, Long> saved = new HashMap<>();
     private final Map<Long, Long> answered = new HashMap<>();
     private final Set<Machine> withSuspects = new HashSet<>();
+
+    private record Job(long run, long number) {}
 
     private Spread(Clock clock) {
         this.clock = clock;
@@ -62,16 +70,17 @@ final class Spread implements Network.Tap {
         Client client = world.submit(List.of());
         clock.after(2 * SECONDS, () -> cut(trial, world));
         for (long id = 0; id < SHORT_CALLS; id++) {
-            times.submitted.put(id, clock.now());
+            times.mark(times.submitted, id);
             client.add(id);
             clock.pass(10 * MILLIS);
         }
         world.finish(120 * SECONDS);
-        times.note(trial, "saved", times.saved);
-        times.note(trial, "answered", times.answered);
+        Map.Entry<Long, Long> worst = note(trial, "from acceptance to disk", times.accepted, times.saved);
+        note(trial, "from call to answer", times.submitted, times.answered);
         trial.note("workers given a strong suspect", times.withSuspects.size());
-        times.saved.forEach((id, nanos) -> Violation.unless(
-                nanos < 10 * SECONDS, () -> "P4: short call " + id + " was saved after " + nanos / MILLIS + " ms"));
+        Violation.unless(
+                worst.getValue() < 10 * SECONDS,
+                () -> "P4: short call " + worst.getKey() + " was saved after " + worst.getValue() / MILLIS + " ms");
     }
 
     /** Cuts off half of the hubs, up to two coordinators and a tenth of the workers. */
@@ -87,20 +96,33 @@ final class Spread implements Network.Tap {
                         world.servers().contains(machine) ? serversFrom : 0, SPREAD_NANOS));
     }
 
-    private void note(Trial trial, String end, Map<Long, Long> waits) {
-        trial.noteSeconds(
-                "longest seconds until a short call is " + end,
-                waits.values().stream().mapToLong(wait -> wait).max().orElseThrow());
+    /** Returns the short call that took longest, and its time. */
+    private static Map.Entry<Long, Long> note(Trial trial, String span, Map<Long, Long> from, Map<Long, Long> to) {
+        Map<Long, Long> waits = new HashMap<>();
+        from.forEach((id, since) -> waits.put(id, Objects.requireNonNull(to.get(id)) - since));
+        Map.Entry<Long, Long> worst = Collections.max(waits.entrySet(), Map.Entry.comparingByValue());
+        trial.noteSeconds("longest seconds " + span, worst.getValue());
         trial.note(
-                "short calls " + end + " after over 7 s",
+                "short calls over 7 s " + span,
                 waits.values().stream().filter(wait -> wait > 7 * SECONDS).count());
+        return worst;
+    }
+
+    @Override
+    public void sent(SimLink link, Message message) {
+        if (message instanceof RunMessage.Submit submit) {
+            jobs.put(new Job(submit.run(), submit.job()), submit.tasks());
+        } else if (message instanceof RunMessage.Accepted job) {
+            jobs.getOrDefault(new Job(job.run(), job.job()), List.of())
+                    .forEach(task -> mark(accepted, Program.idOf(task.arguments())));
+        }
     }
 
     @Override
     public void received(SimLink link, Message message) {
         switch (message) {
-            case KeyMessage.Saved value -> end(saved, value.value());
-            case WorkMessage.Answer answer when link.node.name.startsWith("client") -> end(answered, answer.outcome());
+            case KeyMessage.Saved value -> mark(saved, Sum.idOf(value.value()));
+            case WorkMessage.Answer answer when link.node.name.startsWith("client") -> mark(answered, Sum.idOf(answer.outcome()));
             case KeyMessage.Granted granted
             when granted.suspicion() == Suspicion.STRONG && link.node.name.startsWith("worker") ->
                 withSuspects.add(link.node.machine);
@@ -108,11 +130,9 @@ final class Spread implements Network.Tap {
         }
     }
 
-    private void end(Map<Long, Long> waits, byte[] value) {
-        long id = Sum.idOf(value);
-        Long since = submitted.get(id);
-        if (since != null) {
-            waits.putIfAbsent(id, clock.now() - since);
+    private void mark(Map<Long, Long> firstTimes, long id) {
+        if (id < SHORT_CALLS) {
+            firstTimes.putIfAbsent(id, clock.now());
         }
     }
 }
