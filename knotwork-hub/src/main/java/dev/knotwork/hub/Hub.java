@@ -76,13 +76,16 @@ public final class Hub implements Endpoint {
     private long nextReport;
     private boolean stranded;
 
+    /** Some shard's leader is late. Its workers are idle for that reason, so the hub must not draw work to them. */
+    private boolean blocked;
+
     public Hub(Loop loop, HubConfig config) {
         this.loop = loop;
         this.config = config;
         this.control = new Upstream(loop, hello(Hello.CONTROL), config.coordinators(), this::newControlLeader);
         this.clients = new Clients(control);
         this.outages = new Outages(control);
-        this.relays = new Relays(control, workers, silences::isLate);
+        this.relays = new Relays(control, workers, worker -> blocked || silences.isLate(worker));
         this.gate = new EpochGate(control);
         this.referrals = new Referrals(config, control, workers, clients);
     }
@@ -180,9 +183,15 @@ public final class Hub implements Endpoint {
         if (outage >= OUTAGE_NANOS) {
             clients.noLeader();
         }
+        boolean wasBlocked = blocked;
+        blocked = false;
         for (Upstream shard : shards) {
+            blocked |= shard.isLate(now);
             next = Math.min(next, shard.dialer.tick(now));
             outage = Math.max(outage, shard.outage(now));
+        }
+        if (blocked != wasBlocked) {
+            relays.reconsider();
         }
         stranded = outage >= Referrals.STRANDED_NANOS;
         if (stranded) {

@@ -1,5 +1,6 @@
 package dev.knotwork.hub;
 
+import dev.knotwork.protocol.relay.Silences;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
@@ -40,9 +41,14 @@ final class Upstream {
         return leader;
     }
 
-    /** How long it is since a leader was heard, or 0 if there is one. */
+    /** How long it is since the last leader was heard, or 0 if there is one now. */
     long outage(long now) {
         return leader == null ? now - lostAt : 0;
+    }
+
+    /** Whether the leader, or the news of the next one, is overdue. */
+    boolean isLate(long now) {
+        return (leader == null ? outage(now) : leader.quietNanos()) >= Silences.LATE_NANOS;
     }
 
     /** Sends to the leader, or drops the message if there is none. */

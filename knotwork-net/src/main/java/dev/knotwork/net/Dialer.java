@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens one link from the calling end: the host's name, TCP, TLS, the Hello, and the answer to it. */
 final class Dialer extends ChannelInboundHandlerAdapter {
-    private static final long CONNECT_NANOS = 2_000_000_000L;
+    private static final long RESOLVE_NANOS = 2_000_000_000L;
+
+    /** The kernel answers for even the busiest node. Behind a partition, several hosts in a row may not. */
+    private static final long CONNECT_NANOS = 1_000_000_000L;
 
     /** For a host that took the connection and says nothing. A busy node answers at once, so it is frozen. */
     private static final long FIRST_WORD_NANOS = 3_000_000_000L;
@@ -47,7 +50,7 @@ final class Dialer extends ChannelInboundHandlerAdapter {
         this.loop = loop;
         this.link = link;
         this.address = address;
-        deadline = loop.attentive() + CONNECT_NANOS;
+        deadline = loop.attentive() + RESOLVE_NANOS;
     }
 
     void start() {

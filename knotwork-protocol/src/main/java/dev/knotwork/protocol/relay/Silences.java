@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  */
 public final class Silences {
     /** A heartbeat is overdue, so the child is given nothing new. */
-    private static final long LATE_NANOS = 800_000_000;
+    public static final long LATE_NANOS = 800_000_000;
 
     /** Two more are overdue, so its top-level calls are dealt to others as well. */
     private static final long QUIET_NANOS = 1_500_000_000;

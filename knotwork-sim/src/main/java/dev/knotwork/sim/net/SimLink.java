@@ -19,7 +19,8 @@ public final class SimLink implements Link {
     private static final int FULL_FRAME = 256 * 1024;
     private static final long HEARTBEAT_NANOS = 450 * MILLIS;
     private static final long SILENCE_NANOS = 4 * SECONDS;
-    private static final long CONNECT_NANOS = 2 * SECONDS;
+    private static final long CONNECT_NANOS = SECONDS;
+    private static final long FIRST_WORD_NANOS = 3 * SECONDS;
     private static final long NEVER = Long.MAX_VALUE;
 
     public final Node node;
@@ -30,6 +31,7 @@ public final class SimLink implements Link {
     private final Pipe pipe;
     private final WireWriter frame = new WireWriter(0);
     private @Nullable SimLink peer;
+    private long dialLimit = CONNECT_NANOS;
     private boolean open;
     private boolean closed;
     private long framePatience = NEVER;
@@ -61,6 +63,7 @@ public final class SimLink implements Link {
             if (server == null) {
                 loop.execute(() -> end("connection refused"));
             } else {
+                dialLimit = FIRST_WORD_NANOS;
                 server.execute(() -> new SimLink(server, hello, node.machine).accept(this));
             }
         });
@@ -191,7 +194,7 @@ public final class SimLink implements Link {
     }
 
     void sweep() {
-        if (quietNanos() >= (open ? SILENCE_NANOS : CONNECT_NANOS)) {
+        if (quietNanos() >= (open ? SILENCE_NANOS : dialLimit)) {
             abort("silence");
         } else if (open && loop.now() - lastWrite >= HEARTBEAT_NANOS) {
             loop.spendOnFrame();
