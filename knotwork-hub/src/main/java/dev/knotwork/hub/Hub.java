@@ -179,27 +179,26 @@ public final class Hub implements Endpoint {
     @Override
     public long tick(long now) {
         long next = control.dialer.tick(now);
-        long outage = control.outage(now);
-        if (outage >= OUTAGE_NANOS) {
-            clients.noLeader();
-        }
-        boolean wasBlocked = blocked;
-        blocked = false;
+        long silence = 0;
         for (Upstream shard : shards) {
-            blocked |= shard.isLate(now);
             next = Math.min(next, shard.dialer.tick(now));
-            outage = Math.max(outage, shard.outage(now));
+            silence = Math.max(silence, shard.silence(now));
         }
-        if (blocked != wasBlocked) {
+        if (blocked != silence >= Silences.LATE_NANOS) {
+            blocked = !blocked;
             relays.reconsider();
         }
-        stranded = outage >= Referrals.STRANDED_NANOS;
+        if (control.silence(now) >= OUTAGE_NANOS) {
+            clients.noLeader();
+        }
+        silence = Math.max(silence, control.silence(now));
+        stranded = silence >= Referrals.STRANDED_NANOS;
         if (stranded) {
-            referrals.evacuate(directory, outage, now);
+            referrals.evacuate(directory, silence, now);
         }
         if (now >= nextReport) {
             nextReport = now + REPORT_NANOS;
-            outages.tick(now, outage == 0);
+            outages.tick(now, control.leader() != null && shards.stream().allMatch(shard -> shard.leader() != null));
             report();
         }
         next = Math.min(next, silences.tick(now));

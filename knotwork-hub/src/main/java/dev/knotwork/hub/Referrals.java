@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** Sends those below a hub to other hubs, in turn, when this one cannot or should not serve them. */
 final class Referrals {
     /**
-     * After this long without a leader it may be the hub that is cut off, so those below it try another. A cut takes
-     * longer than this to notice, so then they go at once, in time to keep their claims.
+     * After this long without a word from a leader it may be the hub that is cut off, so those below it try another.
+     * That is before the leader gives the hub up, so they keep their claims.
      */
     static final long STRANDED_NANOS = 3_000_000_000L;
 

@@ -41,14 +41,9 @@ final class Upstream {
         return leader;
     }
 
-    /** How long it is since the last leader was heard, or 0 if there is one now. */
-    long outage(long now) {
-        return leader == null ? now - lostAt : 0;
-    }
-
-    /** Whether the leader, or the news of the next one, is overdue. */
-    boolean isLate(long now) {
-        return (leader == null ? outage(now) : leader.quietNanos()) >= Silences.LATE_NANOS;
+    /** How long it is since a leader was heard. */
+    long silence(long now) {
+        return leader == null ? now - lostAt : leader.quietNanos();
     }
 
     /** Sends to the leader, or drops the message if there is none. */
