@@ -1,7 +1,5 @@
 package dev.knotwork.hub;
 
-import dev.knotwork.protocol.relay.Silences;
-import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Hello.Role;
@@ -11,6 +9,7 @@ import dev.knotwork.protocol.KeyMessage.Release;
 import dev.knotwork.protocol.KeyMessage.Watch;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
+import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Directory;
 import dev.knotwork.protocol.NodeMessage.Epoch;
@@ -28,11 +27,11 @@ import dev.knotwork.protocol.NodeMessage.Report;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.RunMessage.Printed;
 import dev.knotwork.protocol.Status;
-import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.relay.Patience;
 import dev.knotwork.protocol.relay.Polls;
+import dev.knotwork.protocol.relay.Silences;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
 import java.util.ArrayList;
@@ -222,7 +221,9 @@ public final class Hub implements Endpoint {
      * loss. A worker that falls silent was most likely frozen or cut off, so one such loss is never enough.
      */
     private Loss lossOf(Link worker) {
-        return workers.isStaying(worker) ? new Loss(Math.max(lives(), silences.isQuiet(worker) ? 2 : 1)) : Loss.NO_DEATH;
+        return workers.isStaying(worker)
+                ? new Loss(Math.max(lives(), silences.isQuiet(worker) ? 2 : 1))
+                : Loss.NO_DEATH;
     }
 
     private int lives() {

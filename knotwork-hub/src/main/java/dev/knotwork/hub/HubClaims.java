@@ -1,6 +1,5 @@
 package dev.knotwork.hub;
 
-import java.util.function.Predicate;
 import static dev.knotwork.protocol.relay.Patience.sendDown;
 
 import dev.knotwork.protocol.KeyMessage;
@@ -26,6 +25,7 @@ import dev.knotwork.values.Keyed;
 import dev.knotwork.values.Prefetch;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the requests of a hub's workers and clients, so that a key's shard sees the hub as one waiter. */
@@ -228,8 +228,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     }
 
     private void request(Merged merged, long patience) {
-        Stance wanted =
-                merged.waiters() == 0 ? Stance.NONE : claimant(merged) == null ? Stance.WATCH : Stance.CLAIM;
+        Stance wanted = merged.waiters() == 0 ? Stance.NONE : claimant(merged) == null ? Stance.WATCH : Stance.CLAIM;
         if (merged.granted || merged.told.isAbove(wanted)) {
             sendUp(new Release(merged.key(), merged.suspicion), patience);
             merged.told = Stance.NONE;

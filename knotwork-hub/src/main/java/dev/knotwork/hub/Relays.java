@@ -1,9 +1,7 @@
 package dev.knotwork.hub;
 
-import dev.knotwork.protocol.Loss;
-import java.util.function.Predicate;
 import dev.knotwork.protocol.Link;
-import dev.knotwork.protocol.Suspicion;
+import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.protocol.WorkMessage.Abstain;
 import dev.knotwork.protocol.WorkMessage.Answer;
@@ -19,6 +17,7 @@ import dev.knotwork.protocol.relay.Patience;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The open runs at a hub. It hands each {@link WorkMessage} to its run, and drops those of any other. */

@@ -1,8 +1,7 @@
 package dev.knotwork.hub;
 
-import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Link;
-import dev.knotwork.protocol.Suspicion;
+import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Demand;

@@ -1,6 +1,5 @@
 package dev.knotwork.hub;
 
-import dev.knotwork.protocol.relay.Silences;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;

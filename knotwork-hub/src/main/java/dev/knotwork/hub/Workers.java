@@ -1,13 +1,11 @@
 package dev.knotwork.hub;
 
-import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Move;
 import dev.knotwork.protocol.NodeMessage.Pace;
 import dev.knotwork.protocol.NodeMessage.Report;
-import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.protocol.relay.Owners;
 import java.util.HashMap;

@@ -1,15 +1,13 @@
 package dev.knotwork.sim;
 
-import java.util.Collections;
-import java.util.Objects;
-import dev.knotwork.protocol.Task;
-import dev.knotwork.protocol.RunMessage;
 import static dev.knotwork.sim.net.Clock.MILLIS;
 import static dev.knotwork.sim.net.Clock.SECONDS;
 
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.Suspicion;
+import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.sim.cluster.Client;
 import dev.knotwork.sim.cluster.Faults;
@@ -25,10 +23,12 @@ import dev.knotwork.sim.program.Programs;
 import dev.knotwork.sim.program.Script;
 import dev.knotwork.sim.program.Sum;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -92,8 +92,10 @@ final class Spread implements Network.Tap {
         // Half of the time the servers come last, and so go on dealing to the workers that they are losing.
         long serversFrom = clock.oneIn(2) ? SPREAD_NANOS * 4 / 5 : 0;
         new Faults(world, trial::log)
-                .spread(few, machine -> clock.random.nextLong(
-                        world.servers().contains(machine) ? serversFrom : 0, SPREAD_NANOS));
+                .spread(
+                        few,
+                        machine -> clock.random.nextLong(
+                                world.servers().contains(machine) ? serversFrom : 0, SPREAD_NANOS));
     }
 
     /** Returns the short call that took longest, and its time. */
@@ -122,7 +124,8 @@ final class Spread implements Network.Tap {
     public void received(SimLink link, Message message) {
         switch (message) {
             case KeyMessage.Saved value -> mark(saved, Sum.idOf(value.value()));
-            case WorkMessage.Answer answer when link.node.name.startsWith("client") -> mark(answered, Sum.idOf(answer.outcome()));
+            case WorkMessage.Answer answer
+            when link.node.name.startsWith("client") -> mark(answered, Sum.idOf(answer.outcome()));
             case KeyMessage.Granted granted
             when granted.suspicion() == Suspicion.STRONG && link.node.name.startsWith("worker") ->
                 withSuspects.add(link.node.machine);

@@ -1,6 +1,5 @@
 package dev.knotwork.coordinator.control;
 
-import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
@@ -9,6 +8,7 @@ import dev.knotwork.protocol.NodeMessage.HubReport;
 import dev.knotwork.protocol.NodeMessage.Move;
 import dev.knotwork.protocol.NodeMessage.Report;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.protocol.relay.Owners;
 import java.util.ArrayList;
@@ -150,7 +150,10 @@ final class Fleet {
                 .map(Address::parse)
                 .toList();
         // A call that kills every worker that it may then leaves at least half.
-        int half = hubs.values().stream().mapToInt(report -> report.hub().workers()).sum() / 2;
+        int half = hubs.values().stream()
+                        .mapToInt(report -> report.hub().workers())
+                        .sum()
+                / 2;
         int lives = Math.min(half, Suspicion.MOST_LIVES);
         Directory directory = new Directory(
                 plain.coordinators(), separate.isEmpty() ? plain.hubs() : separate, plain.shards(), lives);

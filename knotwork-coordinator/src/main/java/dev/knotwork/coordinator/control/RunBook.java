@@ -1,6 +1,5 @@
 package dev.knotwork.coordinator.control;
 
-import dev.knotwork.protocol.relay.Silences;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.NodeMessage.Report;
 import dev.knotwork.protocol.NodeMessage.Usage;
@@ -16,6 +15,7 @@ import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.OpenRun;
 import dev.knotwork.protocol.WorkMessage.Runs;
+import dev.knotwork.protocol.relay.Silences;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,7 +1,5 @@
 package dev.knotwork.coordinator.shard;
 
-import dev.knotwork.protocol.relay.Silences;
-import dev.knotwork.protocol.Loss;
 import static dev.knotwork.protocol.relay.Patience.sendDown;
 
 import dev.knotwork.coordinator.member.Appends;
@@ -15,11 +13,13 @@ import dev.knotwork.protocol.KeyMessage.Wait;
 import dev.knotwork.protocol.KeyMessage.Watch;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
+import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Repeated;
 import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.relay.Claims;
 import dev.knotwork.protocol.relay.Pending;
+import dev.knotwork.protocol.relay.Silences;
 import dev.knotwork.replication.Group;
 import dev.knotwork.store.forget.Marks;
 import dev.knotwork.values.Key;

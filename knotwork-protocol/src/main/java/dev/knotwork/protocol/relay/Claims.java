@@ -1,8 +1,5 @@
 package dev.knotwork.protocol.relay;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
-import dev.knotwork.protocol.Loss;
 import static dev.knotwork.protocol.relay.Patience.sendDown;
 
 import dev.knotwork.protocol.KeyMessage;
@@ -16,6 +13,7 @@ import dev.knotwork.protocol.KeyMessage.Release;
 import dev.knotwork.protocol.KeyMessage.Saved;
 import dev.knotwork.protocol.KeyMessage.Watch;
 import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.NodeMessage.Heat;
 import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.values.Key;
@@ -23,7 +21,9 @@ import dev.knotwork.values.KeyTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**

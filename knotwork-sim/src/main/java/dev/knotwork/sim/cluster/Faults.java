@@ -1,7 +1,5 @@
 package dev.knotwork.sim.cluster;
 
-import java.util.function.ToLongFunction;
-
 import static dev.knotwork.sim.net.Clock.MILLIS;
 import static dev.knotwork.sim.net.Clock.SECONDS;
 
@@ -13,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** Breaks things, and mends each after a while. */
