@@ -213,23 +213,10 @@ class KeyScenarioTest extends Scenario {
         say(stranger, new Claim(KEY));
         holder.link.close();
         network.run(5);
-        assertThat(neighbour.take(Granted.class)).containsExactly(new Granted(KEY, Suspicion.SLIGHT));
+        assertThat(neighbour.take(Granted.class)).containsExactly(new Granted(KEY, Suspicion.ONCE));
         neighbour.link.close();
         network.run(5);
         assertThat(stranger.take(Granted.class)).containsExactly(new Granted(KEY, Suspicion.STRONG));
-    }
-
-    @Test
-    void workersThatFallSilentTogetherCountAsOneLoss() {
-        say(neighbour, new Claim(KEY));
-        say(stranger, new Claim(KEY));
-        network.run(4000);
-        holder.link.close();
-        network.run(5);
-        assertThat(neighbour.take(Granted.class)).containsExactly(new Granted(KEY, Suspicion.SLIGHT));
-        neighbour.link.close();
-        network.run(2000);
-        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(KEY, Suspicion.SLIGHT));
     }
 
     @Test

@@ -54,6 +54,10 @@ final class Network {
         return node;
     }
 
+    Node nodeOf(Link link) {
+        return ((End) link).owner;
+    }
+
     void after(long nanos, Runnable action) {
         events.add(new Event(now + nanos, order++, action));
     }
@@ -79,7 +83,7 @@ final class Network {
         Endpoint endpoint;
 
         /** Since when its heartbeats have been lost. */
-        long mutedAt = Long.MAX_VALUE;
+        private long mutedAt = Long.MAX_VALUE;
 
         /** Real time, which includes this network's own cost of sending. */
         long spentNanos;
@@ -108,6 +112,14 @@ final class Network {
             post(LATENCY, () -> endpoint.opened(near));
             target.post(LATENCY, () -> target.endpoint.opened(far));
             return near;
+        }
+
+        void mute() {
+            mutedAt = now;
+        }
+
+        void unmute() {
+            mutedAt = Long.MAX_VALUE;
         }
 
         void kill() {

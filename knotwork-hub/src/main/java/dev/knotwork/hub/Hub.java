@@ -34,7 +34,6 @@ import dev.knotwork.protocol.relay.Polls;
 import dev.knotwork.protocol.relay.Silences;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -61,10 +60,9 @@ public final class Hub implements Endpoint {
     private final HubConfig config;
     private final long memoryBytes = Math.min(Runtime.getRuntime().maxMemory() / 8, 512L << 20);
     private final Upstream control;
-    private final List<Upstream> shards = new ArrayList<>();
-    private final Silences silences = new Silences(this::reconsider, this::quiet);
-    private final HubClaims claims = new HubClaims(shards, silences::isLate, memoryBytes);
-    private final Workers workers = new Workers();
+    private final Shards shards = new Shards();
+    private final Workers workers = new Workers(this::reconsider, this::quiet);
+    private final HubClaims claims = new HubClaims(shards, workers::isLate, memoryBytes);
     private final Polls polls = new Polls(workers::staying, POLL_NANOS);
     private final Clients clients;
     private final Outages outages;
@@ -84,7 +82,7 @@ public final class Hub implements Endpoint {
         this.control = new Upstream(loop, hello(Hello.CONTROL), config.coordinators(), this::newControlLeader);
         this.clients = new Clients(control);
         this.outages = new Outages(control);
-        this.relays = new Relays(control, workers, worker -> blocked || silences.isLate(worker));
+        this.relays = new Relays(control, workers, worker -> blocked || workers.isLate(worker));
         this.gate = new EpochGate(control);
         this.referrals = new Referrals(config, control, workers, clients);
     }
@@ -114,7 +112,6 @@ public final class Hub implements Endpoint {
             case CLIENT -> clients.opened(link, loop.now());
             case WORKER -> {
                 workers.opened(link, loop.now());
-                silences.opened(link);
                 if (!referrals.redirect(link, directory, loop.now())) {
                     relays.opened(link);
                 }
@@ -155,16 +152,14 @@ public final class Hub implements Endpoint {
         Hello hello = link.hello();
         if (hello.service() != Hello.HUB) {
             outages.closed(link, reason, loop.now());
-            if (hello.service() < shards.size()) {
+            if (hello.service() < shards.count()) {
                 upstream(hello).closed(link);
             }
         } else if (hello.role() == Role.WORKER) {
             if (workers.isStaying(link)) {
                 LOG.info("Lost worker {}: {}", hello.name(), reason);
             }
-            Loss loss = lossOf(link);
-            workers.closed(link);
-            silences.closed(link);
+            Loss loss = workers.closed(link);
             claims.closed(link, loss, loop.now());
             relays.closed(link, loss);
             polls.closed(link);
@@ -177,13 +172,9 @@ public final class Hub implements Endpoint {
 
     @Override
     public long tick(long now) {
-        long next = control.dialer.tick(now);
-        long silence = 0;
-        for (Upstream shard : shards) {
-            next = Math.min(next, shard.dialer.tick(now));
-            silence = Math.max(silence, shard.silence(now));
-        }
-        if (blocked != silence >= Silences.LATE_NANOS) {
+        long next = Math.min(control.dialer.tick(now), shards.tick(now));
+        long silence = shards.silence(now);
+        if (blocked != (silence >= Silences.LATE_NANOS)) {
             blocked = !blocked;
             relays.reconsider();
         }
@@ -197,10 +188,10 @@ public final class Hub implements Endpoint {
         }
         if (now >= nextReport) {
             nextReport = now + REPORT_NANOS;
-            outages.tick(now, control.leader() != null && shards.stream().allMatch(shard -> shard.leader() != null));
+            outages.tick(now, control.leader() != null && shards.areLed());
             report();
         }
-        next = Math.min(next, silences.tick(now));
+        next = Math.min(next, workers.tick(now));
         next = Math.min(next, Math.min(claims.tick(now), relays.tick(now)));
         return Math.min(next, Math.min(polls.tick(now), nextReport));
     }
@@ -210,24 +201,8 @@ public final class Hub implements Endpoint {
         relays.reconsider();
     }
 
-    private void quiet(Link worker) {
-        if (lives() > 0) {
-            relays.quiet(worker, lossOf(worker));
-        }
-    }
-
-    /**
-     * Strong suspicion starts a process wherever a call goes next, so it waits until the cluster can afford no further
-     * loss. A worker that falls silent was most likely frozen or cut off, so one such loss is never enough.
-     */
-    private Loss lossOf(Link worker) {
-        return workers.isStaying(worker)
-                ? new Loss(Math.max(lives(), silences.isQuiet(worker) ? 2 : 1))
-                : Loss.NO_DEATH;
-    }
-
-    private int lives() {
-        return directory == null ? 0 : directory.lives();
+    private void quiet(Link worker, Loss loss) {
+        relays.quiet(worker, loss);
     }
 
     private void fromWorker(Link worker, Message message) {
@@ -313,17 +288,9 @@ public final class Hub implements Endpoint {
         directory = latest;
         claims.shareAmong(latest.hubs().size());
         control.dialer.dial(latest.coordinators());
-        if (shards.size() != latest.shards()) {
-            // Every key may have a new home. With new links, each leader is told all again.
-            shards.forEach(shard -> shard.dialer.dial(List.of()));
-            shards.clear();
-        }
-        while (shards.size() < latest.shards()) {
-            int shard = shards.size();
-            shards.add(new Upstream(loop, hello(shard), latest.coordinators(), () -> newShardLeader(shard)));
-        }
-        shards.forEach(shard -> shard.dialer.dial(latest.coordinators()));
-        workers.tellAll(latest);
+        shards.dial(
+                latest, shard -> new Upstream(loop, hello(shard), latest.coordinators(), () -> newShardLeader(shard)));
+        workers.learn(latest);
         clients.tellAll(latest);
     }
 
@@ -345,7 +312,7 @@ public final class Hub implements Endpoint {
     private void startOver() {
         workers.closeAll();
         clients.closeAll();
-        shards.forEach(shard -> shard.dialer.redial());
+        shards.redial();
         claims.clear();
         relays.fromControl(new WorkMessage.Runs(List.of()));
     }

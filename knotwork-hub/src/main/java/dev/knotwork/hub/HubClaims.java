@@ -33,7 +33,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     /** What a cached value costs beside its bytes. */
     private static final int ENTRY_BYTES = 64;
 
-    private final List<Upstream> shards;
+    private final Shards shards;
     private final Predicate<Link> isLate;
     private final KeyCache<Cached> cache;
     private final ShardGates gates = new ShardGates(merged -> sendUp(Objects.requireNonNull(merged.commit), 0));
@@ -73,8 +73,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         }
     }
 
-    /** @param shards empty until the hub learns how many there are */
-    HubClaims(List<Upstream> shards, Predicate<Link> isLate, long cacheBytes) {
+    HubClaims(Shards shards, Predicate<Link> isLate, long cacheBytes) {
         this.shards = shards;
         this.isLate = isLate;
         this.cache = new KeyCache<>(cacheBytes, cached -> ENTRY_BYTES + cached.value.length);
@@ -266,11 +265,11 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     }
 
     private int shardOf(Key key) {
-        return key.shard(shards.size());
+        return key.shard(shards.count());
     }
 
     private void sendUp(KeyMessage message, long patience) {
-        if (!shards.isEmpty()) {
+        if (shards.count() > 0) {
             shards.get(shardOf(message.key())).send(message, patience);
         }
     }

@@ -2,17 +2,21 @@ package dev.knotwork.hub;
 
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.Directory;
 import dev.knotwork.protocol.NodeMessage.Move;
 import dev.knotwork.protocol.NodeMessage.Pace;
 import dev.knotwork.protocol.NodeMessage.Report;
 import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.protocol.relay.Owners;
+import dev.knotwork.protocol.relay.Silences;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +33,9 @@ final class Workers {
 
     private final SequencedMap<Link, Member> members = new LinkedHashMap<>();
     private final Map<String, Long> movedAt = new HashMap<>();
+    private final Silences silences;
     private long pace;
+    private int lives;
 
     private static final class Member {
         final long since;
@@ -48,16 +54,46 @@ final class Workers {
         }
     }
 
+    /**
+     * @param onChange runs when a worker has become late, or has been heard again
+     * @param onQuiet is told of a worker whose calls should be dealt again, unless the cluster has no other
+     */
+    Workers(Runnable onChange, BiConsumer<Link, Loss> onQuiet) {
+        silences = new Silences(onChange, link -> {
+            if (lives > 0) {
+                onQuiet.accept(link, lossOf(link));
+            }
+        });
+    }
+
+    void learn(Directory directory) {
+        lives = directory.lives();
+        tellAll(directory);
+    }
+
     void opened(Link link, long now) {
+        silences.opened(link);
         members.put(link, new Member(now));
         if (!repace() && pace > 0) {
             link.send(new Pace(pace), 0);
         }
     }
 
-    void closed(Link link) {
+    Loss closed(Link link) {
+        Loss loss = lossOf(link);
+        silences.closed(link);
         members.remove(link);
         repace();
+        return loss;
+    }
+
+    boolean isLate(Link link) {
+        return silences.isLate(link);
+    }
+
+    /** Returns when to call it again. */
+    long tick(long now) {
+        return silences.tick(now);
     }
 
     void reported(Link link, Report report) {
@@ -150,6 +186,14 @@ final class Workers {
         if (member != null) {
             member.leaving = true;
         }
+    }
+
+    /**
+     * Strong suspicion starts a process wherever a call goes next, so it waits until the cluster can afford no further
+     * loss. A worker that falls silent was most likely frozen or cut off, so one such loss is never enough.
+     */
+    private Loss lossOf(Link link) {
+        return isStaying(link) ? new Loss(Math.max(lives, silences.isQuiet(link) ? 2 : 1)) : Loss.NO_DEATH;
     }
 
     private boolean repace() {

@@ -137,6 +137,11 @@ final class Bench implements Loop, Link {
     }
 
     @Override
+    public long quietNanos() {
+        return 0;
+    }
+
+    @Override
     public void pace(long nanos) {}
 
     @Override

@@ -61,6 +61,11 @@ class SimulatorTest {
     }
 
     @Test
+    void shortCallsOutrunAPartitionThatSpreads() {
+        assertThat(play(Scenario.SPREAD, 2, 0).figures).containsEntry("workers given a strong suspect", 0);
+    }
+
+    @Test
     void oneCallFillsEightHundredWorkers() {
         assertThat(play(Scenario.FILL, 1, 0).figures).containsKey("seconds until 95% are busy");
     }

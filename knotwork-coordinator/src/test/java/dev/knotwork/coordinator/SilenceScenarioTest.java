@@ -1,0 +1,172 @@
+package dev.knotwork.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.knotwork.protocol.KeyMessage.Claim;
+import dev.knotwork.protocol.KeyMessage.Granted;
+import dev.knotwork.protocol.NodeMessage.Move;
+import dev.knotwork.protocol.Suspicion;
+import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.Ticket;
+import dev.knotwork.protocol.WorkMessage.Answer;
+import dev.knotwork.protocol.WorkMessage.Demand;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Nodes that have stopped being heard, in the seconds before their links close. */
+class SilenceScenarioTest extends Scenario {
+    private static final int UNTIL_LATE = 1000;
+    private static final int UNTIL_QUIET = 1700;
+
+    private Probe client;
+    private Probe first;
+    private Probe neighbour;
+    private Probe stranger;
+
+    @BeforeEach
+    void openTheRun() {
+        startHubs(2);
+        first = worker(0);
+        stranger = worker(1);
+        neighbour = worker(0);
+        client = client(1, RUN);
+        network.run(500);
+    }
+
+    @Test
+    void aLostHoldersKeyPassesOverClaimantsThatWereCutOffWithIt() {
+        List.of(first, neighbour, stranger).forEach(worker -> say(worker, new Claim(KEY)));
+        List.of(first, neighbour).forEach(worker -> network.nodeOf(worker.link).mute());
+        network.run(3900);
+        assertThat(stranger.take(Granted.class)).as("silence is not yet death").isEmpty();
+        first.link.close();
+        network.run(5);
+        assertThat(neighbour.take(Granted.class)).isEmpty();
+        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(KEY, Suspicion.ONCE));
+    }
+
+    @Test
+    void aLateClaimantIsGrantedOnceItIsHeardAgain() {
+        List.of(first, neighbour).forEach(worker -> say(worker, new Claim(KEY)));
+        network.nodeOf(neighbour.link).mute();
+        network.run(UNTIL_LATE);
+        first.link.close();
+        network.run(1000);
+        assertThat(neighbour.take(Granted.class)).isEmpty();
+        network.nodeOf(neighbour.link).unmute();
+        network.run(200);
+        assertThat(neighbour.take(Granted.class)).hasSize(1);
+    }
+
+    @Test
+    void aShardGrantsALateHubNothingUntilItIsHeardAgain() {
+        List.of(first, stranger).forEach(worker -> say(worker, new Claim(KEY)));
+        hubs.get(1).mute();
+        network.run(UNTIL_LATE);
+        first.link.close();
+        network.run(1000);
+        assertThat(stranger.take(Granted.class)).isEmpty();
+        hubs.get(1).unmute();
+        network.run(200);
+        assertThat(stranger.take(Granted.class)).hasSize(1);
+    }
+
+    @Test
+    void aLateWorkerIsDealtNothingUntilItIsHeardAgain() {
+        want(first);
+        network.nodeOf(first.link).mute();
+        network.run(UNTIL_LATE);
+        say(client, job(RUN, 0, 1, false));
+        assertThat(first.takeTasks()).isEmpty();
+        network.nodeOf(first.link).unmute();
+        network.run(200);
+        assertThat(first.takeTasks()).hasSize(1);
+    }
+
+    @Test
+    void aQuietWorkersCallGoesToAnotherHubAndIsAnsweredOnce() {
+        dealToFirst();
+        want(neighbour);
+        network.nodeOf(first.link).mute();
+        network.run(UNTIL_QUIET);
+        assertThat(neighbour.takeTasks()).isEmpty();
+        assertThat(stranger.takeTasks()).extracting(Task::suspicion).containsExactly(Suspicion.ONCE);
+        List.of(first, stranger).forEach(worker -> say(worker, new Answer(RUN, new Ticket(0, 0), new byte[1])));
+        assertThat(client.take(Answer.class)).hasSize(1);
+    }
+
+    @Test
+    void aQuietHubsCallIsDealtAgainWithNoSuspicion() {
+        dealToFirst();
+        hubs.get(0).mute();
+        network.run(UNTIL_QUIET);
+        assertThat(stranger.takeTasks()).extracting(Task::suspicion).containsExactly(Suspicion.NONE);
+    }
+
+    @Test
+    void theOnlyWorkerKeepsItsCallThroughAPause() {
+        List.of(neighbour, stranger).forEach(worker -> worker.link.close());
+        network.run(500);
+        say(first, new Demand(RUN, 2, 0, true, 0));
+        say(client, job(RUN, 0, 1, false));
+        network.nodeOf(first.link).mute();
+        network.run(UNTIL_QUIET);
+        network.nodeOf(first.link).unmute();
+        network.run(500);
+        assertThat(first.takeTasks()).hasSize(1);
+    }
+
+    @Test
+    void aHubDrawsNoWorkWhileAShardsLeaderIsLate() {
+        want(first);
+        shards.getFirst().mute();
+        network.run(UNTIL_LATE);
+        say(client, job(RUN, 0, 1, false));
+        assertThat(first.takeTasks()).isEmpty();
+        shards.getFirst().unmute();
+        network.run(200);
+        assertThat(first.takeTasks()).hasSize(1);
+    }
+
+    @Test
+    void workersLeaveAHubThatHearsNoLeaderBeforeItsLinkCloses() {
+        shards.getFirst().mute();
+        network.run(2800);
+        assertThat(first.take(Move.class)).isEmpty();
+        network.run(400);
+        assertThat(first.take(Move.class)).hasSize(1);
+    }
+
+    @Test
+    void inALargeClusterACallIsLostFourTimesBeforeItIsAStrongSuspect() {
+        List<Probe> holders =
+                IntStream.range(0, 10).mapToObj(i -> worker(i % 2)).toList();
+        network.run(500);
+        holders.forEach(worker -> say(worker, new Claim(KEY)));
+        List<Suspicion> grants = new ArrayList<>();
+        for (int round = 0; round < 5; round++) {
+            for (Probe worker : holders) {
+                for (Granted granted : worker.take(Granted.class)) {
+                    grants.add(granted.suspicion());
+                    worker.link.close();
+                }
+            }
+            network.run(200);
+        }
+        assertThat(grants).containsExactly(Suspicion.values());
+    }
+
+    private void dealToFirst() {
+        want(first);
+        say(client, job(RUN, 0, 1, false));
+        assertThat(first.takeTasks()).hasSize(1);
+        want(stranger);
+    }
+
+    private void want(Probe worker) {
+        say(worker, new Demand(RUN, 1, 0, true, 0));
+    }
+}

@@ -1,0 +1,59 @@
+package dev.knotwork.hub;
+
+import dev.knotwork.protocol.NodeMessage.Directory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/** A hub's links to every shard. There are none until it learns how many shards there are. */
+final class Shards {
+    private final List<Upstream> all = new ArrayList<>();
+
+    int count() {
+        return all.size();
+    }
+
+    Upstream get(int shard) {
+        return all.get(shard);
+    }
+
+    /** Links to the shards of a directory, on its coordinators. */
+    void dial(Directory directory, IntFunction<Upstream> create) {
+        if (all.size() != directory.shards()) {
+            // Every key may have a new home. With new links, each leader is told all again.
+            all.forEach(shard -> shard.dialer.dial(List.of()));
+            all.clear();
+        }
+        while (all.size() < directory.shards()) {
+            all.add(create.apply(all.size()));
+        }
+        all.forEach(shard -> shard.dialer.dial(directory.coordinators()));
+    }
+
+    /** Replaces every link with a new one. */
+    void redial() {
+        all.forEach(shard -> shard.dialer.redial());
+    }
+
+    boolean areLed() {
+        return all.stream().allMatch(shard -> shard.leader() != null);
+    }
+
+    /** The longest that any shard's leader has not been heard. */
+    long silence(long now) {
+        long longest = 0;
+        for (Upstream shard : all) {
+            longest = Math.max(longest, shard.silence(now));
+        }
+        return longest;
+    }
+
+    /** Opens the links that are missing. Returns when to call it again. */
+    long tick(long now) {
+        long next = Long.MAX_VALUE;
+        for (Upstream shard : all) {
+            next = Math.min(next, shard.dialer.tick(now));
+        }
+        return next;
+    }
+}
