@@ -28,7 +28,6 @@ public final class Silences {
     private final Runnable onChange;
     private final Consumer<Link> onQuiet;
     private long nextCheck;
-    private long waryUntil;
 
     /**
      * @param onChange runs when a child has become late, or has been heard again
@@ -46,9 +45,7 @@ public final class Silences {
     public void closed(Link child) {
         children.remove(child);
         late.remove(child);
-        if (quiet.remove(child) && child.quietNanos() >= 3_500_000_000L) {
-            waryUntil = nextCheck + 10_000_000_000L;
-        }
+        quiet.remove(child);
     }
 
     /** As of the last check, so that the answer never changes without {@code onChange}. */
@@ -81,9 +78,6 @@ public final class Silences {
         for (Link child : children) {
             if (child.quietNanos() >= QUIET_NANOS && quiet.add(child)) {
                 onQuiet.accept(child);
-            }
-            if (nextCheck < waryUntil && quiet.contains(child)) {
-                child.close();
             }
         }
     }
