@@ -7,7 +7,6 @@ import dev.knotwork.code.flow.JdkCalls;
 import dev.knotwork.code.flow.Origin;
 import dev.knotwork.code.flow.Summaries;
 import dev.knotwork.code.flow.ThreadSafety;
-import java.lang.classfile.Opcode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -22,22 +21,14 @@ final class Changes {
 
     private final Pass pass;
     private final Heap heap;
+    private final Invocation call;
     private final Symbol method;
-    private final Opcode opcode;
-    private final boolean isStatic;
-    private final boolean library;
-    private final List<Set<Thing>> arguments;
-    private final Set<Thing> receivers;
 
-    Changes(Pass pass, Symbol method, Opcode opcode, boolean library, List<Set<Thing>> arguments) {
+    Changes(Pass pass, Invocation call) {
         this.pass = pass;
         this.heap = pass.heap;
-        this.method = method;
-        this.opcode = opcode;
-        this.isStatic = opcode == Opcode.INVOKESTATIC;
-        this.library = library;
-        this.arguments = arguments;
-        this.receivers = argument(isStatic ? -1 : 0);
+        this.call = call;
+        this.method = call.method();
     }
 
     /**
@@ -46,43 +37,41 @@ final class Changes {
      */
     void note(Set<Thing> helpers, Set<Thing> filled) {
         filled.forEach(this::change);
-        if (Summaries.isLogging(method)
-                || (Pass.rootOf(helpers).isEmpty()
-                        && arguments.stream()
-                                .allMatch(things -> Pass.rootOf(things).isEmpty()))) {
+        if (Summaries.isLogging(method) || (Pass.rootOf(helpers).isEmpty() && !call.isGivenShared())) {
             return;
         }
-        Symbol generator = isStatic ? null : Generators.changedBy(heap.classes, method);
-        int changed = library ? -1 : JdkCalls.changed(method, isStatic);
+        Symbol generator = call.isStatic() ? null : Generators.changedBy(heap.classes, method);
+        int changed = call.library() ? -1 : JdkCalls.changed(method, call.isStatic());
         boolean blind = method.descriptor().endsWith(")V")
                 || TELLS_NOTHING.matcher(method.name()).matches();
-        for (int i = 0; i < arguments.size(); i++) {
+        for (int i = 0; i < call.arguments().size(); i++) {
             if (i != changed || !blind) {
-                pass.note(arguments.get(i), Site.ELEMENTS, Visit.Use.READ);
+                pass.note(call.argument(i), Site.ELEMENTS, Visit.Use.READ);
             }
         }
         if (generator != null) {
             // Drawing matters only once a function has seeded the generator.
-            pass.note(generator.equals(Generators.SEEDED) ? receivers : Set.of(), Site.ELEMENTS, Visit.Use.WRITE);
-            argument(method.name().equals("nextBytes") ? 1 : -1).forEach(this::change);
-        } else if (library) {
+            pass.note(
+                    generator.equals(Generators.SEEDED) ? call.receivers() : Set.of(), Site.ELEMENTS, Visit.Use.WRITE);
+            call.argument(method.name().equals("nextBytes") ? 1 : -1).forEach(this::change);
+        } else if (call.library()) {
             noteLibrarysChanges(helpers);
         } else {
-            argument(changed).forEach(this::change);
-            argument(JdkCalls.filledBuffer(method, isStatic)).forEach(this::change);
-            if (!isStatic && !method.owner().endsWith("Iterator") && JdkCalls.mayChangeReceiver(method)) {
-                receivers.forEach(this::change);
+            call.argument(changed).forEach(this::change);
+            call.argument(JdkCalls.filledBuffer(method, call.isStatic())).forEach(this::change);
+            if (!call.isStatic() && !method.owner().endsWith("Iterator") && JdkCalls.mayChangeReceiver(method)) {
+                call.receivers().forEach(this::change);
             }
         }
     }
 
     private void noteLibrarysChanges(Set<Thing> helpers) {
         List<Effects.Write> writes =
-                new ArrayList<>(heap.libraries.of(method, opcode).writes());
-        for (Thing receiver : receivers) {
+                new ArrayList<>(heap.libraries.of(method, call.opcode()).writes());
+        for (Thing receiver : call.receivers()) {
             if (receiver.exact() && receiver.isShared() && !heap.catalog.authored.contains(receiver.type())) {
                 writes.addAll(heap.libraries
-                        .of(new Symbol(receiver.type(), method.name(), method.descriptor()), opcode)
+                        .of(new Symbol(receiver.type(), method.name(), method.descriptor()), call.opcode())
                         .writes());
             }
         }
@@ -90,14 +79,16 @@ final class Changes {
             if (write.target().root() instanceof Origin.Parameter(int index)) {
                 Symbol via = write.target().via();
                 Stream.concat(
-                                argument(index).stream(),
+                                call.argument(index).stream(),
                                 helpers.stream()
                                         .filter(helper -> via != null
-                                                && !receivers.contains(helper)
+                                                && !call.receivers().contains(helper)
                                                 && heap.isA(helper.type(), via.owner())))
                         .filter(thing -> thing.root() != null
                                 && !heap.libraries.isUpkeep(
-                                        write, thing.root(), receivers.contains(thing) ? method.owner() : thing.type()))
+                                        write,
+                                        thing.root(),
+                                        call.receivers().contains(thing) ? method.owner() : thing.type()))
                         .filter(thing -> via == null || !heap.catalog.authored.contains(via.owner()))
                         .forEach(this::change);
             }
@@ -122,13 +113,5 @@ final class Changes {
         if (empties || !stateless || !FILLS.matcher(method.name()).matches()) {
             pass.note(one, Site.ELEMENTS, Visit.Use.WRITE);
         }
-    }
-
-    private Set<Thing> argument(int index) {
-        return at(arguments, index);
-    }
-
-    static Set<Thing> at(List<Set<Thing>> arguments, int index) {
-        return index >= 0 && index < arguments.size() ? arguments.get(index) : Set.of();
     }
 }

@@ -28,30 +28,25 @@ final class OutsideCall {
     private final Pass pass;
     private final Heap heap;
     private final Calls calls;
+    private final Invocation call;
     private final Symbol method;
-    private final Opcode opcode;
-    private final boolean isStatic;
-    private final boolean library;
     private final List<String> types;
-    private final List<Set<Thing>> arguments;
-    private final Set<Thing> receivers;
 
-    OutsideCall(Pass pass, Calls calls, Symbol method, Opcode opcode, List<Set<Thing>> arguments) {
+    OutsideCall(Pass pass, Calls calls, Symbol named, Opcode opcode, List<Set<Thing>> arguments) {
         this.pass = pass;
         this.heap = pass.heap;
         this.calls = calls;
-        this.opcode = opcode;
-        this.isStatic = opcode == Opcode.INVOKESTATIC;
-        MethodModel declared = heap.classes.isBundled(method.owner()) ? heap.resolve(method) : null;
-        this.library =
+        boolean isStatic = opcode == Opcode.INVOKESTATIC;
+        MethodModel declared = heap.classes.isBundled(named.owner()) ? heap.resolve(named) : null;
+        boolean library =
                 declared != null && heap.classes.isBundled(Symbol.of(declared).owner());
-        this.method = declared == null || library ? method : Symbol.of(declared);
-        this.types = Heap.parameters(method, isStatic);
-        this.arguments = new ArrayList<>(arguments);
-        if (!isStatic && heap.isA(method.owner(), "java/lang/ThreadLocal")) {
-            this.arguments.set(0, ownCopies(arguments.getFirst()));
+        this.method = declared == null || library ? named : Symbol.of(declared);
+        this.types = Heap.parameters(named, isStatic);
+        List<Set<Thing>> passed = new ArrayList<>(arguments);
+        if (!isStatic && heap.isA(named.owner(), "java/lang/ThreadLocal")) {
+            passed.set(0, ownCopies(arguments.getFirst()));
         }
-        this.receivers = isStatic ? Set.of() : this.arguments.getFirst();
+        this.call = new Invocation(method, opcode, library, passed);
     }
 
     /** Each thread has its own content. */
@@ -71,42 +66,46 @@ final class OutsideCall {
         }
         Set<Thing> given = new LinkedHashSet<>();
         Set<Thing> helpers = new LinkedHashSet<>();
-        for (int i = isStatic ? 0 : 1; i < arguments.size(); i++) {
+        for (int i = call.isStatic() ? 0 : 1; i < call.arguments().size(); i++) {
             if (types.get(i).equals(Thing.OBJECT) || types.get(i).equals("java/lang/Comparable")) {
-                given.addAll(arguments.get(i));
+                given.addAll(call.argument(i));
             } else {
-                given.addAll(pass.elements(arguments.get(i)));
-                helpers.addAll(arguments.get(i));
+                given.addAll(pass.elements(call.argument(i)));
+                helpers.addAll(call.argument(i));
             }
         }
-        Set<Thing> values = pass.elements(receivers);
+        Set<Thing> values = pass.elements(call.receivers());
         values.addAll(name.equals("ofEntries") ? pass.elements(given) : given);
         helpers.addAll(pass.load(List.copyOf(helpers), Site.HELD));
         // An object of the authors that inherits this method may be called back, too.
-        receivers.stream()
+        call.receivers().stream()
                 .filter(thing -> thing.site().lambda != null || !name.equals(ConstantDescs.INIT_NAME))
                 .forEach(helpers::add);
-        helpers.addAll(pass.load(receivers, Site.HELD));
+        helpers.addAll(pass.load(call.receivers(), Site.HELD));
         helpers.removeIf(thing -> thing.site().lambda == null && !heap.classes.isBundled(thing.type()));
 
         Site site = pass.visit.site(
-                pass.at, method, library || REFLECTS.matcher(method.owner()).matches(), null);
+                pass.at,
+                method,
+                call.library() || REFLECTS.matcher(method.owner()).matches(),
+                null);
         Set<Thing> answers = callBack(site, helpers, values);
-        Set<Thing> supplier = Changes.at(arguments, JdkCalls.filledSupplier(method, isStatic));
-        new Changes(pass, method, opcode, library, arguments).note(helpers, calls.callBack(supplier, Set.of(), true));
+        Set<Thing> supplier = call.argument(JdkCalls.filledSupplier(method, call.isStatic()));
+        new Changes(pass, call).note(helpers, calls.callBack(supplier, Set.of(), true));
         given.addAll(answers);
-        int changed =
-                name.equals(ConstantDescs.INIT_NAME) || (library && !isStatic) ? 0 : JdkCalls.changed(method, isStatic);
-        if (changed >= 0 && changed < arguments.size()) {
-            boolean command = !library || method.descriptor().endsWith(")V");
+        int changed = name.equals(ConstantDescs.INIT_NAME) || (call.library() && !call.isStatic())
+                ? 0
+                : JdkCalls.changed(method, call.isStatic());
+        if (changed >= 0 && changed < call.arguments().size()) {
+            boolean command = !call.library() || method.descriptor().endsWith(")V");
             if (command || JdkCalls.changed(method, false) == 0) {
-                pass.store(arguments.get(changed), Site.ELEMENTS, changed == 0 ? given : values);
+                pass.store(call.argument(changed), Site.ELEMENTS, changed == 0 ? given : values);
             }
-            if (name.equals(ConstantDescs.INIT_NAME) || (library && command)) {
-                pass.store(receivers, Site.HELD, helpers);
+            if (name.equals(ConstantDescs.INIT_NAME) || (call.library() && command)) {
+                pass.store(call.receivers(), Site.HELD, helpers);
             }
             if (name.matches("put.*|add|set|offer")) {
-                pass.publish(receivers);
+                pass.publish(call.receivers());
             }
         }
         if (MAPS.matcher(name).matches()) {
@@ -125,12 +124,12 @@ final class OutsideCall {
         Cell answers = site.cell("answers");
         Set<Thing> offered = new LinkedHashSet<>(values);
         offered.addAll(pass.watch(answers));
-        if (library) {
+        if (call.library()) {
             offered.addAll(heap.unknown(site, Thing.OBJECT));
         }
         heap.add(answers, calls.callBack(helpers, offered, true));
         // A shared cache or lazy value keeps what its loader made.
-        Symbol keeper = Pass.rootOf(receivers.stream()
+        Symbol keeper = Pass.rootOf(call.receivers().stream()
                         .filter(thing -> thing.site().foreign || heap.isA(thing.type(), "java/lang/ClassValue"))
                         .toList())
                 .orElse(null);
@@ -147,17 +146,17 @@ final class OutsideCall {
         if (made.isEmpty()) {
             return result;
         }
-        Set<Thing> first = arguments.isEmpty() ? Set.of() : arguments.getFirst();
+        Set<Thing> first = call.argument(0);
         boolean copies = name.matches("clone|collect");
-        if (library && arguments.stream().anyMatch(things -> Pass.rootOf(things).isPresent())) {
-            for (int index : heap.libraries.of(method, opcode).returned()) {
-                Changes.at(arguments, index).forEach(thing -> result.add(thing.seenAs(type)));
+        if (call.library() && call.isGivenShared()) {
+            for (int index : heap.libraries.of(method, call.opcode()).returned()) {
+                call.argument(index).forEach(thing -> result.add(thing.seenAs(type)));
             }
-        } else if (!library && name.matches("entrySet|sequencedEntrySet")) {
+        } else if (!call.library() && name.matches("entrySet|sequencedEntrySet")) {
             values = first.stream()
                     .map(map -> map.seenAs("java/util/Map$Entry"))
                     .collect(Collectors.toCollection(LinkedHashSet::new));
-        } else if (!library && isView(type)) {
+        } else if (!call.library() && isView(type)) {
             first.forEach(thing -> result.add(thing.seenAs(type)));
             return result;
         }
@@ -167,11 +166,11 @@ final class OutsideCall {
                 return result;
             }
         }
-        if (name.equals("clone") && !library) {
+        if (name.equals("clone") && !call.library()) {
             return copiesOf(site);
         }
         pass.store(made, Site.ELEMENTS, values);
-        if (name.equals("collect") || (library && !values.isEmpty())) {
+        if (name.equals("collect") || (call.library() && !values.isEmpty())) {
             // It may have them in inner containers, such as groups or entries.
             Set<Thing> inner =
                     heap.unknown(pass.visit.site(pass.at, new Symbol("", "inner", "()V"), false, null), Thing.OBJECT);
@@ -189,7 +188,7 @@ final class OutsideCall {
     /** A copy has the same values in its fields. */
     private Set<Thing> copiesOf(Site site) {
         Set<Thing> copies = new LinkedHashSet<>();
-        for (Thing original : receivers) {
+        for (Thing original : call.receivers()) {
             Set<Thing> copy = Set.of(new Thing(site, original.type(), original.exact(), null));
             pass.store(copy, Site.ELEMENTS, pass.elements(Set.of(original)));
             heap.fieldsOf(original.type())
@@ -204,7 +203,7 @@ final class OutsideCall {
         if (name.equals("asList") || PIPELINE.matcher(type).matches() || name.startsWith("synchronized")) {
             return false;
         }
-        return isStatic
+        return call.isStatic()
                 ? name.matches("wrap|unmodifiable.*|newSetFromMap")
                 : JdkCalls.returnsAPart(method)
                         || (type.equals(method.owner()) && type.matches(".*(Buffer|Builder|Matcher)"));
