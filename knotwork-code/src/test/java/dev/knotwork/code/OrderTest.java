@@ -71,6 +71,18 @@ class OrderTest {
             map call turn | Knotwork.map(ONE, i -> { System.out.print("".repeat(f(i))); return i; });
             map call turn | Knotwork.map(ONE, i -> { say(f(i)); return i; });
             map tail      | Knotwork.map(ONE, i -> { System.out.print(""); return f(i); });
+            map call turn | var all = IntStream.builder(); Knotwork.map(ONE, i -> all.add(f(i)));
+            map call turn | var sum = new IntSummaryStatistics(); Knotwork.map(ONE, i -> { IntStream.of(f(i)).forEach(sum); return i; });
+            map call turn | var in = java.nio.IntBuffer.wrap(cells); Knotwork.map(ONE, i -> f(i) + in.get());
+            map call      | var in = java.nio.IntBuffer.wrap(cells); Knotwork.map(ONE, i -> f(i) + in.get(i));
+            map call turn | var queue = new LinkedBlockingQueue<>(ONE); Knotwork.map(ONE, i -> { try { return f(i) + queue.take(); } catch (InterruptedException e) { return 0; } });
+            map call turn | DoubleSupplier noise = new Random(1)::nextGaussian; Knotwork.map(ONE, i -> f(i) + noise.getAsDouble());
+            map call turn | DoubleSupplier noise = new Random(1)::nextGaussian; Knotwork.map(ONE, i -> f(i) + DoubleStream.generate(noise).limit(2).sum());
+            map call turn | IntSupplier next = () -> cells[0]++; IntUnaryOperator plus = n -> n + next.getAsInt(); Knotwork.map(ONE, i -> plus.applyAsInt(f(i)));
+            map call turn | UnaryOperator<Integer> sum = n -> cells[0] += n; var twice = sum.andThen(sum); Knotwork.map(ONE, i -> twice.apply(f(i)));
+            map call turn | interface Noise { int draw(); } Noise noise = new Random(1)::nextInt; Knotwork.map(ONE, i -> f(i) + noise.draw());
+            map call turn | IntUnaryOperator sum = new IntUnaryOperator() { int all; public int applyAsInt(int n) { return all += n; } }; Knotwork.map(ONE, i -> sum.applyAsInt(f(i)));
+            map call      | IntUnaryOperator payoff = n -> n + cells[0]; IntStream.of(0).map(n -> cells[0]++).sum(); Knotwork.map(ONE, i -> f(payoff.applyAsInt(i)) + 1);
             map turn      | Function<Integer, Boolean> kept = list::add; Knotwork.map(ONE, kept);
             call fork     | Supplier<Boolean> kept = () -> list.add(f(1)); Knotwork.fork(kept).join();
             map turn call | Knotwork.map(ONE, i -> cells[0] += f(i));
@@ -84,6 +96,8 @@ class OrderTest {
             fork call     | ONE.stream().map(i -> Knotwork.fork(() -> f(cells[i]) + 1)).toList().forEach(Fork::join);
             call fork     | var all = ONE.stream().map(i -> Knotwork.fork(() -> f(cells[i]) + 1)).toList(); cells[0] = 1; all.forEach(Fork::join);
             call fork     | Knotwork.fork(() -> list.add(f(1))).join();
+            call fork     | DoubleSupplier noise = new Random(1)::nextGaussian; Knotwork.fork(() -> f(1) + noise.getAsDouble()).join();
+            fork call     | IntUnaryOperator payoff = n -> n + cells[0]; Knotwork.fork(() -> payoff.applyAsInt(f(1))).join();
             fork tail     | Knotwork.fork(() -> f(cells[0]++)).join();
             """)
     void aLambdaWaitsOnlyWhereItMust(String expected, String statement) throws Throwable {

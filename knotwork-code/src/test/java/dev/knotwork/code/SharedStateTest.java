@@ -47,6 +47,21 @@ class SharedStateTest {
             Model.X | static final List<int[]> X = List.of(new int[1]); | X.forEach(row -> row[0] = 1); | return X.get(0)[0];
             Model.X | static final List<String> X = new ArrayList<>(); | Arrays.stream(args).collect(java.util.stream.Collectors.toCollection(() -> X)); | return X.size();
             Model.X | static final List<String> X = new ArrayList<>(); | Arrays.stream(args).collect(() -> X, List::add, List::addAll); | return X.size();
+            Model.X | static final IntSummaryStatistics X = new IntSummaryStatistics(); | X.accept(3); | return X.getSum();
+            Model.X | static final IntSummaryStatistics X = new IntSummaryStatistics(); | IntStream.of(3).forEach(X); | return X.getSum();
+            Model.X | static final BitSet X = new BitSet(); | X.or(BitSet.valueOf(new long[] {1})); | return X.get(0);
+            Model.X | static final Calendar X = new GregorianCalendar(); | X.roll(Calendar.DATE, 1); | return X.get(Calendar.DATE);
+            Model.X | static final StringBuilder X = new StringBuilder("ab"); | X.reverse(); | return X.toString();
+            Model.X | static final int[][] X = {{1}}; | int[][] copy = X.clone(); copy[0][0] = 2; | return X[0][0];
+            Model.X | static final int[][] X = {{1}}; static int[][] copy(int[][] m) { return Arrays.copyOf(m, 1); } | copy(X)[0][0] = 2; | return X[0][0];
+            Model.X | static final int[][] X = {{1}, {2}}; | Arrays.stream(X).reduce((a, b) -> { a[0] += b[0]; return a; }); | return X[0][0];
+            Model.X | static final int[] X = {1}, Y = {2}; | for (int[] row : List.of(Y, X)) row[0]++; | return X[0];
+            Model.X | static final Map<String, int[]> X = Map.of("a", new int[1]); | new HashMap<>(X).get("a")[0] = 2; | return X.get("a")[0];
+            Model.X | static final Map<String, int[]> X = Map.of("a", new int[1]); | for (var e : new TreeMap<>(X).entrySet()) e.getValue()[0] = 2; | return X.get("a")[0];
+            Model.X | static final Map<String, int[]> X = Map.of("a", new int[1]); | Optional.ofNullable(X.get("a")).ifPresent(row -> row[0] = 2); | return X.get("a")[0];
+            Model.X | static class C { int n; } static final List<C> X = List.of(new C()); | var all = new ArrayList<>(X); all.sort(null); for (C c : all) c.n = 2; | return X.get(0).n;
+            Model.X | static class C { int n; } static final List<C> X = List.of(new C()); | X.stream().sorted().limit(1).forEach(c -> c.n = 2); | return X.get(0).n;
+            Model.X | static class C { int n; } static final List<C> X = List.of(new C()); | X.stream().skip(0).collect(Collectors.toList()).get(0).n = 2; | return X.get(0).n;
             Model.X | static final AtomicLong X = new AtomicLong(); | X.set(4); | return X.get();
             Model.X | static final Properties X = new Properties(); | X.load(System.in); | return X.getProperty("a");
             C.ONE | static class C { static final C ONE = new C(); int n; static C get() { return ONE; } void set(int m) { n = m; } } | C.get().set(3); | return C.get().n;
@@ -90,6 +105,16 @@ class SharedStateTest {
             static final List<String> X = List.of("a"); | var mine = new ArrayList<>(X); mine.add("b"); X.get(0).replace('a', 'b'); | return X;
             static final List<String> X = List.of("a"); static class Book { List<String> all; Book(List<String> l) { all = new ArrayList<>(l); } void add() { all.add("b"); } } | new Book(X).add(); | return X;
             static final List<String> X = List.of("a"); static class Book { List<String> all; Book(List<String> l) { all = l; } void reset() { all = null; } } | new Book(X).reset(); | return X;
+            static final int[][] X = {{1}}; | int[][] deep = X.clone(); for (int i = 0; i < deep.length; i++) deep[i] = deep[i].clone(); deep[0][0] = 2; | return X[0][0];
+            static final int[][] X = {{1}}; | int[] sum = Arrays.stream(X).reduce(new int[1], (a, b) -> { a[0] += b[0]; return a; }); sum[0]++; | return X[0][0];
+            static final Map<String, int[]> X = Map.of("a", new int[1]); | var deep = new HashMap<>(X); deep.replaceAll((k, v) -> v.clone()); deep.get("a")[0] = 2; | return X.get("a")[0];
+            static final Map<String, Integer> X = Map.of("a", 1); | var mine = new HashMap<>(X); for (var e : mine.entrySet()) e.setValue(2); mine.entrySet().forEach(e -> e.setValue(3)); | return X;
+            static final List<String> X = List.of("a"); | X.stream().sorted().collect(Collectors.toList()).add("b"); X.stream().collect(Collectors.groupingBy(s -> s, Collectors.toList())).get("a").add("b"); | return X;
+            static final List<String> X = List.of("a"); | Optional.of(new ArrayList<>(X)).get().add("b"); | return X;
+            static final List<String> X = List.of("a"); | var mine = new ArrayList<>(X); Stream.of("b").collect(Collectors.toCollection(() -> mine)); X.iterator().forEachRemaining(s -> {}); | return X;
+            static final List<String> ALL = new ArrayList<>(), X = List.copyOf(ALL); | ALL.add("a"); | return X;
+            static final Consumer<String> LOG = System.out::println; static final IntConsumer SHOW = System.out::println; | LOG.accept("a"); IntStream.of(1).forEach(SHOW); | LOG.accept("b"); SHOW.accept(2); return 1;
+            static class C { int n; int n() { if (n == 0) n = 2; return n; } } static final List<C> X = List.of(new C()); | X.stream().sorted().forEach(c -> System.out.println(c.n())); | return X.get(0).n();
             static final java.math.BigDecimal X = java.math.BigDecimal.ONE; | X.add(X); | return X;
             static final Map<String, String> MAP = new HashMap<>(); static void defaults() { MAP.put("a", "b"); } static { defaults(); } | '' | return MAP.get("a");
             static final List<String> SEEN = new ArrayList<>(); static final int N = SEEN.size(); | SEEN.add("a"); | return N;
@@ -153,10 +178,15 @@ class SharedStateTest {
                 .hasMessageStartingWith("a lambda in Model.main reads the field Model.rate, and Model.main() can");
     }
 
-    @Test
-    void aFunctionThatLeavesItsResultsForMainIsRefused() throws Exception {
-        String members = "static final List<String> SEEN = new ArrayList<>();";
-        String body = "SEEN.add(\"a\"); return 1;";
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            List<Integer> SEEN = new ArrayList<>()                   | add
+            IntSummaryStatistics SEEN = new IntSummaryStatistics()   | accept
+            StringBuilder SEEN = new StringBuilder()                 | append
+            """)
+    void aFunctionThatLeavesItsResultsForMainIsRefused(String field, String method) throws Exception {
+        String members = "static final " + field + ";";
+        String body = "SEEN." + method + "(1); return 1;";
         assertThat(function(members, "", body).identity()).isNotNull();
         assertThatThrownBy(function(members, "System.out.println(SEEN);", body)::identity)
                 .hasMessageContaining("changes the field Model.SEEN, which Model.main(String[]) reads");

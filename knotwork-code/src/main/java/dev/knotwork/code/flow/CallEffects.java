@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Adds the effects of one method's calls to its own. */
 final class CallEffects {
     /** Stands for the arguments that a lambda is given later. */
-    private static final Origin.Part LATER = new Origin.Part(new Origin.Parameter(-1), null);
+    static final Origin.Part LATER = new Origin.Part(new Origin.Parameter(-1), null);
 
     /** Locales that format as a server's usual one does. Programs set them to get the same output everywhere. */
     private static final Set<String> NEUTRAL_LOCALES = Set.of("ROOT", "US", "ENGLISH");
@@ -30,11 +30,19 @@ final class CallEffects {
     private final Classes classes;
     private final Symbol caller;
     private final Effects effects;
+    private final Copies copies;
     private final @Nullable Trace trace;
     private final boolean thorough;
-    private boolean changedLater;
+    private final Set<Effects.Write> changedLater = new LinkedHashSet<>();
 
-    CallEffects(Summaries summaries, Classes classes, Symbol caller, Effects effects, @Nullable Trace trace) {
+    CallEffects(
+            Summaries summaries,
+            Classes classes,
+            Symbol caller,
+            Effects effects,
+            Copies copies,
+            @Nullable Trace trace) {
+        this.copies = copies;
         this.trace = trace;
         this.thorough = summaries.scope == Summaries.Scope.EVERY_CHANGE;
         this.summaries = summaries;
@@ -90,6 +98,7 @@ final class CallEffects {
 
     /** Something in this object changes: a field is assigned, or what is in it changes, if the field is known. */
     void change(Set<Origin> object, @Nullable Symbol field, boolean assigned, @Nullable Symbol filler) {
+        copies.refill(object);
         for (Origin origin : object) {
             Origin.Part target = null;
             if (origin instanceof Origin.Part part) {
@@ -102,7 +111,7 @@ final class CallEffects {
                 }
             }
             if (target != null && target.root().equals(LATER.root())) {
-                changedLater = true;
+                changedLater.add(new Effects.Write(target, assigned && target.via() != null, filler));
                 if (trace != null) {
                     trace.step().writes().add(new Effects.Write(target, false, null));
                 }
@@ -166,17 +175,15 @@ final class CallEffects {
             arguments.addFirst(Set.of());
         }
         arguments.addAll(Collections.nCopies(lambda.instantiated().parameterCount(), Set.of(LATER)));
-        changedLater = false;
+        changedLater.clear();
         Set<Origin> returned =
                 call(lambda.target(), lambda.isStatic() ? Opcode.INVOKESTATIC : Opcode.INVOKEVIRTUAL, arguments, false);
         Set<Origin> result = holding(captured, null);
         if (lambda.instantiated().parameterCount() == 0) {
             result.addAll(holding(List.of(returned), null));
         }
-        if (changedLater) {
-            result.add(new Origin.Changer());
-        }
-        return result;
+        changedLater.forEach(write -> result.add(new Origin.Changer(write)));
+        return made(result);
     }
 
     /** Returns the origins of the result. */
@@ -189,6 +196,9 @@ final class CallEffects {
             change(argument(arguments, 0), state, false, null);
             change(argument(arguments, target.name().equals("nextBytes") ? 1 : -1));
             return Set.of();
+        }
+        if (thorough && summaries.isAuthored(caller)) {
+            runFunctions(method, opcode, arguments);
         }
         if (!classes.isBundled(target.owner())) {
             return callJdk(target, opcode == Opcode.INVOKESTATIC, arguments, discarded);
@@ -224,12 +234,30 @@ final class CallEffects {
                     result.addAll(follow(argument(arguments, index), via));
                 } else if (returned instanceof Origin.Holder(Origin.Parameter(int index), Symbol in)) {
                     result.addAll(holding(List.of(argument(arguments, index)), in));
+                } else if (returned
+                        instanceof Origin.Copy(Origin.Part(Origin.Parameter(int index), Symbol via), boolean entries)) {
+                    result.addAll(entries ? Set.of() : copies.of(follow(argument(arguments, index), via)));
                 } else {
                     result.add(returned);
                 }
             }
         }
         return result;
+    }
+
+    /** Others' code is taken to call the functions that it is given. Those in static fields are followed apart. */
+    private void runFunctions(Symbol method, Opcode opcode, List<Set<Origin>> arguments) {
+        List<String> types = method.parameters(opcode == Opcode.INVOKESTATIC);
+        int called = summaries.isAuthored(method) ? (opcode == Opcode.INVOKESTATIC ? 0 : 1) : types.size();
+        for (int i = 0; i < called; i++) {
+            for (Origin function : argument(arguments, i)) {
+                if (function instanceof Origin.Part part
+                        && !(part.root() instanceof Origin.Field)
+                        && summaries.stateful.areBehind(types.get(i))) {
+                    change(Set.of(part));
+                }
+            }
+        }
     }
 
     private static Set<Origin> argument(List<Set<Origin>> arguments, int index) {
@@ -254,7 +282,10 @@ final class CallEffects {
             }
         }
         if (!fillsSharedCache(method, argument(arguments, changed))) {
-            change(argument(arguments, changed));
+            change(Copies.changedBy(method, argument(arguments, changed)));
+        }
+        for (Origin buffer : argument(arguments, JdkCalls.filledBuffer(method, isStatic))) {
+            change(thorough || isFilledByJdk(buffer) ? Set.of(buffer) : Set.of());
         }
         List<ClassDesc> types = method.type().parameterList();
         for (int i = 0; i < types.size(); i++) {
@@ -279,9 +310,12 @@ final class CallEffects {
             }
         }
         Set<Origin> first = argument(arguments, 0);
-        if ((method.name().startsWith("forEach") || (thorough && JdkCalls.visitsParts(method)))
-                && argument(arguments, 1).contains(new Origin.Changer())) {
-            change(first);
+        if (JdkCalls.actsOnParts(method) || (thorough && JdkCalls.visitsParts(method))) {
+            for (Origin function : argument(arguments, 1)) {
+                if (function instanceof Origin.Changer(Effects.Write write)) {
+                    change(copies.elements(first), write.target().via(), write.assigns(), write.filler());
+                }
+            }
         }
         // A constructor or a writer is given its pattern after itself.
         Set<Origin> given = isStatic || method.owner().equals("java/lang/String") ? first : argument(arguments, 1);
@@ -314,7 +348,13 @@ final class CallEffects {
         if (thorough && method.owner().endsWith("Map") && method.name().matches("get(OrDefault)?|computeIfAbsent")) {
             return valuesOf(first);
         }
-        return JdkCalls.returnsAPart(method) ? first : Set.of();
+        return copies.resultOf(method, isStatic, arguments);
+    }
+
+    /** A static writer or consumer is as good as a logger, but a static sum or text is read back. */
+    private static boolean isFilledByJdk(Origin buffer) {
+        return buffer instanceof Origin.Part(Origin.Field(Symbol field), Symbol via)
+                && JdkCalls.isAccumulator((via == null ? field : via).descriptor());
     }
 
     private Set<Origin> valuesOf(Set<Origin> map) {

@@ -27,21 +27,23 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Finds one method's {@link Effects}. */
-public final class Flow extends Interpreter {
+final class Flow extends Interpreter {
     private final Classes classes;
     private final Effects effects = new Effects();
     private final CallEffects calls;
+    private final Copies copies;
     private final @Nullable Trace trace;
 
     /** @param trace is filled in with what each instruction does */
-    public Flow(Summaries summaries, Classes classes, MethodModel method, @Nullable Trace trace) {
+    Flow(Summaries summaries, Classes classes, MethodModel method, Copies copies, @Nullable Trace trace) {
         super(method);
         this.trace = trace;
         this.classes = classes;
-        this.calls = new CallEffects(summaries, classes, Symbol.of(method), effects, trace);
+        this.copies = copies;
+        this.calls = new CallEffects(summaries, classes, Symbol.of(method), effects, copies, trace);
     }
 
-    public Effects run() {
+    Effects run() {
         interpret();
         return effects;
     }
@@ -65,7 +67,8 @@ public final class Flow extends Interpreter {
             case ArrayLoadInstruction load -> {
                 Set<Origin> array = calls.read(frame.pop(2));
                 frame.push(
-                        opcode == Opcode.AALOAD ? array : NONE, load.typeKind().slotSize());
+                        opcode == Opcode.AALOAD ? copies.elements(array) : NONE,
+                        load.typeKind().slotSize());
             }
             case ArrayStoreInstruction store -> {
                 calls.read(frame.pop(store.typeKind().slotSize()));
@@ -167,10 +170,9 @@ public final class Flow extends Interpreter {
         Symbol target = Symbol.of(call.method());
         Set<Origin> result = calls.call(target, call.opcode(), arguments, discarded);
         frame.push(call.typeSymbol().returnType().isPrimitive() ? NONE : calls.made(result), size);
-        if (target.name().equals(ConstantDescs.INIT_NAME)
-                && classes.isBundled(target.owner())
-                && frame.size() > locals) {
-            Set<Origin> made = CallEffects.holding(arguments.subList(1, arguments.size()), null);
+        if (target.name().equals(ConstantDescs.INIT_NAME) && frame.size() > locals) {
+            Set<Origin> made = CallEffects.holding(
+                    classes.isBundled(target.owner()) ? arguments.subList(1, arguments.size()) : List.of(), null);
             made.addAll(frame.pop(1)); // The copy of the new object that `new` left.
             made.addAll(result);
             frame.push(made, 1);

@@ -17,17 +17,18 @@ public final class JdkCalls {
     private static final Pattern CHANGES_RECEIVER = Pattern.compile(
             "(set|put|add|remove|retain|clear|compute|merge|replace|sort|offer|push|pop|poll|append|insert|delete|load"
                     + "|increment|decrement|getAnd|compareAnd|weakCompareAnd|lazySet|update|accumulate|reset"
-                    + "|sumThenReset|complete|flip|apply(?=Pattern))([A-Z].*)?");
+                    + "|(sum|get)ThenReset|take|drain|transfer|reverse|repeat|complete|flip|apply(?=Pattern))([A-Z].*)?");
+
+    /** Any other method that returns nothing is there to change its object, such as {@code accept} or {@code roll}. */
+    private static final Pattern IDLE_COMMAND =
+            Pattern.compile("java/util/(function/.*|\\w*terator.*)|.*\\.(close|flush|forEach\\w*)");
 
     /** Their {@code add} and the like return a new value, or reach nothing that a function reads back. */
-    private static final List<String> UNCHANGING = List.of(
-            "java/lang/String.",
-            "java/math/",
-            "java/time/",
-            "java/util/regex/",
-            "java/util/logging/",
-            "java/io/Print",
-            "java/util/stream/");
+    private static final Pattern UNCHANGING = Pattern.compile(
+            "java/(lang/String|(math|time|util/regex|util/logging)/.*|io/Print.*|util/stream/(?!.*Builder).*)");
+
+    private static final Pattern ACCUMULATOR =
+            Pattern.compile("Ljava/(util/(\\w+SummaryStatistics|BitSet|StringJoiner)|lang/StringBu\\w+);");
 
     /** The argument that each static helper changes. */
     private static final Map<String, Integer> CHANGED_ARGUMENT = Map.ofEntries(
@@ -53,14 +54,18 @@ public final class JdkCalls {
             "get(OrDefault|First|Last|Key|Value)?|compute.*|putIfAbsent|values|keySet|entrySet|(list|descending)?[iI]terator"
                     + "|next|sub(List|Map|Set)|(head|tail)(Map|Set)|reversed|peek.*|orElse.*|first(Entry)?|last(Entry)?"
                     + "|(floor|ceiling|higher|lower)(Entry)?|requireNonNull|asList|wrap|unmodifiable.*|synchronized.*"
-                    + "|stream|filter|findFirst|findAny|append|ofNullable");
+                    + "|stream|filter|findFirst|findAny|append|ofNullable|descending(Map|Set)");
+
+    /** These give some of the elements that they have. */
+    private static final Pattern SELECTS = Pattern.compile("java/util/(stream/Stream|Optional|Collections)\\."
+            + "(of|sorted|distinct|limit|skip|(take|drop)While|min|max|parallel|sequential)|.*\\.parallelStream");
 
     private static final Pattern BINDS = Pattern.compile("java/lang/(\\w*ThreadLocal\\.set|ScopedValue.*\\.where)");
 
     /** Types whose objects never change, or only by a method with a name that says so. */
     private static final Pattern PLAIN_TYPE = Pattern.compile(
             "java/(math|time|nio/file|nio/charset)/.*|java/io/(File|PrintStream)"
-                    + "|java/lang/(?!StringBu|Appendable|Runnable).*|java/util/(function/(?!.*Consumer)|stream/|logging/|concurrent/locks/).*"
+                    + "|java/lang/(?!StringBu|Appendable|Runnable).*|java/util/(function/(?!.*Consumer)|stream/(?!.*Builder)|logging/|concurrent/locks/).*"
                     + "|java/util/.*(List|Set|Map|Collection|Queue|Deque|Entry|Optional\\w*|Pattern|Comparator|Future)"
                     + "|java/util/(UUID|Currency|Locale|HexFormat|Base64.*|ResourceBundle|Properties|Vector|Stack|Date)|dev/knotwork/.*|\\[.*");
 
@@ -76,6 +81,9 @@ public final class JdkCalls {
     public static boolean mayChangeReceiver(Symbol method) {
         if (method.owner().equals("java/util/BitSet")) {
             return method.name().matches("and|andNot|or|xor");
+        }
+        if (method.owner().matches("java/nio/\\w+Buffer") && method.name().startsWith("get")) {
+            return !method.descriptor().startsWith("(I"); // With no index, it moves on.
         }
         return !PLAIN_TYPE.matcher(method.owner()).matches()
                 && !LOOKS.matcher(method.name()).matches();
@@ -95,17 +103,30 @@ public final class JdkCalls {
             return 1;
         }
         boolean draws = name.startsWith("next") && method.owner().contains("Random");
-        return (draws || CHANGES_RECEIVER.matcher(name).matches())
-                        && UNCHANGING.stream().noneMatch(method.toString()::startsWith)
+        return (draws || CHANGES_RECEIVER.matcher(name).matches() || isCommand(method))
+                        && !UNCHANGING.matcher(method.owner()).matches()
                 ? 0
                 : -1;
+    }
+
+    private static boolean isCommand(Symbol method) {
+        return method.descriptor().endsWith(")V")
+                && method.owner().startsWith("java/")
+                && !ThreadSafety.of(method.owner())
+                && !IDLE_COMMAND.matcher(method.owner() + "." + method.name()).matches()
+                && mayChangeReceiver(method);
+    }
+
+    /** Whether a field of this type is there to be added to and then read. */
+    public static boolean isAccumulator(String descriptor) {
+        return ACCUMULATOR.matcher(descriptor).matches();
     }
 
     /** The position of an argument that it writes its answer into, beside any that it {@link #changed}; or -1. */
     public static int filledBuffer(Symbol method, boolean isStatic) {
         List<ClassDesc> types = method.type().parameterList();
         for (int i = 0; i < types.size(); i++) {
-            if (types.get(i).displayName().matches("Appendable|Writer|OutputStream")) {
+            if (types.get(i).displayName().matches("Appendable|Writer|OutputStream|(Double|Int|Long)Consumer")) {
                 return isStatic ? i : i + 1;
             }
         }
@@ -139,10 +160,21 @@ public final class JdkCalls {
         return RETURNS_A_PART.matcher(method.name()).matches();
     }
 
+    /** Whether its result has, or is, some of the elements of its receiver or first argument, and nothing else. */
+    static boolean selects(Symbol method) {
+        return SELECTS.matcher(method.owner() + "." + method.name()).matches();
+    }
+
+    /** Whether it gives each of its parts to a lambda that is there to do something with it. */
+    static boolean actsOnParts(Symbol method) {
+        return method.name().matches("forEach.*|peek|ifPresent.*")
+                || (method.name().equals("reduce") && method.type().parameterCount() == 1);
+    }
+
     /** Whether it gives each part of a stream or an {@code Optional} to a lambda. */
     static boolean visitsParts(Symbol method) {
         return method.owner().matches("java/util/(stream/Stream|Optional)")
-                && method.name().matches("(map|flatMap|ifPresent).*|filter|peek|\\w+Match");
+                && method.name().matches("(map|flatMap).*|filter|\\w+Match");
     }
 
     /** Whether it tells its caller nothing, provided that its result is thrown away. */

@@ -11,11 +11,17 @@ public sealed interface Origin {
     /** A new object or lambda that may keep some state, and the field in which it does, if that is known. */
     record Holder(Root root, @Nullable Symbol in) implements Origin {}
 
+    /** A new container of some state's elements, or the entries of such a map. See {@link Copies}. */
+    record Copy(Part of, boolean entries) implements Origin {}
+
+    /** A collector that puts a stream's elements straight into one collection. */
+    record Gatherer() implements Origin {}
+
     /** A string constant, which may name a system property. */
     record Text(String text) implements Origin {}
 
-    /** A lambda that changes what it is given. */
-    record Changer() implements Origin {}
+    /** A lambda that makes this change in what it is given. */
+    record Changer(Effects.Write write) implements Origin {}
 
     sealed interface Root permits Parameter, Field, Property, Variable, Setting, Local, Content {}
 

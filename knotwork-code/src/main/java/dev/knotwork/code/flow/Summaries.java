@@ -42,14 +42,21 @@ public final class Summaries {
     private static final int MOST_LIBRARY_SUBTYPES = 16;
 
     final Scope scope;
+    final StatefulFunctions stateful;
     private final Catalog catalog;
     private final Classes classes;
     private final Map<Symbol, Effects> known = new HashMap<>();
+    private final Map<Symbol, Trace> traces = new HashMap<>();
     private @Nullable LibraryObjects objects;
     private int depth;
 
     public Summaries(Catalog catalog, Scope scope) {
+        this(catalog, scope, new StatefulFunctions(catalog));
+    }
+
+    Summaries(Catalog catalog, Scope scope, StatefulFunctions stateful) {
         this.scope = scope;
+        this.stateful = stateful;
         this.catalog = catalog;
         this.classes = catalog.classes;
     }
@@ -73,7 +80,12 @@ public final class Summaries {
         known.put(member, new Effects()); // A recursive call adds nothing.
         depth++;
         try {
-            effects = new Flow(this, classes, method, null).run();
+            Copies copies = new Copies(scope == Scope.SETTINGS && isAuthored(member));
+            int letGo;
+            do {
+                letGo = copies.letGo();
+                effects = new Flow(this, classes, method, copies, null).run();
+            } while (copies.letGo() > letGo);
         } finally {
             known.remove(member);
             depth--;
@@ -86,6 +98,16 @@ public final class Summaries {
         }
         known.put(member, effects);
         return effects;
+    }
+
+    /** What each of its instructions does, short of {@link #isUpkeep}. */
+    public Trace trace(MethodModel method) {
+        return traces.computeIfAbsent(Symbol.of(method), _ -> {
+            Trace trace = new Trace();
+            new Flow(this, classes, method, new Copies(false), trace).run();
+            trace.steps.values().forEach(step -> step.writes().removeIf(this::isUpkeep));
+            return trace;
+        });
     }
 
     /** A library guards the caches that it fills by itself, but seldom an object that is told what to do or works in place. */
@@ -142,8 +164,12 @@ public final class Summaries {
         }
     }
 
+    boolean isAuthored(Symbol member) {
+        return catalog.authored.contains(member.owner());
+    }
+
     boolean entersLibrary(Symbol caller, Symbol callee) {
-        return catalog.authored.contains(caller.owner()) && !catalog.authored.contains(callee.owner());
+        return isAuthored(caller) && !isAuthored(callee);
     }
 
     /** Whether the changes that a call makes count as its caller's. */

@@ -53,7 +53,7 @@ final class Calls {
         for (int i = 0; i < captured.size(); i++) {
             heap.add(made.cell(i), captured.get(i));
         }
-        return Set.of(new Thing(made, Thing.typeOf(site.typeSymbol().returnType()), false, null));
+        return Set.of(new Thing(made, Symbol.typeOf(site.typeSymbol().returnType()), false, null));
     }
 
     Set<Thing> call(Symbol method, Opcode opcode, List<Set<Thing>> arguments) {
@@ -117,7 +117,7 @@ final class Calls {
             arguments.forEach(things -> pass.note(things, Site.ELEMENTS, Visit.Use.READ));
             return heap.unknown(
                     visit.site(pass.at, method, true, null),
-                    Thing.typeOf(method.type().returnType()));
+                    Symbol.typeOf(method.type().returnType()));
         }
         return target.code().isEmpty() ? Set.of() : enter(target, arguments);
     }
@@ -144,6 +144,20 @@ final class Calls {
         return new LinkedHashSet<>(pass.watch(callee.result));
     }
 
+    /** Runs lambdas as the JDK would, on arguments that are known apart. */
+    Set<Thing> apply(Set<Thing> functions, List<Set<Thing>> given) {
+        Set<Thing> results = new LinkedHashSet<>();
+        callbacks++;
+        for (Thing function : functions) {
+            Lambda lambda = function.site().lambda;
+            if (lambda != null && lambda.instantiated().parameterCount() == given.size()) {
+                results.addAll(apply(function, lambda, given));
+            }
+        }
+        callbacks--;
+        return results;
+    }
+
     private Set<Thing> apply(Thing function, Lambda lambda, List<Set<Thing>> given) {
         visit.abandoned |= heap.isSpent();
         if (visit.abandoned || !running.add(function)) {
@@ -155,7 +169,7 @@ final class Calls {
         }
         for (int i = 0; i < given.size(); i++) {
             arguments.add(
-                    heap.cast(given.get(i), Thing.typeOf(lambda.instantiated().parameterType(i))));
+                    heap.cast(given.get(i), Symbol.typeOf(lambda.instantiated().parameterType(i))));
         }
         Set<Thing> result;
         if (lambda.kind() == MethodHandleInfo.REF_newInvokeSpecial) {

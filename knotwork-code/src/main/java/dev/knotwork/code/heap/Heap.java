@@ -239,13 +239,6 @@ final class Heap {
 
     /** The types of a method's parameters, with its receiver's first. */
     static List<String> parameters(MethodModel method) {
-        return parameters(Symbol.of(method), method.flags().has(AccessFlag.STATIC));
-    }
-
-    static List<String> parameters(Symbol method, boolean isStatic) {
-        return Stream.concat(
-                        isStatic ? Stream.empty() : Stream.of(method.owner()),
-                        method.type().parameterList().stream().map(Thing::typeOf))
-                .toList();
+        return Symbol.of(method).parameters(method.flags().has(AccessFlag.STATIC));
     }
 }

@@ -41,7 +41,7 @@ final class OutsideCall {
         boolean library =
                 declared != null && heap.classes.isBundled(Symbol.of(declared).owner());
         this.method = declared == null || library ? named : Symbol.of(declared);
-        this.types = Heap.parameters(named, isStatic);
+        this.types = named.parameters(isStatic);
         List<Set<Thing>> passed = new ArrayList<>(arguments);
         if (!isStatic && heap.isA(named.owner(), "java/lang/ThreadLocal")) {
             passed.set(0, ownCopies(arguments.getFirst()));
@@ -63,6 +63,10 @@ final class OutsideCall {
         }
         if (method.owner().matches("dev/knotwork/(Knotwork|Fork)")) {
             pass.waits();
+        }
+        Fold fold = new Fold(pass, calls, call);
+        if (fold.applies()) {
+            return fold.run();
         }
         Set<Thing> given = new LinkedHashSet<>();
         Set<Thing> helpers = new LinkedHashSet<>();
@@ -140,7 +144,7 @@ final class OutsideCall {
 
     private Set<Thing> result(Site site, Set<Thing> values, Set<Thing> helpers) {
         String name = method.name();
-        String type = Thing.typeOf(method.type().returnType());
+        String type = Symbol.typeOf(method.type().returnType());
         Set<Thing> made = heap.unknown(site, type);
         Set<Thing> result = new LinkedHashSet<>();
         if (made.isEmpty()) {

@@ -131,7 +131,7 @@ final class Pass {
         Symbol named = Symbol.of(instruction.field());
         FieldModel declared = heap.classes.resolveField(named);
         Symbol field = declared == null ? named : Symbol.of(declared);
-        String type = Thing.typeOf(instruction.typeSymbol());
+        String type = Symbol.typeOf(instruction.typeSymbol());
         boolean isStatic = instruction.opcode() == Opcode.GETSTATIC || instruction.opcode() == Opcode.PUTSTATIC;
         boolean authored = heap.catalog.authored.contains(field.owner());
         heap.initialize(field.owner());
@@ -210,7 +210,7 @@ final class Pass {
             if (container.site().foreign && !heap.classes.isBundled(container.type())) {
                 boolean array = container.type().startsWith("[");
                 String type = array
-                        ? Thing.typeOf(ClassDesc.ofDescriptor(container.type().substring(1)))
+                        ? Symbol.typeOf(ClassDesc.ofDescriptor(container.type().substring(1)))
                         : Thing.OBJECT;
                 values.addAll(heap.cast(Set.of(container.seenAs(Thing.OBJECT)), type));
             }

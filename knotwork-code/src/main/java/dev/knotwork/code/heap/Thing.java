@@ -1,7 +1,6 @@
 package dev.knotwork.code.heap;
 
 import dev.knotwork.code.classfile.Symbol;
-import java.lang.constant.ClassDesc;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,11 +13,6 @@ import org.jspecify.annotations.Nullable;
 record Thing(
         Site site, String type, boolean exact, @Nullable Symbol root) {
     static final String OBJECT = "java/lang/Object";
-
-    static String typeOf(ClassDesc type) {
-        String descriptor = type.descriptorString();
-        return type.isClassOrInterface() ? descriptor.substring(1, descriptor.length() - 1) : descriptor;
-    }
 
     /** One root is enough to name, and telling them apart would multiply the work. */
     @Override

@@ -116,7 +116,8 @@ public final class SharedState {
                 .toList()) {
             for (Effects.Write write : summaries.of(Objects.requireNonNull(reach.methods.get(filler))).writes) {
                 if (write.target().root() instanceof Origin.Field(Symbol field)
-                        && field.descriptor().matches("\\[.*|Ljava/util/.*(List|Set|Map|Queue|Deque|Collection);")
+                        && (field.descriptor().matches("\\[.*|Ljava/util/.*(List|Set|Map|Queue|Deque|Collection);")
+                                || JdkCalls.isAccumulator(field.descriptor()))
                         && !readBack.contains(write.target().root())) {
                     for (Symbol reader : readBy.getOrDefault(write.target().root(), List.of())) {
                         if (!runsOnWorkers(reader)) {

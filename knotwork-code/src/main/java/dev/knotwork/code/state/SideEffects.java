@@ -4,7 +4,6 @@ import dev.knotwork.code.classfile.Lambda;
 import dev.knotwork.code.classfile.Listing;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.flow.Effects;
-import dev.knotwork.code.flow.Flow;
 import dev.knotwork.code.flow.JdkCalls;
 import dev.knotwork.code.flow.Origin;
 import dev.knotwork.code.flow.Summaries;
@@ -19,10 +18,8 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -37,7 +34,6 @@ public final class SideEffects {
     private final Catalog catalog;
     private final Classes classes;
     private final Summaries summaries;
-    private final Map<Symbol, Trace> traces = new HashMap<>();
     private @Nullable Set<Origin.Root> threadsState;
     private @Nullable Hazards hazards;
 
@@ -57,7 +53,7 @@ public final class SideEffects {
      * @param captured how many parameters, with a receiver, all the items share
      */
     public synchronized Set<Integer> turns(MethodModel body, int captured) {
-        Trace trace = trace(body);
+        Trace trace = summaries.trace(body);
         Listing code = new Listing(body.code().orElseThrow());
         List<Effects.Write> shared = trace.steps.values().stream()
                 .flatMap(step -> step.writes().stream())
@@ -109,7 +105,7 @@ public final class SideEffects {
 
     /** Names what a method changes outside itself: that which this instruction touches, if it touches any. */
     public synchronized Optional<String> sharedAt(MethodModel method, int at) {
-        Trace.Step step = trace(method).step(at);
+        Trace.Step step = summaries.trace(method).step(at);
         Set<Effects.Write> writes = of(method).writes;
         return writes.stream()
                 .filter(write -> step.writes().contains(write) || isSeen(write, step))
@@ -125,7 +121,7 @@ public final class SideEffects {
                 lambda != null && catalog.authored.contains(lambda.target().owner())
                         ? classes.resolve(lambda.target())
                         : null;
-        return trace(maker).step(at).writes().stream()
+        return summaries.trace(maker).step(at).writes().stream()
                         .map(Effects.Write::target)
                         .anyMatch(target -> target.root() instanceof Origin.Local || outlivesItem(target))
                 || (body != null && !Classes.isKnot(body) && !staticUses(body).isEmpty());
@@ -136,7 +132,7 @@ public final class SideEffects {
      * in place. What they set themselves is noticed as they do it.
      */
     public synchronized boolean readsThreadsState(MethodModel maker, int at) {
-        return trace(maker).step(at).reads().stream()
+        return summaries.trace(maker).step(at).reads().stream()
                 .map(Origin.Part::root)
                 .anyMatch(
                         root -> Summaries.isThreadLocal(root) && threadsState().contains(root));
@@ -172,7 +168,7 @@ public final class SideEffects {
 
     /** Whether what the lambda that an instruction makes can read may be changed while it runs. */
     public synchronized boolean isOvertaken(MethodModel maker, int at, Lambda lambda, boolean joins) {
-        Trace trace = trace(maker);
+        Trace trace = summaries.trace(maker);
         Listing code = new Listing(maker.code().orElseThrow());
         for (Origin.Part used : List.copyOf(trace.step(at).reads())) {
             if (!joins
@@ -219,15 +215,6 @@ public final class SideEffects {
         return type.parameterList().stream()
                 .map(ClassDesc::descriptorString)
                 .anyMatch(name -> name.matches("\\[.*|Ljava/util/\\w+;"));
-    }
-
-    private Trace trace(MethodModel method) {
-        return traces.computeIfAbsent(Symbol.of(method), _ -> {
-            Trace trace = new Trace();
-            new Flow(summaries, classes, method, trace).run();
-            trace.steps.values().forEach(step -> step.writes().removeIf(summaries::isUpkeep));
-            return trace;
-        });
     }
 
     private static boolean outlivesItem(Origin.Part target) {
