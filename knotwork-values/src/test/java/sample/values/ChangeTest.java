@@ -12,6 +12,7 @@ import dev.knotwork.values.call.Received;
 import dev.knotwork.values.call.Signature;
 import dev.knotwork.values.form.Values;
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,22 @@ class ChangeTest {
                     .isInstanceOf(KnotworkException.class)
                     .hasMessageContaining("ChangeTest.price changed its parameter 2 (Book");
         }
+    }
+
+    @Test
+    void soDoesAChangeToStatisticsOrToAMapsEntry() {
+        Map.Entry<String, Integer> entry =
+                new HashMap<>(Map.of("a", 1)).entrySet().iterator().next();
+        assertChanges(entry, copy -> copy.setValue(2));
+        assertChanges(new DoubleSummaryStatistics(), copy -> copy.accept(0));
+    }
+
+    @SuppressWarnings("unchecked")
+    private <T> void assertChanges(T argument, Consumer<T> change) {
+        Received received = trip.there.receive(trip.encode(argument));
+        assertThatCode(received::checkUnchanged).doesNotThrowAnyException();
+        change.accept((T) received.values()[0]);
+        assertThatThrownBy(received::checkUnchanged).hasMessageContaining("changed its parameter 1");
     }
 
     @Test

@@ -7,7 +7,6 @@ import dev.knotwork.Codec;
 import dev.knotwork.UseCodec;
 import java.net.URI;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 public class CodecTest {
@@ -57,6 +56,5 @@ public class CodecTest {
     @Test
     void aSubclassDoesNotInheritTheCodecOfAConcreteClass() {
         assertThatThrownBy(() -> trip.encode(new Money(1) {})).hasMessageContaining("not a supported type");
-        assertThatThrownBy(() -> trip.encode(Map.entry(1, 2))).hasMessageContaining("in place of a Map.Entry");
     }
 }

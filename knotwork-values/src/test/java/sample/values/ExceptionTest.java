@@ -164,6 +164,16 @@ class ExceptionTest {
     }
 
     @Test
+    void theRuntimesOwnExceptionShowsNoThreadBeneathIt() {
+        Exception thrown = new Exception("no");
+        thrown.setStackTrace(Stream.of("dev.knotwork.code.Body", "java.lang.VirtualThread")
+                .map(type -> new StackTraceElement(type, "run", "A.java", 1))
+                .toArray(StackTraceElement[]::new));
+        assertThat(Outcomes.describe(trip.here.encodeThrown(thrown, "value(3)")).lines())
+                .containsExactly("java.lang.Exception: no", "\tat knotwork.call(value(3))");
+    }
+
+    @Test
     void aDeepFailureStaysSmallAndShowsBothEnds() {
         byte[] outcome = trip.here.encodeThrown(stackless(), "f(0)");
         for (int level = 1; level <= 2000; level++) {

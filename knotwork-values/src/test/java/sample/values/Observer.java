@@ -28,6 +28,7 @@ final class Observer {
             case Optional<?> optional -> "optional " + all(optional.stream());
             case SortedMap<?, ?> map -> kind(map) + map.comparator() + entries(map);
             case Map<?, ?> map -> kind(map) + nulls(() -> map.containsKey(null)) + entries(map);
+            case Map.Entry<?, ?> entry -> kind(entry) + observe(entry.getKey()) + "=" + observe(entry.getValue());
             case SortedSet<?> set -> kind(set) + set.comparator() + all(set.stream());
             case Collection<?> items -> kind(items) + nulls(() -> items.contains(null)) + items(items);
             case Record record ->

@@ -8,12 +8,15 @@ import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.content.Content;
 import dev.knotwork.values.content.Envelope;
 import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.DoubleSupplier;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -65,6 +68,20 @@ class RoundTripTest {
         assertThat(setCopy).isExactlyInstanceOf(HashSet.class).containsExactlyElementsOf(set);
     }
 
+    @Property(tries = 300, seed = "7")
+    void aSumGoesOnWithItsRoundingError(@ForAll long seed) {
+        Random random = new Random(seed);
+        DoubleSupplier term = () -> random.nextInt(60) == 0
+                ? Double.POSITIVE_INFINITY
+                : Math.scalb(random.nextGaussian(), random.nextInt(60));
+        DoubleSummaryStatistics sum = DoubleStream.generate(term).limit(9).summaryStatistics();
+        DoubleSummaryStatistics copy = trip.copy(sum);
+        for (int i = 0; i < 9; i++) {
+            sum.andThen(copy).accept(term.getAsDouble());
+            assertThat(copy.getSum()).isEqualTo(sum.getSum());
+        }
+    }
+
     @Property(tries = 300, seed = "5")
     void crowdedBucketsKeepTheirOrder(@ForAll long seed) {
         Random random = new Random(seed);
@@ -73,6 +90,9 @@ class RoundTripTest {
             map.merge(random.nextBoolean() ? 1024 * random.nextInt(60) : new int[] {i}, i, Integer::sum);
         }
         assertThat(Observer.observe(trip.copy(map))).isEqualTo(Observer.observe(map));
+        List<?> entries = List.copyOf(map.entrySet());
+        assertThat(Observer.observe(trip.copy(entries)))
+                .isEqualTo(Observer.observe(entries).replace("HashMap$TreeNode", "LinkedHashMap$Entry"));
     }
 
     @Property(tries = 2000, seed = "6")

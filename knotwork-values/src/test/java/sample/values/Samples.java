@@ -16,6 +16,7 @@ import java.time.Year;
 import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
+import java.util.AbstractMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.LinkedList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -91,6 +93,7 @@ final class Samples {
                 () -> lists(items, present),
                 () -> sets(list(this::key)),
                 () -> maps(items),
+                () -> entry(any(depth - 1)),
                 () -> items.toArray(),
                 () -> new Pair<>(any(depth - 1), any(depth - 1)),
                 () -> Optional.ofNullable(any(depth - 1)),
@@ -193,6 +196,27 @@ final class Samples {
                 Collections::emptyMap);
     }
 
+    private Object entry(Object value) {
+        Map<Object, Object> one = Collections.singletonMap(side(), value);
+        Map<Object, Object> map = pick(
+                () -> one,
+                () -> new HashMap<>(one),
+                () -> new LinkedHashMap<>(one),
+                () -> new TreeMap<>(one),
+                () -> new ConcurrentHashMap<>(Map.of(key(), Optional.ofNullable(value))),
+                () -> Collections.unmodifiableMap(one));
+        return pick(
+                () -> map.entrySet().iterator().next(),
+                () -> map.entrySet().iterator().next(),
+                () -> new EnumMap<>(Collections.singletonMap(side(), value))
+                        .entrySet()
+                        .iterator()
+                        .next(),
+                () -> new LinkedHashMap<>(one).firstEntry(),
+                () -> new AbstractMap.SimpleEntry<>(value, value),
+                () -> Map.entry(key(), Optional.ofNullable(value)));
+    }
+
     private Object scalar() {
         long bits = number();
         return pick(
@@ -215,6 +239,10 @@ final class Samples {
                 () -> pick(OptionalInt::empty, () -> OptionalInt.of((int) bits), () -> OptionalLong.of(bits)),
                 () -> OptionalDouble.of(real()),
                 () -> new Mixed(true, (byte) bits, (short) bits, (char) bits, (int) bits, bits, -0f, real(), 1, 2),
+                () -> random.ints(random.nextInt(3)).summaryStatistics(),
+                () -> random.longs(random.nextInt(3)).summaryStatistics(),
+                () -> random.doubles(random.nextInt(3)).summaryStatistics(),
+                () -> pick(() -> Locale.ROOT, () -> Locale.UK, () -> Locale.forLanguageTag("th-TH-u-nu-thai")),
                 () -> new boolean[] {true, bits > 0},
                 () -> text().getBytes(StandardCharsets.UTF_16),
                 () -> new short[] {(short) bits},

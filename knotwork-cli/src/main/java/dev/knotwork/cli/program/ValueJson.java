@@ -1,6 +1,8 @@
 package dev.knotwork.cli.program;
 
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -38,8 +40,11 @@ import dev.knotwork.Ref;
 import java.io.IOException;
 import java.lang.reflect.Type;
 import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
+import java.util.IntSummaryStatistics;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -88,10 +93,18 @@ final class ValueJson {
     private static SimpleModule knotworkTypes() {
         SimpleModule module = new SimpleModule();
         module.setSerializers(new RefWriters());
+        for (Class<?> type :
+                List.of(IntSummaryStatistics.class, LongSummaryStatistics.class, DoubleSummaryStatistics.class)) {
+            module.setMixInAnnotation(type, ByGetters.class);
+        }
         // A set's order is part of a call's identity, so it must be the order that was written.
         return module.addAbstractTypeMapping(Set.class, LinkedHashSet.class)
                 .addDeserializer(Ref.class, new RefReader(null));
     }
+
+    @JsonAutoDetect(getterVisibility = Visibility.PUBLIC_ONLY, fieldVisibility = Visibility.NONE)
+    @JsonPropertyOrder({"count", "sum", "min", "average", "max"})
+    private interface ByGetters {}
 
     /** A member of a sealed type is an object whose {@code "@type"} is its simple name. */
     private static final class SealedTypes extends JacksonAnnotationIntrospector {

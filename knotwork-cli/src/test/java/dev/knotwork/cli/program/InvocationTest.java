@@ -10,8 +10,10 @@ import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.ZonedDateTime;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -78,6 +80,13 @@ class InvocationTest {
         Invocation call = parse("same", json);
         assertThat(((Book) call.arguments()[0]).history().get()).containsExactly(new Cash(BigDecimal.TWO));
         assertThat(ValueJson.write(call.arguments()[0], Book.class)).isEqualTo(json);
+    }
+
+    @Test
+    void statisticsAreWrittenAsTheyPrint() throws Exception {
+        assertThat(ValueJson.write(Map.entry("a", DoubleStream.of(1, 2).summaryStatistics()), Map.Entry.class))
+                .isEqualTo("""
+                        {"a":{"count":2,"sum":3.0,"min":1.0,"average":1.5,"max":2.0}}""");
     }
 
     /** Python's json module writes them so. */

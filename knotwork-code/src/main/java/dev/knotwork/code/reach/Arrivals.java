@@ -102,7 +102,7 @@ final class Arrivals {
         } else {
             boolean closed = classes.header(name).is(ClassFile.ACC_FINAL)
                     || ancestors.contains("java/lang/Number")
-                    || name.equals("java/time/ZoneId");
+                    || name.matches("java/time/ZoneId|java/util/\\w+SummaryStatistics");
             if (incoming && closed) {
                 addSubtypes(name);
             }

@@ -52,6 +52,7 @@ final class Traces {
     private static List<StackTraceElement> firstUserFrames(Stream<StackTraceElement> frames) {
         List<StackTraceElement> run = new ArrayList<>();
         boolean sawUser = false;
+        boolean sawRuntime = false;
         for (Iterator<StackTraceElement> each = frames.iterator(); each.hasNext() && run.size() < 1024; ) {
             StackTraceElement frame = each.next();
             String type = frame.getClassName();
@@ -59,13 +60,15 @@ final class Traces {
                 if (sawUser) {
                     break;
                 }
+                sawRuntime = true;
                 run.clear();
             } else if (!isStub(frame)) {
                 sawUser |= !type.startsWith("java.") && !type.startsWith("jdk.");
                 run.add(frame);
             }
         }
-        return run;
+        // Beneath the runtime's own exception lies only the thread that ran it.
+        return sawRuntime && !sawUser ? List.of() : run;
     }
 
     /** The method that is woven in front of a function's body has a file but no lines. */

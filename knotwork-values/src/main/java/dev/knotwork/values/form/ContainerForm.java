@@ -12,7 +12,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A collection, a map or an {@code Optional}: its trait, then its parts in the order of iteration. A trait is whatever
+ * A collection, a map, an entry or an {@code Optional}: its trait, then its parts in the order of iteration. A trait is whatever
  * else decides how it behaves, such as a comparator. A map's parts are its keys and values in turn.
  */
 final class ContainerForm extends Form {
@@ -36,7 +36,7 @@ final class ContainerForm extends Form {
             Object... samples) {
         super(samples[0].getClass(), nature);
         this.classes = Arrays.stream(samples).<Class<?>>map(Object::getClass).toList();
-        this.width = samples[0] instanceof Map ? 2 : 1;
+        this.width = samples[0] instanceof Map || samples[0] instanceof Map.Entry ? 2 : 1;
         this.unordered = unordered;
         this.trait = trait;
         this.builder = builder;
@@ -67,7 +67,7 @@ final class ContainerForm extends Form {
         int size = switch (built) {
             case Set<?> set -> set.size();
             case Map<?, ?> map -> map.size();
-            default -> parts.length;
+            default -> parts.length / width;
         };
         if (size * width != parts.length) {
             throw new Refusal("a " + type.getTypeName() + " in it has keys that are equal once they are copied");
@@ -84,6 +84,9 @@ final class ContainerForm extends Form {
                 parts.add(mapped);
             });
             return parts.toArray();
+        }
+        if (value instanceof Map.Entry<?, ?> entry) {
+            return new Object[] {entry.getKey(), entry.getValue()};
         }
         return value instanceof Optional<?> optional ? optional.stream().toArray() : ((Collection<?>) value).toArray();
     }

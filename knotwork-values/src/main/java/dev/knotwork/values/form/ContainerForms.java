@@ -60,6 +60,7 @@ final class ContainerForms {
         table.addViewsOfMaps();
         table.addWrappers();
         table.addRareOnes();
+        table.addEntries();
         return table.forms;
     }
 
@@ -166,14 +167,7 @@ final class ContainerForms {
                 Traits::comparator,
                 (order, parts) -> treeMap(order, keys(parts)).keySet(),
                 new TreeMap<>().keySet());
-        plain(
-                MUTABLE,
-                parts -> {
-                    Class<?> type = parts.length == 0 ? DayOfWeek.class : ((Enum<?>) parts[0]).getDeclaringClass();
-                    return put(Traits.enumMap(new ScalarForms.ClassName(type)), keys(parts))
-                            .keySet();
-                },
-                new EnumMap<>(DayOfWeek.class).keySet());
+        plain(MUTABLE, parts -> enumMap(keys(parts)).keySet(), new EnumMap<>(DayOfWeek.class).keySet());
         plain(FIXED, parts -> readOnlyMap(keys(parts)).keySet(), readOnlyMap().keySet());
         values(MUTABLE, HashTables::mapInOrder, new HashMap<>());
         values(MUTABLE, ContainerForms::linkedMap, new LinkedHashMap<>(), new EnumMap<>(DayOfWeek.class));
@@ -246,6 +240,40 @@ final class ContainerForms {
         plain(FIXED, parts -> partition(parts[1], parts[3]), partition(1, 1));
     }
 
+    private void addEntries() {
+        entry(FIXED, parts -> Map.entry(parts[0], parts[1]));
+        entry(FIXED, parts -> new AbstractMap.SimpleImmutableEntry<>(parts[0], parts[1]));
+        entry(MUTABLE, parts -> new AbstractMap.SimpleEntry<>(parts[0], parts[1]));
+        entry(FIXED, parts -> linkedMap(parts).firstEntry());
+        entry(FIXED, parts -> only(Collections.unmodifiableMap(linkedMap(parts))));
+        entry(MUTABLE, parts -> only(put(new HashMap<>(), parts)));
+        entry(MUTABLE, parts -> only(linkedMap(parts)), crowdedEntry());
+        entry(MUTABLE, parts -> only(put(new TreeMap<>((_, _) -> 0), parts)));
+        entry(MUTABLE, parts -> only(put(new ConcurrentHashMap<>(), parts)));
+        entry(MUTABLE, parts -> only(enumMap(parts)));
+    }
+
+    private void entry(Nature nature, Function<Object[], Object> builder, Object... others) {
+        Object sample = builder.apply(new Object[] {DayOfWeek.MONDAY, 1});
+        plain(
+                nature,
+                builder,
+                Stream.concat(Stream.of(sample), Stream.of(others)).toArray());
+    }
+
+    private static Map.Entry<Object, Object> only(Map<Object, Object> map) {
+        return map.entrySet().iterator().next();
+    }
+
+    /** In a bucket that has become a tree, entries are of a subclass of a linked map's. */
+    private static Object crowdedEntry() {
+        Map<Object, Object> map = new HashMap<>(64);
+        for (int i = 0; i < 16; i++) {
+            map.put(64 * i, i);
+        }
+        return only(map);
+    }
+
     private void with(
             Nature nature, Function<Object, @Nullable Object> trait, ContainerForm.Builder builder, Object... samples) {
         forms.add(new ContainerForm(nature, false, trait, builder, samples));
@@ -293,6 +321,12 @@ final class ContainerForms {
 
     private static LinkedHashMap<Object, Object> linkedMap(Object[] parts) {
         return put(new LinkedHashMap<>(), parts);
+    }
+
+    /** For a view, which does not show the type of an empty one. */
+    private static Map<Object, Object> enumMap(Object[] parts) {
+        Class<?> type = parts.length == 0 ? DayOfWeek.class : ((Enum<?>) parts[0]).getDeclaringClass();
+        return put(Traits.enumMap(new ScalarForms.ClassName(type)), parts);
     }
 
     /** Its views are of the same classes as those of {@code Map.of}, and keep their order. */

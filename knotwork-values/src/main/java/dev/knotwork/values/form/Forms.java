@@ -1,8 +1,6 @@
 package dev.knotwork.values.form;
 
 import dev.knotwork.values.content.Refusal;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,7 +87,7 @@ public final class Forms {
             Class<?> declaring = type.isEnum() ? type : type.getSuperclass();
             return enumForm(declaring);
         }
-        throw new Refusal(type.getTypeName() + " is not a supported type. " + advice(type));
+        throw Substitutes.refuse(type);
     }
 
     /** A constant's position finds it, and its name guards against another version of the enum. */
@@ -110,19 +108,6 @@ public final class Forms {
                     }
                     return constants[ordinal];
                 });
-    }
-
-    private static String advice(Class<?> type) {
-        if (Comparator.class.isAssignableFrom(type)) {
-            return "Sort by natural or reverse order, or by an enum or record that implements Comparator";
-        }
-        if (Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type)) {
-            return "Copy it into an ArrayList, a LinkedHashSet or a LinkedHashMap, or register a dev.knotwork.Codec";
-        }
-        if (Map.Entry.class.isAssignableFrom(type)) {
-            return "Use a record in place of a Map.Entry, or a LinkedHashMap in place of a list of them";
-        }
-        return "Use a record, or register a dev.knotwork.Codec for it";
     }
 
     private static void register(int tag, Form form, List<Class<?>> types) {

@@ -3,6 +3,7 @@ package dev.knotwork.values.form;
 import static dev.knotwork.values.form.SimpleForm.leaf;
 
 import dev.knotwork.Ref;
+import dev.knotwork.values.content.Refusal;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
@@ -25,6 +26,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Currency;
 import java.util.List;
+import java.util.Locale;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -103,6 +105,8 @@ public final class ScalarForms {
                 SerialField.class,
                 (out, field) -> out.writeBytes(field.bytes()),
                 in -> new SerialField(in.readBytes())));
+        forms.addAll(StatisticsForms.all());
+        forms.add(leaf(Locale.class, ScalarForms::write, in -> Locale.forLanguageTag(in.readString())));
         return forms;
     }
 
@@ -153,6 +157,14 @@ public final class ScalarForms {
                 in -> MonthDay.of(in.readInt(), in.readInt())));
     }
 
+    private static void write(Encoder out, Locale locale) {
+        String tag = locale.toLanguageTag();
+        if (!Locale.forLanguageTag(tag).equals(locale)) {
+            throw new Refusal("the locale '" + locale + "' has no language tag. Make it with Locale.forLanguageTag");
+        }
+        out.writeString(tag);
+    }
+
     private static void write(Encoder out, LocalDateTime time) {
         numbers(out, time.toLocalDate().toEpochDay(), time.toLocalTime().toNanoOfDay());
     }
@@ -162,7 +174,7 @@ public final class ScalarForms {
         out.writeNumber(time.getOffset().getTotalSeconds());
     }
 
-    private static void numbers(Encoder out, long... numbers) {
+    static void numbers(Encoder out, long... numbers) {
         for (long number : numbers) {
             out.writeNumber(number);
         }
