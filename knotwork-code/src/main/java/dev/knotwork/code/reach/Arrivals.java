@@ -30,13 +30,15 @@ final class Arrivals {
     private final Catalog catalog;
     private final Classes classes;
     private final Reach reach;
+    private final Doubts doubts;
     private final Set<String> seen = new HashSet<>();
     private boolean anything;
 
-    Arrivals(Catalog catalog, Reach reach) {
+    Arrivals(Catalog catalog, Reach reach, Doubts doubts) {
         this.catalog = catalog;
         this.classes = catalog.classes;
         this.reach = reach;
+        this.doubts = doubts;
     }
 
     void throughParameters(MethodModel method) {
@@ -165,7 +167,7 @@ final class Arrivals {
         List<String> authored =
                 values.stream().filter(catalog.authored::contains).toList();
         boolean tooMany = values.size() - authored.size() > MOST_LIBRARY_TYPES;
-        reach.doubt(tooMany ? Doubt.CODE : Doubt.NONE, () -> "a parameter that may be of any type");
+        doubts.add(tooMany ? Doubt.CODE : Doubt.NONE, () -> "a parameter that may be of any type");
         (tooMany ? authored : values).forEach(reach::instantiate);
     }
 }

@@ -23,8 +23,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * All the code that some functions can run, by rapid type analysis: a call on an object reaches its implementations in
@@ -42,6 +40,7 @@ public final class Reach {
     private final Catalog catalog;
     private final Classes classes;
     private final Arrivals arrivals;
+    private final Doubts doubts;
     private final Deque<MethodModel> unread = new ArrayDeque<>();
 
     /** A line for each thing that behaviour can depend on. */
@@ -57,20 +56,11 @@ public final class Reach {
     /** Methods that can start outside any class initializer. */
     private final List<MethodModel> entries = new ArrayList<>();
 
-    private Doubt doubt = Doubt.NONE;
-    private String doubtedFor = "";
-
-    /** The method that led to each, which is missing for what a function's signature led to. */
-    private final Map<Symbol, Symbol> reachedFrom = new HashMap<>();
-
-    private @Nullable Symbol reading;
-    private boolean namesClassFile;
-    private boolean inLibrary;
-
     public Reach(Catalog catalog, List<MethodModel> functions) {
         this.catalog = catalog;
         this.classes = catalog.classes;
-        this.arrivals = new Arrivals(catalog, this);
+        this.doubts = new Doubts(catalog.authored);
+        this.arrivals = new Arrivals(catalog, this, doubts);
         lines.add("codecs " + catalog.codecs);
         catalog.codecs.forEach(this::useCodec);
         for (MethodModel function : functions) {
@@ -94,50 +84,20 @@ public final class Reach {
      * {@code Unsafe}, which would make every edit count for every function that takes a map.
      */
     private void addLibraryOrders() {
-        Doubt before = doubt;
-        String cause = doubtedFor;
-        int known = methods.size();
-        reading = null;
-        arrivals.libraryOrders.forEach(this::instantiate);
-        readAll();
-        if (methods.keySet().stream().skip(known).map(Symbol::owner).noneMatch(catalog.authored::contains)) {
-            doubt = before;
-            doubtedFor = cause;
-        }
+        doubts.tentatively(() -> {
+            int known = methods.size();
+            arrivals.libraryOrders.forEach(this::instantiate);
+            readAll();
+            return methods.keySet().stream().skip(known).map(Symbol::owner).anyMatch(catalog.authored::contains);
+        });
     }
 
     public Doubt doubt() {
-        return namesClassFile && doubt != Doubt.NONE ? Doubt.EVERYTHING : doubt;
-    }
-
-    /** @param cause what the method that is being read does, or else the function */
-    void doubt(Doubt more, Supplier<String> cause) {
-        // Libraries look at stacks to log and to report errors, which would make every comment count.
-        Doubt wider = doubt.or(inLibrary && more == Doubt.EVERYTHING ? Doubt.CODE : more);
-        if (wider != doubt) {
-            doubt = wider;
-            doubtedFor = cause.get();
-            for (Symbol method = reading; method != null; method = reachedFrom.get(method)) {
-                // The way through a library is of no use to the authors, beyond where they enter it.
-                Symbol caller = reachedFrom.get(method);
-                if (caller == null
-                        || catalog.authored.contains(caller.owner())
-                        || catalog.authored.contains(method.owner())) {
-                    doubtedFor = method.label() + " -> " + doubtedFor;
-                } else if (!doubtedFor.startsWith("...")) {
-                    doubtedFor = "... -> " + doubtedFor;
-                }
-            }
-        }
+        return doubts.widest();
     }
 
     public String explain() {
-        return switch (doubt()) {
-            case NONE -> "Only the code that it reaches.";
-            case RESOURCES -> "The code that it reaches and every resource, because of " + doubtedFor;
-            case CODE -> "All code and resources, because of " + doubtedFor;
-            case EVERYTHING -> "Every byte, line numbers included, because of " + doubtedFor;
-        };
+        return doubts.explain();
     }
 
     public Key digest() {
@@ -169,9 +129,7 @@ public final class Reach {
         boolean bundled = classes.isBundled(member.owner());
         if (bundled && methods.putIfAbsent(member, method) == null) {
             unread.add(method);
-            if (reading != null) {
-                reachedFrom.put(member, reading);
-            }
+            doubts.reached(member);
         }
         return bundled;
     }
@@ -181,10 +139,7 @@ public final class Reach {
         if (!Facts.isLambda(method)) {
             lines.add("method " + Symbol.of(method) + " " + facts.digest);
         }
-        inLibrary = !catalog.authored.contains(Symbol.of(method).owner());
-        reading = Symbol.of(method);
-        doubt(facts.doubt, () -> "native or dynamic code");
-        namesClassFile |= facts.namesClassFile;
+        doubts.read(Symbol.of(method), facts);
         facts.types.forEach(this::touch);
         facts.made.forEach(this::instantiate);
         facts.fields.forEach(this::access);
@@ -236,7 +191,7 @@ public final class Reach {
     private void link(Symbol call) {
         touch(call.owner());
         if (LOGGERS.contains(call.owner()) && !call.descriptor().endsWith(")V")) {
-            doubt(Doubt.CODE, call::label);
+            doubts.add(Doubt.CODE, call::label);
         }
         if (call.owner().equals(Doubt.RESOURCE_BUNDLE)) {
             catalog.subtypes(call.owner()).forEach(this::makeByName);
@@ -246,7 +201,8 @@ public final class Reach {
         if (!classes.isBundled(target.owner())) {
             Doubt inCall = Doubt.ofCall(target);
             // An optional library that is absent holds no code.
-            doubt(inCall == Doubt.NONE || classes.model(target.owner()) != null ? inCall : Doubt.NONE, target::label);
+            doubts.add(
+                    inCall == Doubt.NONE || classes.model(target.owner()) != null ? inCall : Doubt.NONE, target::label);
         }
     }
 
