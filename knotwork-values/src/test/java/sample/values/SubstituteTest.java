@@ -7,11 +7,11 @@ import dev.knotwork.KnotworkException;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
-import java.util.IdentityHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.WeakHashMap;
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,11 +29,7 @@ class SubstituteTest {
                 arguments(new Weighted(), "Use a record"),
                 arguments(Locale.of("en", "Great Britain"), "Locale.forLanguageTag"),
                 arguments(
-                        new IdentityHashMap<>(Map.of("a", 2))
-                                .entrySet()
-                                .iterator()
-                                .next(),
-                        "Copy it with Map.entry"),
+                        new WeakHashMap<>(Map.of("a", 2)).entrySet().iterator().next(), "Copy it with Map.entry"),
                 arguments(new TreeSet<>(Comparator.comparing(String::length)), "Sort by natural"),
                 arguments(
                         DoubleUnaryOperator.identity(),

@@ -83,6 +83,14 @@ class OrderTest {
             map call turn | interface Noise { int draw(); } Noise noise = new Random(1)::nextInt; Knotwork.map(ONE, i -> f(i) + noise.draw());
             map call turn | IntUnaryOperator sum = new IntUnaryOperator() { int all; public int applyAsInt(int n) { return all += n; } }; Knotwork.map(ONE, i -> sum.applyAsInt(f(i)));
             map call      | IntUnaryOperator payoff = n -> n + cells[0]; IntStream.of(0).map(n -> cells[0]++).sum(); Knotwork.map(ONE, i -> f(payoff.applyAsInt(i)) + 1);
+            map call turn | BiPredicate<List<Integer>, Integer> add = List::add; Knotwork.map(ONE, i -> add.test(list, f(i)));
+            map call turn | Knotwork.map(ONE, i -> { int n = f(i); for (int[] row : List.of(cells, cells)) row[0] = n; return n; });
+            map call turn | Knotwork.map(ONE, i -> { int n = f(i); int[][] all = {new int[1], cells}; return all[1][0] = n; });
+            map call turn | Knotwork.map(ONE, i -> { int n = f(i); return new HashMap<Integer, int[]>().getOrDefault(i, cells)[0] = n; });
+            map call turn | var rows = Map.of(0, cells); Knotwork.map(ONE, i -> { int n = f(i); rows.entrySet().stream().map(Map.Entry::getValue).forEach(row -> row[0] = n); return n; });
+            map call turn | int[][] rows = {cells}; Knotwork.map(ONE, i -> { int n = f(i); return rows.clone()[0][0] = n; });
+            map call      | int[][] rows = {cells}; Knotwork.map(ONE, i -> { int[][] bumped = rows.clone(); bumped[i] = rows[i].clone(); bumped[i][0]++; return f(bumped[0][0]) + 1; });
+            map call      | Knotwork.map(ONE, i -> { var mine = new ArrayList<>(list); mine.sort(null); for (var each = mine.iterator(); each.hasNext(); each.remove()) each.next(); return f(mine.size()) + 1; });
             map turn      | Function<Integer, Boolean> kept = list::add; Knotwork.map(ONE, kept);
             call fork     | Supplier<Boolean> kept = () -> list.add(f(1)); Knotwork.fork(kept).join();
             map turn call | Knotwork.map(ONE, i -> cells[0] += f(i));

@@ -62,6 +62,12 @@ class SharedStateTest {
             Model.X | static class C { int n; } static final List<C> X = List.of(new C()); | var all = new ArrayList<>(X); all.sort(null); for (C c : all) c.n = 2; | return X.get(0).n;
             Model.X | static class C { int n; } static final List<C> X = List.of(new C()); | X.stream().sorted().limit(1).forEach(c -> c.n = 2); | return X.get(0).n;
             Model.X | static class C { int n; } static final List<C> X = List.of(new C()); | X.stream().skip(0).collect(Collectors.toList()).get(0).n = 2; | return X.get(0).n;
+            Model.X | static final int[] X = {1}, Y = {2}; | Stream.of(X, Y).forEach(row -> row[0]++); | return X[0];
+            Model.X | static final int[] X = {1}, Y = {2}; | for (int[] row : new int[][] {X, Y}) row[0]++; | return X[0];
+            Model.X | static final Map<String, int[]> X = Map.of("a", new int[1]); | Stream.of("a").map(X::get).forEach(row -> row[0]++); | return X.get("a")[0];
+            Model.X | static final List<List<int[]>> X = List.of(List.of(new int[1])); | X.stream().flatMap(List::stream).forEach(row -> row[0]++); | return X.get(0).get(0)[0];
+            Model.X | record Box(int[] row) {} static final List<Box> X = List.of(new Box(new int[1])); | X.stream().map(Box::row).toList().get(0)[0]++; | return X.get(0).row()[0];
+            Model.X | static final List<int[]> X = List.of(new int[1]); | X.stream().map(row -> row[0]++).toList(); | return X.get(0)[0];
             Model.X | static final AtomicLong X = new AtomicLong(); | X.set(4); | return X.get();
             Model.X | static final Properties X = new Properties(); | X.load(System.in); | return X.getProperty("a");
             C.ONE | static class C { static final C ONE = new C(); int n; static C get() { return ONE; } void set(int m) { n = m; } } | C.get().set(3); | return C.get().n;
@@ -115,6 +121,7 @@ class SharedStateTest {
             static final List<String> ALL = new ArrayList<>(), X = List.copyOf(ALL); | ALL.add("a"); | return X;
             static final Consumer<String> LOG = System.out::println; static final IntConsumer SHOW = System.out::println; | LOG.accept("a"); IntStream.of(1).forEach(SHOW); | LOG.accept("b"); SHOW.accept(2); return 1;
             static class C { int n; int n() { if (n == 0) n = 2; return n; } } static final List<C> X = List.of(new C()); | X.stream().sorted().forEach(c -> System.out.println(c.n())); | return X.get(0).n();
+            static final List<int[]> X = List.of(new int[1]); | X.stream().map(int[]::clone).forEach(row -> row[0]++); Object[] all = {X, X}; all[0] = null; Arrays.asList(X, X).set(0, null); | return X.get(0)[0];
             static final java.math.BigDecimal X = java.math.BigDecimal.ONE; | X.add(X); | return X;
             static final Map<String, String> MAP = new HashMap<>(); static void defaults() { MAP.put("a", "b"); } static { defaults(); } | '' | return MAP.get("a");
             static final List<String> SEEN = new ArrayList<>(); static final int N = SEEN.size(); | SEEN.add("a"); | return N;

@@ -6,7 +6,6 @@ import dev.knotwork.code.library.Classes;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
-import java.lang.constant.ClassDesc;
 import java.lang.invoke.MethodHandleInfo;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,19 +19,13 @@ final class CallEffects {
     /** Stands for the arguments that a lambda is given later. */
     static final Origin.Part LATER = new Origin.Part(new Origin.Parameter(-1), null);
 
-    /** Locales that format as a server's usual one does. Programs set them to get the same output everywhere. */
-    private static final Set<String> NEUTRAL_LOCALES = Set.of("ROOT", "US", "ENGLISH");
-
-    /** Stands for the field in which an iterator keeps its collection. */
-    private static final Symbol ITERATED = new Symbol("java/util/Iterator", "source", "I");
-
     private final Summaries summaries;
-    private final Classes classes;
+    final Classes classes;
     private final Symbol caller;
-    private final Effects effects;
-    private final Copies copies;
+    final Effects effects;
+    final Copies copies;
     private final @Nullable Trace trace;
-    private final boolean thorough;
+    final boolean thorough;
     private final Set<Effects.Write> changedLater = new LinkedHashSet<>();
 
     CallEffects(
@@ -182,6 +175,11 @@ final class CallEffects {
         if (lambda.instantiated().parameterCount() == 0) {
             result.addAll(holding(List.of(returned), null));
         }
+        for (Origin origin : returned) {
+            if (origin instanceof Origin.Part part) {
+                result.add(new Origin.Giver(part));
+            }
+        }
         changedLater.forEach(write -> result.add(new Origin.Changer(write)));
         return made(result);
     }
@@ -201,7 +199,7 @@ final class CallEffects {
             runFunctions(method, opcode, arguments);
         }
         if (!classes.isBundled(target.owner())) {
-            return callJdk(target, opcode == Opcode.INVOKESTATIC, arguments, discarded);
+            return new JdkEffects(this, target, opcode == Opcode.INVOKESTATIC, arguments).add(discarded);
         }
         arguments.forEach(this::read);
         // A library's interface can have too many implementations to follow, but its names are like the JDK's.
@@ -237,7 +235,8 @@ final class CallEffects {
                 } else if (returned
                         instanceof Origin.Copy(Origin.Part(Origin.Parameter(int index), Symbol via), boolean entries)) {
                     result.addAll(entries ? Set.of() : copies.of(follow(argument(arguments, index), via)));
-                } else {
+                } else if (!(returned instanceof Origin.Giver(Origin.Part(Origin.Parameter(int index), Symbol _))
+                        && index >= 0)) {
                     result.add(returned);
                 }
             }
@@ -249,6 +248,9 @@ final class CallEffects {
     private void runFunctions(Symbol method, Opcode opcode, List<Set<Origin>> arguments) {
         List<String> types = method.parameters(opcode == Opcode.INVOKESTATIC);
         int called = summaries.isAuthored(method) ? (opcode == Opcode.INVOKESTATIC ? 0 : 1) : types.size();
+        if (opcode != Opcode.INVOKESTATIC && summaries.stateful.mayChangeArguments(method.owner())) {
+            arguments.stream().skip(1).forEach(this::change);
+        }
         for (int i = 0; i < called; i++) {
             for (Origin function : argument(arguments, i)) {
                 if (function instanceof Origin.Part part
@@ -260,111 +262,7 @@ final class CallEffects {
         }
     }
 
-    private static Set<Origin> argument(List<Set<Origin>> arguments, int index) {
+    static Set<Origin> argument(List<Set<Origin>> arguments, int index) {
         return index >= 0 && index < arguments.size() ? arguments.get(index) : Set.of();
-    }
-
-    /** A static cache that is made for threads comes to hold the same in any order. */
-    private boolean fillsSharedCache(Symbol method, Set<Origin> receiver) {
-        return thorough
-                && method.name().equals("computeIfAbsent")
-                && receiver.stream()
-                        .allMatch(origin -> origin instanceof Origin.Part(Origin.Field(Symbol field), Symbol via)
-                                && via == null
-                                && ThreadSafety.of(classes, field));
-    }
-
-    private Set<Origin> callJdk(Symbol method, boolean isStatic, List<Set<Origin>> arguments, boolean discarded) {
-        int changed = JdkCalls.changed(method, isStatic);
-        for (int i = 0; i < arguments.size(); i++) {
-            if (i != changed || !discarded || !JdkCalls.isBlind(method)) {
-                read(arguments.get(i));
-            }
-        }
-        if (!fillsSharedCache(method, argument(arguments, changed))) {
-            change(Copies.changedBy(method, argument(arguments, changed)));
-        }
-        for (Origin buffer : argument(arguments, JdkCalls.filledBuffer(method, isStatic))) {
-            change(thorough || isFilledByJdk(buffer) ? Set.of(buffer) : Set.of());
-        }
-        List<ClassDesc> types = method.type().parameterList();
-        for (int i = 0; i < types.size(); i++) {
-            Set<Origin> passed = argument(arguments, isStatic ? i : i + 1);
-            if (types.get(i).descriptorString().matches("Ljava/util/(Random|random/.*);")) {
-                change(passed, Generators.DRAWN, false, null);
-            }
-        }
-        if (thorough && !isStatic && JdkCalls.mayChangeReceiver(method)) {
-            change(argument(arguments, 0));
-        }
-        for (Origin supplier : argument(arguments, JdkCalls.filledSupplier(method, isStatic))) {
-            if (supplier instanceof Origin.Holder holder) {
-                change(Set.of(new Origin.Part(holder.root(), null)));
-            }
-        }
-        if (JdkCalls.binds(method)) {
-            for (Origin variable : argument(arguments, changed)) {
-                if (variable instanceof Origin.Part part) {
-                    write(new Effects.Write(part, true, null));
-                }
-            }
-        }
-        Set<Origin> first = argument(arguments, 0);
-        if (JdkCalls.actsOnParts(method) || (thorough && JdkCalls.visitsParts(method))) {
-            for (Origin function : argument(arguments, 1)) {
-                if (function instanceof Origin.Changer(Effects.Write write)) {
-                    change(copies.elements(first), write.target().via(), write.assigns(), write.filler());
-                }
-            }
-        }
-        // A constructor or a writer is given its pattern after itself.
-        Set<Origin> given = isStatic || method.owner().equals("java/lang/String") ? first : argument(arguments, 1);
-        String key = given.size() == 1 && given.iterator().next() instanceof Origin.Text(String text) ? text : null;
-        effects.reads.addAll(Setting.readBy(classes, method, key));
-        Origin.Root read = JdkCalls.namedRead(method, key);
-        if (read != null) {
-            effects.reads.add(read);
-        }
-        for (Origin.Root written : JdkCalls.settingsWritten(method, key)) {
-            if (!(written instanceof Setting && key != null && NEUTRAL_LOCALES.contains(key))) {
-                write(new Effects.Write(new Origin.Part(written, null), true, null));
-            }
-        }
-        if (method.owner().equals("java/lang/System") && method.name().equals("getProperties")) {
-            return Set.of(new Origin.Part(new Origin.Property(null), null));
-        }
-        if (method.equals(JdkCalls.REF_GET)) {
-            return thorough ? Set.of() : Set.of(new Origin.Part(new Origin.Content(), null));
-        }
-        // Moving an iterator changes it, and not its collection.
-        if (thorough && method.name().endsWith("terator")) {
-            return holding(List.of(first), ITERATED);
-        }
-        if (thorough && method.owner().endsWith("Iterator")) {
-            Set<Origin> source = read(follow(first, ITERATED));
-            change(changed == 0 ? source : Set.of());
-            return source;
-        }
-        if (thorough && method.owner().endsWith("Map") && method.name().matches("get(OrDefault)?|computeIfAbsent")) {
-            return valuesOf(first);
-        }
-        return copies.resultOf(method, isStatic, arguments);
-    }
-
-    /** A static writer or consumer is as good as a logger, but a static sum or text is read back. */
-    private static boolean isFilledByJdk(Origin buffer) {
-        return buffer instanceof Origin.Part(Origin.Field(Symbol field), Symbol via)
-                && JdkCalls.isAccumulator((via == null ? field : via).descriptor());
-    }
-
-    private Set<Origin> valuesOf(Set<Origin> map) {
-        Set<Origin> values = new LinkedHashSet<>();
-        for (Origin origin : map) {
-            values.add(
-                    origin instanceof Origin.Part(Origin.Field field, Symbol via) && via == null
-                            ? new Origin.Part(field, ThreadSafety.valuesOf(classes, field.field()))
-                            : origin);
-        }
-        return values;
     }
 }

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /**
@@ -17,8 +18,9 @@ final class Copies {
     private static final Pattern COLLECTION = Pattern.compile("java/util/[\\w/]*(List|Set|Map|Queue|Deque|Vector)");
     private static final Pattern GATHERS = Pattern.compile("to(Unmodifiable)?(List|Set)|toCollection");
     private static final Pattern ADDS_NOTHING =
-            Pattern.compile("sort|reverse|shuffle|swap|rotate|(remove|retain|poll).*|pop");
+            Pattern.compile("sort|reverse|shuffle|swap|rotate|(remove|retain|poll).*|pop|next|previous");
 
+    /** A library's copies are not followed. */
     private final boolean followed;
 
     /** The state whose copies are given other elements. That is how a copy is made deep, so these are let go. */
@@ -28,9 +30,15 @@ final class Copies {
         this.followed = followed;
     }
 
-    /** How many roots have been let go. What was found before the last of them may not hold. */
-    int letGo() {
-        return refilled.size();
+    /** Repeats an analysis until it lets go of nothing more, since what it found before then may not hold. */
+    <T> T settle(Supplier<T> analysis) {
+        while (true) {
+            int known = refilled.size();
+            T found = analysis.get();
+            if (refilled.size() == known) {
+                return found;
+            }
+        }
     }
 
     /** This value may be given new elements. */
@@ -63,6 +71,15 @@ final class Copies {
         return copies;
     }
 
+    /** A new container that also has these values. */
+    Set<Origin> with(Set<Origin> container, Set<Origin> values) {
+        Set<Origin> state = new LinkedHashSet<>(values);
+        state.removeIf(Origin.Copy.class::isInstance);
+        Set<Origin> all = of(state);
+        all.addAll(container);
+        return all;
+    }
+
     /** What is taken out of a container. The state itself is not told from its elements. */
     Set<Origin> elements(Set<Origin> container) {
         Set<Origin> elements = new LinkedHashSet<>();
@@ -93,10 +110,17 @@ final class Copies {
                     : Set.of();
         }
         if (ofCollection && name.equals("of")) {
-            Set<Origin> all = new LinkedHashSet<>();
-            arguments.forEach(all::addAll);
-            all.removeIf(Origin.Copy.class::isInstance);
-            return of(all);
+            return method.descriptor().startsWith("([")
+                    ? of(first)
+                    : arguments.stream().reduce(Set.of(), this::with);
+        }
+        if (name.matches("map|mapToObj|flatMap") && method.owner().matches("java/util/(stream/.*|Optional)")) {
+            return mapped(elements(first), arguments.getLast());
+        }
+        if (name.matches("getOrDefault|orElse|requireNonNullElse")) {
+            Set<Origin> either = new LinkedHashSet<>(isStatic ? first : elements(first));
+            either.addAll(arguments.getLast());
+            return either;
         }
         if (COPIES_FIRST.matcher(method.owner() + "." + name).matches()
                 || (name.equals("collect") && arguments.getLast().contains(new Origin.Gatherer()))) {
@@ -118,5 +142,18 @@ final class Copies {
         boolean takesOne =
                 method.type().returnType().equals(ConstantDescs.CD_Object) && (!isStatic || JdkCalls.selects(method));
         return takesOne ? elements(first) : first;
+    }
+
+    private static Set<Origin> mapped(Set<Origin> elements, Set<Origin> function) {
+        Set<Origin> results = new LinkedHashSet<>();
+        for (Origin origin : function) {
+            if (origin instanceof Origin.Giver(Origin.Part part)) {
+                results.addAll(
+                        part.root().equals(CallEffects.LATER.root())
+                                ? CallEffects.follow(elements, part.via())
+                                : Set.of(part));
+            }
+        }
+        return results;
     }
 }

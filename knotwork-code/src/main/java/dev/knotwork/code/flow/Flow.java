@@ -71,8 +71,13 @@ final class Flow extends Interpreter {
                         load.typeKind().slotSize());
             }
             case ArrayStoreInstruction store -> {
-                calls.read(frame.pop(store.typeKind().slotSize()));
-                calls.change(frame.pop(2));
+                Set<Origin> value = calls.read(frame.pop(store.typeKind().slotSize()));
+                Set<Origin> array = frame.pop(2);
+                if (isInitializer(array, frame)) {
+                    frame.push(copies.with(frame.pop(1), value), 1);
+                } else {
+                    calls.change(array);
+                }
             }
             case FieldInstruction field -> access(at, field, frame);
             case InvokeInstruction call -> invoke(at, call, frame);
@@ -88,7 +93,8 @@ final class Flow extends Interpreter {
             case NewPrimitiveArrayInstruction _, NewReferenceArrayInstruction _, TypeCheckInstruction _ -> {
                 if (opcode != Opcode.CHECKCAST) {
                     calls.read(frame.pop(1));
-                    frame.push(opcode == Opcode.INSTANCEOF ? NONE : calls.made(NONE), 1);
+                    Set<Origin> fresh = opcode == Opcode.ANEWARRAY ? Set.of(new Origin.Literal()) : NONE;
+                    frame.push(opcode == Opcode.INSTANCEOF ? NONE : calls.made(fresh), 1);
                 }
             }
             case MonitorInstruction _ -> frame.pop(1);
@@ -101,6 +107,16 @@ final class Flow extends Interpreter {
             }
         }
         return true;
+    }
+
+    /** Whether a store fills in an array's initializer or a call's varargs, which leaves the array on the stack. */
+    private boolean isInitializer(Set<Origin> array, OriginFrame frame) {
+        if (!array.contains(new Origin.Literal()) || frame.size() == locals) {
+            return false;
+        }
+        Set<Origin> beneath = frame.pop(1);
+        frame.push(beneath, 1);
+        return beneath.equals(array);
     }
 
     private void access(int at, FieldInstruction instruction, OriginFrame frame) {

@@ -165,16 +165,13 @@ public final class JdkCalls {
         return SELECTS.matcher(method.owner() + "." + method.name()).matches();
     }
 
-    /** Whether it gives each of its parts to a lambda that is there to do something with it. */
-    static boolean actsOnParts(Symbol method) {
-        return method.name().matches("forEach.*|peek|ifPresent.*")
-                || (method.name().equals("reduce") && method.type().parameterCount() == 1);
-    }
-
-    /** Whether it gives each part of a stream or an {@code Optional} to a lambda. */
+    /** Whether it gives each part of a collection, a stream or an {@code Optional} to a lambda. */
     static boolean visitsParts(Symbol method) {
-        return method.owner().matches("java/util/(stream/Stream|Optional)")
-                && method.name().matches("(map|flatMap).*|filter|\\w+Match");
+        return method.name().startsWith("forEach")
+                || (method.owner().matches("java/util/(stream/Stream|Optional)")
+                        && method.type().parameterCount() == 1
+                        && method.name().matches("(map|flatMap|ifPresent).*|filter|peek|reduce|\\w+Match"))
+                || method.name().equals("ifPresentOrElse");
     }
 
     /** Whether it tells its caller nothing, provided that its result is thrown away. */

@@ -14,6 +14,12 @@ public sealed interface Origin {
     /** A new container of some state's elements, or the entries of such a map. See {@link Copies}. */
     record Copy(Part of, boolean entries) implements Origin {}
 
+    /** A new array of objects. Its initializer may put some state in it. */
+    record Literal() implements Origin {}
+
+    /** A lambda that returns this state, or this part of what it is given. */
+    record Giver(Part part) implements Origin {}
+
     /** A collector that puts a stream's elements straight into one collection. */
     record Gatherer() implements Origin {}
 

@@ -17,8 +17,8 @@ import java.util.regex.Pattern;
 
 /**
  * Finds the interfaces behind which the authors keep a function that changes as it is called, such as {@code
- * random::nextGaussian}. A summary cannot tell which function a variable holds, so every call on such an interface
- * counts as a change.
+ * random::nextGaussian}, or one that changes what it is given. A summary cannot tell which function a variable holds,
+ * so every call on such an interface counts as that change.
  */
 final class StatefulFunctions {
     private static final String JDK_FUNCTIONS = "java/util/function/";
@@ -29,7 +29,8 @@ final class StatefulFunctions {
 
     private final Catalog catalog;
     private final Classes classes;
-    private final Set<String> interfaces = new HashSet<>();
+    private final Set<String> stateful = new HashSet<>();
+    private final Set<String> changers = new HashSet<>();
     private boolean surveyed;
 
     StatefulFunctions(Catalog catalog) {
@@ -38,6 +39,14 @@ final class StatefulFunctions {
     }
 
     boolean areBehind(String type) {
+        return isAmong(stateful, type);
+    }
+
+    boolean mayChangeArguments(String type) {
+        return isAmong(changers, type);
+    }
+
+    private boolean isAmong(Set<String> interfaces, String type) {
         if (!type.startsWith(JDK_FUNCTIONS) && !classes.isBundled(type)) {
             return false;
         }
@@ -52,7 +61,7 @@ final class StatefulFunctions {
     private void survey() {
         int known;
         do {
-            known = interfaces.size();
+            known = stateful.size() + changers.size();
             Summaries summaries = new Summaries(catalog, Summaries.Scope.EVERY_CHANGE, this);
             for (String type : catalog.authored) {
                 for (MethodModel method : classes.methods(type)) {
@@ -60,22 +69,20 @@ final class StatefulFunctions {
                     addLambdas(method, summaries);
                 }
             }
-        } while (interfaces.size() > known);
+        } while (stateful.size() + changers.size() > known);
     }
 
     /** A call on one of the JDK's interfaces is not followed into the classes that implement it. */
     private void addImplemented(MethodModel method, Summaries summaries) {
         Symbol member = Symbol.of(method);
         for (String type : classes.ancestors(member.owner())) {
-            if (type.startsWith(JDK_FUNCTIONS)
-                    && classes.declared(type, member.name(), member.descriptor()) != null
-                    && summaries.of(method).writes.stream()
-                            .anyMatch(write ->
-                                    !(write.target().root() instanceof Origin.Parameter(int index) && index > 0))) {
-                catalog.subtypes(member.owner())
-                        .forEach(kind -> classes.ancestors(kind).stream()
-                                .filter(ancestor -> ancestor.startsWith(JDK_FUNCTIONS))
-                                .forEach(interfaces::add));
+            if (type.startsWith(JDK_FUNCTIONS) && classes.declared(type, member.name(), member.descriptor()) != null) {
+                for (Effects.Write write : summaries.of(method).writes) {
+                    boolean given = write.target().root() instanceof Origin.Parameter(int index) && index > 0;
+                    classes.ancestors(member.owner()).stream()
+                            .filter(ancestor -> ancestor.startsWith(JDK_FUNCTIONS))
+                            .forEach((given ? changers : stateful)::add);
+                }
             }
         }
     }
@@ -85,12 +92,12 @@ final class StatefulFunctions {
                 maker.code().map(body -> new Listing(body).instructions).orElse(List.of());
         for (int at = 0; at < code.size(); at++) {
             Lambda lambda = Lambda.of(code.get(at));
-            if (lambda != null
-                    && !isUsedUp(code, at)
-                    && summaries.trace(maker).step(at).writes().stream()
-                            .anyMatch(write -> !write.target().root().equals(CallEffects.LATER.root()))) {
-                interfaces.addAll(classes.ancestors(
-                        Symbol.typeOf(lambda.site().typeSymbol().returnType())));
+            if (lambda != null && !isUsedUp(code, at)) {
+                Set<String> types = classes.ancestors(
+                        Symbol.typeOf(lambda.site().typeSymbol().returnType()));
+                for (Effects.Write write : summaries.trace(maker).step(at).writes()) {
+                    (write.target().root().equals(CallEffects.LATER.root()) ? changers : stateful).addAll(types);
+                }
             }
         }
     }

@@ -80,12 +80,8 @@ public final class Summaries {
         known.put(member, new Effects()); // A recursive call adds nothing.
         depth++;
         try {
-            Copies copies = new Copies(scope == Scope.SETTINGS && isAuthored(member));
-            int letGo;
-            do {
-                letGo = copies.letGo();
-                effects = new Flow(this, classes, method, copies, null).run();
-            } while (copies.letGo() > letGo);
+            Copies copies = new Copies(isAuthored(member));
+            effects = copies.settle(() -> new Flow(this, classes, method, copies, null).run());
         } finally {
             known.remove(member);
             depth--;
@@ -102,11 +98,14 @@ public final class Summaries {
 
     /** What each of its instructions does, short of {@link #isUpkeep}. */
     public Trace trace(MethodModel method) {
-        return traces.computeIfAbsent(Symbol.of(method), _ -> {
-            Trace trace = new Trace();
-            new Flow(this, classes, method, new Copies(false), trace).run();
-            trace.steps.values().forEach(step -> step.writes().removeIf(this::isUpkeep));
-            return trace;
+        return traces.computeIfAbsent(Symbol.of(method), member -> {
+            Copies copies = new Copies(isAuthored(member));
+            return copies.settle(() -> {
+                Trace trace = new Trace();
+                new Flow(this, classes, method, copies, trace).run();
+                trace.steps.values().forEach(step -> step.writes().removeIf(this::isUpkeep));
+                return trace;
+            });
         });
     }
 
