@@ -40,7 +40,7 @@ All times are single runs on four cores of a machine that was busy with other wo
 | After an edit of one credit spread | | 9.3 s with `--verify`. All ran again, as the table is in the initializer of the curves' class. |
 
 Every answer of the model agreed, through `run` and through `Cluster`. Two results were refused, as the manual says they are:
-a `DoubleSummaryStatistics` and a list of `Map.Entry`. They still are. The error for the second named only `KeyValueHolder`, and now says what to write.
+a `DoubleSummaryStatistics` and a list of `Map.Entry`. Both are [values now](#new-values).
 
 ## Wrong answers: static objects that raced
 
@@ -87,3 +87,58 @@ analysis after 3 s, on a thread that it never waits for, so that a short run pay
 - The table showed 157 kB for 5,853 results of 320 KB. It counted the 18 bytes that name a stored value, which now come with its length.
 - After a change of leader, ended runs showed 0.0 s and a cancelled one 100%. Both figures are now in the control log, which costs one lazy write for each run.
 - `explain` printed a dozen steps of a path, most of them inside a library. It now stops where the program enters one.
+
+# Two more models: expected credit loss, and historical VaR
+
+Both were written from the manual alone. The first provisions 3,000 loans from CSV, with a static table of rating transitions and `BigDecimal`
+schedules. The second revalues four books of American options over two years of prices. Times are single runs on three cores of a busy
+machine, which also held five coordinators and two workers. Most of the gain is duplicates, which plain Java computes again.
+
+| Step | Plain Java | Cluster | Ran again |
+| --- | --- | --- | --- |
+| Credit loss | 137 s | 7.1 s | |
+| After an edit of the loss given default | 126 s | 2.0 s | That function and its three callers. No schedule or curve. |
+| VaR | 39 s | 4.6 s | |
+| After an edit of the tail's report | 38 s | 1.5 s | 18 calls of two functions. None of the 18,792 option prices. |
+
+Neither ran at first, because each returned a `DoubleSummaryStatistics`. Now every line of output agrees, once the second model's `BitSet` is made a list.
+
+## New values
+
+| Type | Verdict |
+| --- | --- |
+| `DoubleSummaryStatistics` | Copied field by field. Its public constructor drops the rounding error of the sum, which later additions use. The price is `Unsafe`. |
+| The `int` and `long` ones, `Locale` | Their public methods show everything. A locale that has no language tag is refused. |
+| `Map.Entry` | Ten classes come back as themselves. A map's own entry is a view, so it gets a private map as `keySet` does. Refusing those would have refused `entrySet().stream().sorted(...).toList()`, which is the common case. |
+| `BitSet` | Still refused. `size()` shows its capacity, and `clone()` trims the original, so a function that copied its argument would have changed it. |
+
+## Wrong answers in ordinary Java
+
+The models had no wrong answer. But the rules judge the JDK's methods by name, and `accept` was not among the names that change an object. So 92 small
+programs each tried one idiom against plain Java on a cluster, in two sets. **33 gave a wrong answer with no error.** A race can pass by luck, so that is a lower bound.
+
+| Kind | Wrong | Now |
+| --- | --- | --- |
+| A static object changed by a method with no telling name: `accept`, `or`, `roll`, `reverse` | 6 | Refused. A method that returns nothing counts as a change, unless its class is known to be harmless. |
+| `main` changes a static table's elements through a shallow copy, a stream or an array literal | 14 | 13 refused. One, through `addAll` into a new list, is still wrong. |
+| A lambda changes a captured `Stream.Builder`, buffer, queue or statistics object | 5 | In order |
+| A lambda calls a captured function that has state, or that changes its argument | 2 | In order |
+| A lambda changes a captured object through a copy, a literal or a default | 5 | In order |
+| A lambda calls `get` on a map in access order | 1 | Still wrong |
+
+The manual lists the two that remain. The 12 sound programs that were written to provoke a false refusal got none.
+
+- **Copies.** Following every copy would refuse the usual deep copy, `m = TABLE.clone()` and then `m[i] = m[i].clone()`. So a copy is let go once the method
+  gives it any new element. That is a miss, and was preferred to refusing a sound program.
+- **Functions with state.** `DoubleSupplier noise = random::nextGaussian` was a race. Counting every call on a captured function as a change would serialize each
+  payoff that is passed as a lambda. So an interface counts only if the program keeps such a function behind it somewhere.
+- **Not tried.** The [points-to analysis](following-objects.md) could follow `main` and captured objects too, and might close the whole kind. But its false alarms
+  cost only speed today, and in `main` they would be refusals.
+
+`explain` on a program with Jackson, Guava and Commons Math took 2.2 s before and after. With one of the three counted as the authors' own code it took
+17.4, 6.8 and 5.5 s before, and 19.5, 8.2 and 5.6 s after. No hint changed, and no function was newly refused.
+
+## A false alarm
+
+`Arrays.stream(TRANSITIONS).collect(() -> new double[8], ...)` made both functions that read the table run one at a time. Every callback of the JDK was offered
+every value, so the total might have been a row. A fold's accumulator now gets the total and the element apart. `Collector.of` still raises the alarm.

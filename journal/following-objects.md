@@ -36,5 +36,5 @@ the stress model take 0.2 s, before and after, in single runs on a busy machine.
 - A shared empty array made every growing list look like scratch state.
 - The first rule for lazy constants knew only `if (x == null) x = ...`, and would have serialized the form with an early return.
 
-It still errs towards the safe side where a stream's accumulator has the same type as the static elements that it sums.
+It still errs towards the safe side where the accumulator of a `Collector.of` has the same type as the static elements that it sums.
 [The manual](../docs/functions.md#static-scratch-state) lists what is missed, and that list comes from reading the rules, not from a proof.
