@@ -115,7 +115,7 @@ Neither ran at first, because each returned a `DoubleSummaryStatistics`. Now eve
 ## Wrong answers in ordinary Java
 
 The models had no wrong answer. But the rules judge the JDK's methods by name, and `accept` was not among the names that change an object. So 92 small
-programs each tried one idiom against plain Java on a cluster, in two sets. **33 gave a wrong answer with no error.** A race can pass by luck, so that is a lower bound.
+programs each tried one idiom against plain Java on a cluster, 50 before any fix and 42 after the first fixes. **33 gave a wrong answer with no error.** A race can pass by luck, so that is a lower bound.
 
 | Kind | Wrong | Now |
 | --- | --- | --- |
