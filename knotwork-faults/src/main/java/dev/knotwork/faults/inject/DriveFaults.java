@@ -1,6 +1,5 @@
 package dev.knotwork.faults.inject;
 
-import static dev.knotwork.faults.inject.Injector.BALLAST_STEP;
 import static dev.knotwork.faults.inject.Injector.LONG_OUTAGE;
 import static dev.knotwork.faults.inject.Injector.LOST;
 import static dev.knotwork.faults.record.Event.Type.FAULT;
@@ -177,15 +176,15 @@ final class DriveFaults {
 
     /** Ballast makes checkpoints frequent, and has the logs trimmed behind them. */
     private void inCheckpoint(List<LocalNode> all) throws IOException, InterruptedException {
-        load.saveBallast(BALLAST_STEP);
+        load.saveBallast(Ballast.STEP);
         beside(
-                () -> load.saveBallast(2 * BALLAST_STEP),
+                () -> load.saveBallast(2 * Ballast.STEP),
                 () -> blackOut(all, () -> await(all.getFirst(), "", "draft", _ -> true)));
     }
 
     private void inCatchUp(List<LocalNode> all) throws IOException, InterruptedException {
         LocalNode victim = all.getFirst();
-        load.saveBallast(BALLAST_STEP);
+        Ballast.saveUntilTrimmed(load, all.getLast());
         nodes.end("KILL", List.of(victim));
         Disks.wipe(victim);
         long delayNanos = random.nextInt(200_000_000);

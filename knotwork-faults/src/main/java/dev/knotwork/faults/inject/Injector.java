@@ -30,9 +30,7 @@ public final class Injector {
 
     static final Duration LONG_OUTAGE = Duration.ofSeconds(16);
     private static final Duration BRIEF = Duration.ofSeconds(3);
-    static final long BALLAST_STEP = 256 << 20;
     private static final Pattern CUT = Pattern.compile("saved before (\\S+Z)");
-    private static final long MOST_BALLAST = 4L << 30;
 
     /** What the next {@code forget} is asked to spare. */
     private Instant sparedSince = Instant.now();
@@ -126,23 +124,13 @@ public final class Injector {
         nodes.signal("CONT", List.of(victim));
         Thread.sleep(BRIEF);
         if (fault == Fault.OLD_DISK_TRIMMED) {
-            fillUntilTrimmed(peer);
+            Ballast.saveUntilTrimmed(load, peer);
         }
         kill(fault, List.of(victim), Duration.ZERO);
         if (fault == Fault.ROLL_BACK_DISK) {
             Disks.rollBack(victim, copy);
         } else {
             Disks.restore(victim, copy);
-        }
-    }
-
-    private void fillUntilTrimmed(LocalNode peer) throws IOException {
-        List<String> old = Disks.logSegments(peer);
-        for (long saved = 0; !Collections.disjoint(old, Disks.logSegments(peer)); saved += BALLAST_STEP) {
-            if (saved > MOST_BALLAST) {
-                throw new KnotworkException(peer.name() + " has not trimmed its logs after " + saved + " bytes.");
-            }
-            load.saveBallast(BALLAST_STEP);
         }
     }
 
