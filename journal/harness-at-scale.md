@@ -151,3 +151,26 @@ So the miss reproduces, and it remains. The change's gain is too small to tell f
 is often still sound when it gets the call, which no rule about silence can foresee. On idle workers, over 10 seeds, no call took over 8.4 s with or without the change.
 
 **We removed the rule** in a4d5f1f, and the miss stays among the [known ones](../docs/guarantees.md#known-misses).
+
+## Making the misses repeatable
+
+Each miss had come from a run that no script repeated. `knotwork-faults/hard-cases` now plays all three, and P4 times every short call from acceptance to answer.
+We weighed a clock that restarts at each loss, as the promise's does. But a call that is dealt and never started leaves no trace, so the record cannot say when it was lost.
+The plain clock is stricter than the promise, and it is what a caller feels. It raised no false alarm at c18a9bd: the slowest of 86,432 short calls in `bin/faults` took 7.7 s, and of 133,361 with `--drives` 4.5 s.
+
+These are all the runs, on a 32-core machine that was shared with other work. Each figure is P4's longest wait.
+
+| Case | c18a9bd | 618f7f7, which deals round quiet peers |
+| --- | --- | --- |
+| `spread` | **15.2 s**, and 55 of 80,282 short calls over 10 s | **11.3 s**, and 3 of 77,694 |
+| `holder` | **10.6 s** and 9.6 s | 2.9 s |
+| `hubs` | 8.7 s and 7.4 s, and 7.6 s on 4 cores | 5.2 s, on 7 cores |
+
+- **The old check would have passed `spread` at c18a9bd.** No probe stood still for over 9.8 s.
+- **`holder` needs the full load.** With 22,000 callers and no deep trees, nine workers started a child, and the longest wait was still only 3.1 s. With quicker children alone (22ce1c0), the full load gave 3.8 s.
+- **`hubs` shows the cause of the third miss, but not the miss.** One cut starts child processes, but they are up in time. Even dd86cbe, on 4 cores, started three and held with 8.9 s.
+- **The three late calls at 618f7f7 each met several losses.** One began on a worker as that was cut off, and the worker's hub went 3.3 s later, before it had given the worker up. New leaders came 7.8 s after the call began.
+  Other clients were answered at once, but this one's only 3.2 s later, which fits its having lost its own hub last. The other two were trees six deep, answered 0.2 s after the last election.
+
+`power-in-catch-up` ended a run in which it came first (`--drives --seed 473710`). It saved 51 MB for each shard, and a checkpoint comes at 64 MB, so we think that the wiped coordinator caught up from the log and had nothing to copy.
+It now saves until the logs are trimmed, and that seed holds.
