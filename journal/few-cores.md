@@ -30,7 +30,7 @@ cores, so that both met the same noise. The VM has no hardware counters.
   CPU than that, since cold code is also slow for each result. With 8 workers on 2 cores one took 64% over its share of a
   lopsided tree, so such shapes keep the usual size. Whether the batches were the cause was not tested.
 - **A cache of loaded classes**, written by the build on up to 4 cores. In a pair, starting took 44 s of CPU against 61. It costs
-  the build 23 s, so it pays from about the fourth start. The distribution archive has none, since a cache fits one JDK only.
+  the build 23 s, so it pays from about the fourth start. The distribution archive has none, since a cache fits one JDK only, but [can write one](starting-children.md).
   It is now written on any machine: on 32 busy cores it cost the build 11 s, and took `run` on the example from 0.94-1.22 s to 0.64-0.71 s,
   and `call` from 1.1-1.3 s to 0.6 s, in three alternating runs. That change was made after timing starts alone, and it hid a fault:
   the cache also replays how its training run was compiled, which was with C1 only, so some 5,000 methods, the ciphers among them, were never

@@ -35,3 +35,4 @@ nothing. Two other runs with the higher thresholds went badly, on cores that oth
 from start to end where the default took 141 s, and one had executed nothing when it ended. The cause was not found.
 
 [Running on two cores](few-cores.md) has the later work, which raised the thresholds further and took up the cache after all.
+[Starting a child process](starting-children.md) has the same for the JVM in which a worker tries suspect calls.
