@@ -158,7 +158,7 @@ Each miss had come from a run that no script repeated. `knotwork-faults/hard-cas
 We weighed a clock that restarts at each loss, as the promise's does. But a call that is dealt and never started leaves no trace, so the record cannot say when it was lost.
 The plain clock is stricter than the promise, and it is what a caller feels. It raised no false alarm at c18a9bd: the slowest of 86,432 short calls in `bin/faults` took 7.7 s, and of 133,361 with `--drives` 4.5 s.
 
-These are all the runs, on a 32-core machine that was shared with other work. Each figure is P4's longest wait.
+The runs were on a 32-core machine that was shared with other work. Each figure is P4's longest wait.
 
 | Case | c18a9bd | 618f7f7, which deals round quiet peers |
 | --- | --- | --- |
@@ -171,6 +171,10 @@ These are all the runs, on a 32-core machine that was shared with other work. Ea
 - **`hubs` shows the cause of the third miss, but not the miss.** One cut starts child processes, but they are up in time. Even dd86cbe, on 4 cores, started three and held with 8.9 s.
 - **The three late calls at 618f7f7 each met several losses.** One began on a worker as that was cut off, and the worker's hub went 3.3 s later, before it had given the worker up. New leaders came 7.8 s after the call began.
   Other clients were answered at once, but this one's only 3.2 s later, which fits its having lost its own hub last. The other two were trees six deep, answered 0.2 s after the last election.
+
+The 18 cuts of `partitions`, on three workers and 8 cores at 6222ada, **broke P4** for 3 of 184,614 short calls: 12.1 s in `spread-down`, and 12.0 s twice in `spread-site`. No probe stood still for over 7.2 s.
+Of the cuts that come at once, `two-coordinators` cost most, with 9.0 s, in which one worker started almost nothing. We suspect that it was sent from one of the two to the other.
+Three more such cuts cost at most 3.2 s, and three at c18a9bd at most 6.9 s.
 
 `power-in-catch-up` ended a run in which it came first (`--drives --seed 473710`). It saved 51 MB for each shard, and a checkpoint comes at 64 MB, so we think that the wiped coordinator caught up from the log and had nothing to copy.
 It now saves until the logs are trimmed, and that seed holds.
