@@ -132,9 +132,20 @@ class SilenceScenarioTest extends Scenario {
     }
 
     @Test
-    void workersLeaveAHubThatHearsNoLeaderBeforeItsLinkCloses() {
-        shards.getFirst().mute();
+    void workersOfAHubThatIsCutOffGoToTheOtherSideBeforeItsLinksClose() {
+        List.of(shards, controls).forEach(nodes -> nodes.getFirst().mute());
         network.run(2800);
+        assertThat(first.take(Move.class)).isEmpty();
+        network.run(400);
+        for (Probe worker : List.of(first, neighbour)) {
+            assertThat(worker.take(Move.class)).containsExactly(new Move(COORDINATORS.getFirst()));
+        }
+    }
+
+    @Test
+    void aHubThatHearsAMajorityWaitsOutASlowElection() {
+        shards.getFirst().mute();
+        network.run(4800);
         assertThat(first.take(Move.class)).isEmpty();
         network.run(400);
         assertThat(first.take(Move.class)).hasSize(1);

@@ -181,11 +181,7 @@ public final class Hub implements Endpoint {
         if (control.silence(now) >= OUTAGE_NANOS) {
             clients.noLeader();
         }
-        silence = Math.max(silence, control.silence(now));
-        stranded = silence >= Referrals.STRANDED_NANOS;
-        if (stranded) {
-            referrals.evacuate(directory, silence, now);
-        }
+        stranded = referrals.evacuate(directory, Math.max(silence, control.silence(now)), now);
         if (now >= nextReport) {
             nextReport = now + REPORT_NANOS;
             outages.tick(now, control.leader() != null && shards.areLed());

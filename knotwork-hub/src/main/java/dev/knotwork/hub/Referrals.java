@@ -11,10 +11,13 @@ import org.jspecify.annotations.Nullable;
 /** Sends those below a hub to other hubs, in turn, when this one cannot or should not serve them. */
 final class Referrals {
     /**
-     * After this long without a word from a leader it may be the hub that is cut off, so those below it try another.
-     * That is before the leader gives the hub up, so they keep their claims.
+     * After this long without a word from a leader, a hub that hears no majority is probably cut off, so those below it
+     * try another. That is before the leader gives the hub up, so they keep their claims.
      */
-    static final long STRANDED_NANOS = 3_000_000_000L;
+    private static final long STRANDED_NANOS = 3_000_000_000L;
+
+    /** A hub that hears a majority waits out an election and a split vote, since all the hubs would empty together. */
+    private static final long ELECTION_NANOS = 5_000_000_000L;
 
     private final HubConfig config;
     private final Upstream control;
@@ -49,14 +52,22 @@ final class Referrals {
         }
     }
 
-    /** This hub has been without a leader for too long. */
-    void evacuate(@Nullable Directory directory, long outage, long now) {
-        List<Address> others = othersAmong(directory == null ? config.coordinators() : directory.coordinators());
-        // A coordinator that this hub reaches is on its side of any cut, and so is probably stranded too. Later
+    /** Empties this hub if some leader has been silent for too long. Returns whether one has. */
+    boolean evacuate(@Nullable Directory directory, long silence, long now) {
+        if (silence < STRANDED_NANOS) {
+            return false;
+        }
+        List<Address> coordinators = directory == null ? config.coordinators() : directory.coordinators();
+        boolean majority = 2 * coordinators.stream().filter(control::hears).count() > coordinators.size();
+        long overdue = silence - (majority ? ELECTION_NANOS : STRANDED_NANOS);
+        if (overdue < 0) {
+            return false;
+        }
+        List<Address> others = othersAmong(coordinators);
+        // A coordinator that this hub hears is on its side of any cut, and so is probably stranded too. Later
         // tries go round them all, as those below may not reach the likeliest either.
-        boolean firstTry = outage < 2 * STRANDED_NANOS;
-        if (firstTry && !others.stream().allMatch(control::reaches)) {
-            others.removeIf(control::reaches);
+        if (overdue < STRANDED_NANOS && !others.stream().allMatch(control::hears)) {
+            others.removeIf(control::hears);
         }
         if (!others.isEmpty()) {
             workers.stayingSince(now - STRANDED_NANOS).forEach(worker -> workers.dismiss(worker, nextOf(others)));
@@ -65,6 +76,7 @@ final class Referrals {
                 client.close();
             }
         }
+        return true;
     }
 
     private List<Address> othersAmong(List<Address> hubs) {

@@ -7,6 +7,7 @@ import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Leading;
 import dev.knotwork.protocol.relay.CoordinatorDialer;
+import dev.knotwork.protocol.relay.Silences;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -76,8 +77,10 @@ final class Upstream {
         open.add(link);
     }
 
-    boolean reaches(Address coordinator) {
-        return open.stream().anyMatch(link -> coordinator.equals(dialer.addressOf(link)));
+    boolean hears(Address coordinator) {
+        return open.stream()
+                .anyMatch(
+                        link -> coordinator.equals(dialer.addressOf(link)) && link.quietNanos() < Silences.LATE_NANOS);
     }
 
     void closed(Link link) {

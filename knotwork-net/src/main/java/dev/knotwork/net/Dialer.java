@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class Dialer extends ChannelInboundHandlerAdapter {
     private static final long RESOLVE_NANOS = 2_000_000_000L;
 
-    /** The kernel answers for even the busiest node. Behind a partition, several hosts in a row may not. */
-    private static final long CONNECT_NANOS = 1_000_000_000L;
+    /** The kernel answers for even the busiest node. This allows for one lost packet, which is sent again after 1 s. */
+    private static final long CONNECT_NANOS = 1_300_000_000L;
 
     /** For a host that took the connection and says nothing. A busy node answers at once, so it is frozen. */
     private static final long FIRST_WORD_NANOS = 3_000_000_000L;

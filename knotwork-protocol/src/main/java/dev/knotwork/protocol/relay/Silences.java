@@ -10,8 +10,8 @@ import java.util.function.Consumer;
  * Notices which children of a node have stopped being heard, long before their links close. Without it, a lost child's
  * work could pass to another that is already cut off, and wait out a second silence there.
  *
- * <p>Neither step here is a death. The child keeps its claims, so no body runs twice, and it is used again as soon as
- * it is heard.
+ * <p>Neither step here is a death. The child keeps its claims, so no function runs twice, though a client's lambda may.
+ * It is used again as soon as it is heard.
  */
 public final class Silences {
     /** A heartbeat is overdue, so the child is given nothing new. */

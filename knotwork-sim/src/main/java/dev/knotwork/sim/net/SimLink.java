@@ -19,7 +19,7 @@ public final class SimLink implements Link {
     private static final int FULL_FRAME = 256 * 1024;
     private static final long HEARTBEAT_NANOS = 450 * MILLIS;
     private static final long SILENCE_NANOS = 4 * SECONDS;
-    private static final long CONNECT_NANOS = SECONDS;
+    private static final long CONNECT_NANOS = 1300 * MILLIS;
     private static final long FIRST_WORD_NANOS = 3 * SECONDS;
     private static final long NEVER = Long.MAX_VALUE;
 
