@@ -173,7 +173,7 @@ public final class Hub implements Endpoint {
     @Override
     public long tick(long now) {
         long next = Math.min(control.dialer.tick(now), shards.tick(now));
-        long silence = shards.silence(now);
+        long silence = shards.longest(shard -> shard.silence(now));
         if (blocked != (silence >= Silences.LATE_NANOS)) {
             blocked = !blocked;
             relays.reconsider();
@@ -181,10 +181,11 @@ public final class Hub implements Endpoint {
         if (control.silence(now) >= OUTAGE_NANOS) {
             clients.noLeader();
         }
-        stranded = referrals.evacuate(directory, Math.max(silence, control.silence(now)), now);
+        long outage = Math.max(control.outage(now), shards.longest(shard -> shard.outage(now)));
+        stranded = referrals.evacuate(directory, outage, Math.max(silence, control.silence(now)), now);
         if (now >= nextReport) {
             nextReport = now + REPORT_NANOS;
-            outages.tick(now, control.leader() != null && shards.areLed());
+            outages.tick(now, outage == 0);
             report();
         }
         next = Math.min(next, workers.tick(now));

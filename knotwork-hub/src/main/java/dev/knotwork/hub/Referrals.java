@@ -11,12 +11,12 @@ import org.jspecify.annotations.Nullable;
 /** Sends those below a hub to other hubs, in turn, when this one cannot or should not serve them. */
 final class Referrals {
     /**
-     * After this long without a word from a leader, a hub that hears no majority is probably cut off, so those below it
-     * try another. That is before the leader gives the hub up, so they keep their claims.
+     * After this long without a leader it may be the hub that is cut off, so those below it try another. If it hears no
+     * majority, the time runs from the leader's last word, so they move before the leader gives up their claims.
      */
     private static final long STRANDED_NANOS = 3_000_000_000L;
 
-    /** A hub that hears a majority waits out an election and a split vote, since all the hubs would empty together. */
+    /** While it hears a majority, a silent leader is more likely frozen, and an election can take this long. */
     private static final long ELECTION_NANOS = 5_000_000_000L;
 
     private final HubConfig config;
@@ -52,14 +52,19 @@ final class Referrals {
         }
     }
 
-    /** Empties this hub if some leader has been silent for too long. Returns whether one has. */
-    boolean evacuate(@Nullable Directory directory, long silence, long now) {
+    /**
+     * Empties this hub if it has been without some leader for too long. Returns whether it has.
+     *
+     * @param outage the longest that a group has had no leader
+     * @param silence the longest that a group's leader has not been heard
+     */
+    boolean evacuate(@Nullable Directory directory, long outage, long silence, long now) {
         if (silence < STRANDED_NANOS) {
             return false;
         }
         List<Address> coordinators = directory == null ? config.coordinators() : directory.coordinators();
         boolean majority = 2 * coordinators.stream().filter(control::hears).count() > coordinators.size();
-        long overdue = silence - (majority ? ELECTION_NANOS : STRANDED_NANOS);
+        long overdue = Math.max(outage - STRANDED_NANOS, silence - (majority ? ELECTION_NANOS : STRANDED_NANOS));
         if (overdue < 0) {
             return false;
         }

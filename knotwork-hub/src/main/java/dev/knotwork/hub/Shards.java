@@ -1,5 +1,6 @@
 package dev.knotwork.hub;
 
+import java.util.function.ToLongFunction;
 import dev.knotwork.protocol.NodeMessage.Directory;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,15 +36,11 @@ final class Shards {
         all.forEach(shard -> shard.dialer.redial());
     }
 
-    boolean areLed() {
-        return all.stream().allMatch(shard -> shard.leader() != null);
-    }
-
-    /** The longest that any shard's leader has not been heard. */
-    long silence(long now) {
+    /** The longest of some time over all the shards. */
+    long longest(ToLongFunction<Upstream> time) {
         long longest = 0;
         for (Upstream shard : all) {
-            longest = Math.max(longest, shard.silence(now));
+            longest = Math.max(longest, time.applyAsLong(shard));
         }
         return longest;
     }

@@ -28,12 +28,14 @@ final class Upstream {
     private final Set<Link> open = new HashSet<>();
     private @Nullable Link leader;
     private long lostAt;
+    private long heardAt;
 
     Upstream(Loop loop, Hello hello, List<Address> coordinators, Runnable onNewLeader) {
         this.loop = loop;
         this.dialer = new CoordinatorDialer(loop, hello, coordinators);
         this.onNewLeader = onNewLeader;
         this.lostAt = loop.now();
+        this.heardAt = lostAt;
     }
 
     @Nullable
@@ -41,9 +43,14 @@ final class Upstream {
         return leader;
     }
 
+    /** How long there has been no leader, or 0 if there is one. */
+    long outage(long now) {
+        return leader == null ? now - lostAt : 0;
+    }
+
     /** How long it is since a leader was heard. */
     long silence(long now) {
-        return leader == null ? now - lostAt : leader.quietNanos();
+        return leader == null ? now - heardAt : leader.quietNanos();
     }
 
     /** Sends to the leader, or drops the message if there is none. */
@@ -68,7 +75,8 @@ final class Upstream {
         terms.remove(link);
         if (link == leader) {
             leader = null;
-            lostAt = loop.now() - link.quietNanos();
+            lostAt = loop.now();
+            heardAt = lostAt - link.quietNanos();
             choose();
         }
     }
