@@ -33,7 +33,7 @@ final class Workers {
 
     private final SequencedMap<Link, Member> members = new LinkedHashMap<>();
     private final Map<String, Long> movedAt = new HashMap<>();
-    private final Silences silences;
+    final Silences silences;
     private long pace;
     private int lives;
 
