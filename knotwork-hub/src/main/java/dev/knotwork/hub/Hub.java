@@ -75,7 +75,6 @@ public final class Hub implements Endpoint {
 
     /** Some shard's leader is late. Its workers are idle for that reason, so the hub must not draw work to them. */
     private boolean blocked;
-    private boolean handedBack;
 
     public Hub(Loop loop, HubConfig config) {
         this.loop = loop;
@@ -179,7 +178,6 @@ public final class Hub implements Endpoint {
             blocked = !blocked;
             relays.reconsider();
         }
-        if (handedBack != (silence >= Long.getLong("d", 900000) * 1000000L)) { handedBack = !handedBack; if (handedBack) { workers.staying().forEach(w -> relays.quiet(w, Loss.NO_DEATH)); } }
         if (control.silence(now) >= OUTAGE_NANOS) {
             clients.noLeader();
         }
@@ -201,7 +199,6 @@ public final class Hub implements Endpoint {
     }
 
     private void quiet(Link worker, Loss loss) {
-        claims.quiet(worker, workers.silences.isWary());
         relays.quiet(worker, loss);
     }
 

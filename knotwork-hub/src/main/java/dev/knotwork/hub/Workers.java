@@ -33,7 +33,7 @@ final class Workers {
 
     private final SequencedMap<Link, Member> members = new LinkedHashMap<>();
     private final Map<String, Long> movedAt = new HashMap<>();
-    final Silences silences;
+    private final Silences silences;
     private long pace;
     private int lives;
 

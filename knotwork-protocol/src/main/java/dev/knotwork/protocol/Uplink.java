@@ -19,7 +19,6 @@ public final class Uplink {
     /** How long an address that could not be reached, or whose link broke, is avoided. Each try can take seconds. */
     private static final long AVOID_NANOS = 15_000_000_000L;
 
-    static final long LW = Long.getLong("lw", 9000) * 1000000, LC = Long.getLong("lc", 9000) * 1000000;
     private final Loop loop;
     private final Hello hello;
     private final Random random;
@@ -127,12 +126,6 @@ public final class Uplink {
     /** Connects if there is no link. Returns when to call it again. */
     public long tick(long now) {
         if (link != null) {
-            if (open && link.quietNanos() >= (hello.role() == Hello.Role.WORKER ? LW : LC) && known.size() > 1) {
-                if (hello.role() == Hello.Role.WORKER) {
-                    link.send(new NodeMessage.Leaving(), 0);
-                }
-                link.close();
-            }
             return Long.MAX_VALUE;
         }
         if (untried.isEmpty()) {

@@ -44,8 +44,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     private final Linger linger;
     private final Committer committer;
     private final Hearing hearing;
-    private final Silences silences = new Silences(this::reconsider, this::q);
-    private void q(Link hub) { quiet(hub, silences.isWary()); }
+    private final Silences silences = new Silences(this::reconsider, _ -> {});
 
     /** Keys that have claimants, and wait for the hearing to end or for the disk to catch up. */
     private final Set<Pending> ungranted = new LinkedHashSet<>();
@@ -90,7 +89,6 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
             case Commit unused when committer.bytes() > SHARD_FULL_BYTES -> link.close();
             case Release release
             when release.suspicion() != Suspicion.NONE -> {
-                silences.alarm();
                 markSuspect(release.key(), release.suspicion());
                 received(link, release);
             }

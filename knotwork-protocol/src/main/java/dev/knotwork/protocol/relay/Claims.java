@@ -120,17 +120,6 @@ public abstract class Claims<P extends Pending> {
         }
     }
 
-    /** Takes from a quiet holder the keys that have lost one before, as they cannot afford a second whole silence. */
-    public final void quiet(Link link, boolean wary) {
-        List<P> keys = table.values().stream()
-                .filter(pending -> pending.holder == link && (wary || Boolean.getBoolean("a") && pending.suspicion != Suspicion.NONE))
-                .toList();
-        for (P pending : keys) {
-            pending.holder = null;
-            settle(pending, 0);
-        }
-    }
-
     /** Settles the keys that waited for a late claimant, which may have been heard since. */
     public final void reconsider() {
         List<P> keys = List.copyOf(passedOver);

@@ -28,9 +28,6 @@ public final class Silences {
     private final Runnable onChange;
     private final Consumer<Link> onQuiet;
     private long nextCheck;
-    private long waryUntil;
-    public void alarm() { waryUntil = nextCheck + 10_000_000_000L; }
-    public boolean isWary() { return Boolean.getBoolean("all") || (Boolean.getBoolean("w") && nextCheck < waryUntil); }
 
     /**
      * @param onChange runs when a child has become late, or has been heard again
@@ -48,9 +45,7 @@ public final class Silences {
     public void closed(Link child) {
         children.remove(child);
         late.remove(child);
-        if (quiet.remove(child) && child.quietNanos() >= 3_500_000_000L) {
-            alarm();
-        }
+        quiet.remove(child);
     }
 
     /** As of the last check, so that the answer never changes without {@code onChange}. */
@@ -83,9 +78,6 @@ public final class Silences {
         for (Link child : children) {
             if (child.quietNanos() >= QUIET_NANOS && quiet.add(child)) {
                 onQuiet.accept(child);
-            }
-            if (Boolean.getBoolean("close") && nextCheck < waryUntil && quiet.contains(child)) {
-                child.close();
             }
         }
     }
