@@ -3,7 +3,9 @@ package dev.knotwork.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.protocol.KeyMessage.Claim;
+import dev.knotwork.protocol.KeyMessage.Commit;
 import dev.knotwork.protocol.KeyMessage.Granted;
+import dev.knotwork.protocol.KeyMessage.Saved;
 import dev.knotwork.protocol.NodeMessage.Move;
 import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.Task;
@@ -75,6 +77,38 @@ class SilenceScenarioTest extends Scenario {
     }
 
     @Test
+    void soonAfterASilentLossAQuietWorkerLosesItsKeyAndStillGetsTheFirstValue() {
+        List.of(neighbour, stranger).forEach(worker -> say(worker, new Claim(KEY)));
+        loseInSilence(first);
+        network.nodeOf(neighbour.link).mute();
+        network.run(UNTIL_QUIET);
+        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(KEY, Suspicion.ONCE));
+        say(stranger, new Commit(KEY, new byte[] {1}));
+        say(neighbour, new Commit(KEY, new byte[] {2}));
+        assertThat(neighbour.take(Saved.class)).isNotEmpty().allMatch(saved -> saved.value()[0] == 1);
+    }
+
+    @Test
+    void soonAfterALossAQuietHubLosesItsKey() {
+        say(first, new Claim(key(2)));
+        List.of(stranger, neighbour).forEach(worker -> say(worker, new Claim(KEY)));
+        loseInSilence(first);
+        hubs.get(1).mute();
+        network.run(UNTIL_QUIET);
+        assertThat(neighbour.take(Granted.class)).containsExactly(new Granted(KEY, Suspicion.NONE));
+    }
+
+    @Test
+    void longAfterALossAPauseCostsNoClaim() {
+        List.of(neighbour, stranger).forEach(worker -> say(worker, new Claim(KEY)));
+        loseInSilence(first);
+        network.run(10_000);
+        network.nodeOf(neighbour.link).mute();
+        network.run(3900);
+        assertThat(stranger.take(Granted.class)).isEmpty();
+    }
+
+    @Test
     void aLateWorkerIsDealtNothingUntilItIsHeardAgain() {
         want(first);
         network.nodeOf(first.link).mute();
@@ -132,6 +166,16 @@ class SilenceScenarioTest extends Scenario {
     }
 
     @Test
+    void aHubHandsItsCallsBackWhenAShardsLeaderIsQuiet() {
+        dealToFirst();
+        shards.getFirst().mute();
+        network.run(UNTIL_QUIET);
+        shards.getFirst().unmute();
+        network.run(200);
+        assertThat(stranger.takeTasks()).extracting(Task::suspicion).containsExactly(Suspicion.NONE);
+    }
+
+    @Test
     void workersOfAHubThatIsCutOffGoToTheOtherSideBeforeItsLinksClose() {
         List.of(shards, controls).forEach(nodes -> nodes.getFirst().mute());
         network.run(2800);
@@ -168,6 +212,13 @@ class SilenceScenarioTest extends Scenario {
             network.run(200);
         }
         assertThat(grants).containsExactly(Suspicion.values());
+    }
+
+    private void loseInSilence(Probe worker) {
+        network.nodeOf(worker.link).mute();
+        network.run(4000);
+        worker.link.close();
+        network.run(5);
     }
 
     private void dealToFirst() {

@@ -73,8 +73,8 @@ public final class Hub implements Endpoint {
     private long nextReport;
     private boolean stranded;
 
-    /** Some shard's leader is late. Its workers are idle for that reason, so the hub must not draw work to them. */
-    private boolean blocked;
+    /** The longest that a shard's leader had not been heard, at the last tick. */
+    private long shardSilence;
 
     public Hub(Loop loop, HubConfig config) {
         this.loop = loop;
@@ -82,7 +82,7 @@ public final class Hub implements Endpoint {
         this.control = new Upstream(loop, hello(Hello.CONTROL), config.coordinators(), this::newControlLeader);
         this.clients = new Clients(control);
         this.outages = new Outages(control);
-        this.relays = new Relays(control, workers, worker -> blocked || workers.isLate(worker));
+        this.relays = new Relays(control, workers, worker -> isBlocked() || workers.isLate(worker));
         this.gate = new EpochGate(control);
         this.referrals = new Referrals(config, control, workers, clients);
     }
@@ -174,10 +174,7 @@ public final class Hub implements Endpoint {
     public long tick(long now) {
         long next = Math.min(control.dialer.tick(now), shards.tick(now));
         long silence = shards.longest(shard -> shard.silence(now));
-        if (blocked != (silence >= Silences.LATE_NANOS)) {
-            blocked = !blocked;
-            relays.reconsider();
-        }
+        heardShards(silence);
         if (control.silence(now) >= OUTAGE_NANOS) {
             clients.noLeader();
         }
@@ -193,13 +190,33 @@ public final class Hub implements Endpoint {
         return Math.min(next, Math.min(polls.tick(now), nextReport));
     }
 
+    /** Its workers are idle for want of a shard, which other hubs may have, so it must not draw work to them. */
+    private boolean isBlocked() {
+        return shardSilence >= Silences.LATE_NANOS;
+    }
+
+    private void heardShards(long silence) {
+        boolean wasBlocked = isBlocked();
+        boolean quiet = silence >= Silences.QUIET_NANOS && shardSilence < Silences.QUIET_NANOS;
+        shardSilence = silence;
+        if (isBlocked() != wasBlocked) {
+            relays.reconsider();
+        }
+        if (quiet && directory != null && directory.lives() > 0) {
+            workers.staying().forEach(worker -> relays.recall(worker, Loss.NO_DEATH));
+        }
+    }
+
     private void reconsider() {
         claims.reconsider();
         relays.reconsider();
     }
 
     private void quiet(Link worker, Loss loss) {
-        relays.quiet(worker, loss);
+        if (workers.isWary()) {
+            claims.revoke(worker, loss);
+        }
+        relays.recall(worker, loss);
     }
 
     private void fromWorker(Link worker, Message message) {

@@ -46,8 +46,8 @@ final class Relays {
         relays.values().forEach(relay -> relay.closed(worker, loss));
     }
 
-    void quiet(Link worker, Loss loss) {
-        relays.values().forEach(relay -> relay.quiet(worker, loss));
+    void recall(Link worker, Loss loss) {
+        relays.values().forEach(relay -> relay.recall(worker, loss));
     }
 
     void reconsider() {

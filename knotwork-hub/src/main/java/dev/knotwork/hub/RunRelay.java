@@ -112,8 +112,8 @@ final class RunRelay {
         due = 0;
     }
 
-    /** Has a quiet worker's calls dealt again. They go up, as whatever cut it off may reach its neighbours next. */
-    void quiet(Link worker, Loss loss) {
+    /** Has a worker's calls dealt again. They go up, as whatever has cut it off may reach its neighbours too. */
+    void recall(Link worker, Loss loss) {
         sendUp(after(loss, market.recall(worker)));
         due = 0;
     }

@@ -1,10 +1,10 @@
 package dev.knotwork.hub;
 
-import java.util.function.ToLongFunction;
 import dev.knotwork.protocol.NodeMessage.Directory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
 
 /** A hub's links to every shard. There are none until it learns how many shards there are. */
 final class Shards {

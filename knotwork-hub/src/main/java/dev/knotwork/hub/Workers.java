@@ -91,6 +91,10 @@ final class Workers {
         return silences.isLate(link);
     }
 
+    boolean isWary() {
+        return silences.isWary();
+    }
+
     /** Returns when to call it again. */
     long tick(long now) {
         return silences.tick(now);

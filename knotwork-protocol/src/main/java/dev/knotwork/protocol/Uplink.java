@@ -1,5 +1,6 @@
 package dev.knotwork.protocol;
 
+import dev.knotwork.protocol.relay.Silences;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -123,9 +124,16 @@ public final class Uplink {
         }
     }
 
-    /** Connects if there is no link. Returns when to call it again. */
+    /** Connects if there is no link, or gives up a quiet one. Returns when to call it again. */
     public long tick(long now) {
         if (link != null) {
+            // A client holds no claims, so it loses nothing by leaving a hub that has only paused.
+            if (open
+                    && hello.role() == Hello.Role.CLIENT
+                    && known.size() > 1
+                    && link.quietNanos() >= Silences.QUIET_NANOS) {
+                link.close();
+            }
             return Long.MAX_VALUE;
         }
         if (untried.isEmpty()) {

@@ -53,6 +53,23 @@ class UplinkTest {
         assertThat(sentTo(coordinator)).isEqualTo(coordinator);
     }
 
+    @Test
+    void aClientLeavesAQuietHubButAWorkerStaysWithItsClaims() {
+        Uplink client =
+                new Uplink(wires, new Hello(Hello.Role.CLIENT, "ann", Hello.HUB), Address.parseAll("a:1,b:1"), 1);
+        for (Uplink each : List.of(uplink, client)) {
+            each.tick(wires.now);
+            each.opened();
+        }
+        wires.quiet = SECOND;
+        client.tick(wires.now);
+        wires.quiet = 2 * SECOND;
+        uplink.tick(wires.now);
+        assertThat(wires.closed).isFalse();
+        client.tick(wires.now);
+        assertThat(wires.closed).isTrue();
+    }
+
     private Address sentTo(Address hub) {
         uplink.opened();
         uplink.received(wires, new NodeMessage.Move(hub));
@@ -69,6 +86,8 @@ class UplinkTest {
     private static final class Wires implements Loop, Link {
         final List<Address> dialled = new ArrayList<>();
         long now;
+        long quiet;
+        boolean closed;
 
         @Override
         public long now() {
@@ -101,13 +120,15 @@ class UplinkTest {
 
         @Override
         public long quietNanos() {
-            return 0;
+            return quiet;
         }
 
         @Override
         public void pace(long nanos) {}
 
         @Override
-        public void close() {}
+        public void close() {
+            closed = true;
+        }
     }
 }

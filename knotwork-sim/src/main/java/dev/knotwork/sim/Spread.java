@@ -69,6 +69,7 @@ final class Spread implements Network.Tap {
         world.submitPaced(Programs.range(SHORT_CALLS, trees));
         Client client = world.submit(List.of());
         clock.after(2 * SECONDS, () -> cut(trial, world));
+        long lastCut = clock.now() + 2 * SECONDS + SPREAD_NANOS;
         for (long id = 0; id < SHORT_CALLS; id++) {
             times.mark(times.submitted, id);
             client.add(id);
@@ -81,6 +82,9 @@ final class Spread implements Network.Tap {
         Violation.unless(
                 worst.getValue() < 10 * SECONDS,
                 () -> "P4: short call " + worst.getKey() + " was saved after " + worst.getValue() / MILLIS + " ms");
+        times.accepted.forEach((id, since) -> Violation.unless(
+                Objects.requireNonNull(times.answered.get(id)) < Math.max(since, lastCut) + 10 * SECONDS,
+                () -> "P4: short call " + id + " was answered over 10 s after the last cut"));
     }
 
     /** Cuts off half of the hubs, up to two coordinators and a tenth of the workers. */

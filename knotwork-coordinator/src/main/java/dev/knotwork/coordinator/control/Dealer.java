@@ -59,7 +59,7 @@ final class Dealer {
     }
 
     /** Deals a quiet hub's calls again. Whoever answers first ends each. */
-    void quiet(Link hub) {
+    void recall(Link hub) {
         queue.release(hub);
         putBack(market.recall(hub));
     }

@@ -42,7 +42,7 @@ final class RunBook {
     private final Backlog backlog = new Backlog();
     private final Admission admission;
     private final Silences silences =
-            new Silences(() -> eachDealer(Dealer::reconsider), hub -> eachDealer(dealer -> dealer.quiet(hub)));
+            new Silences(() -> eachDealer(Dealer::reconsider), hub -> eachDealer(dealer -> dealer.recall(hub)));
     private final Map<Long, Run> open = new LinkedHashMap<>();
     private final SequencedMap<Long, Run> ended = new LinkedHashMap<>();
 

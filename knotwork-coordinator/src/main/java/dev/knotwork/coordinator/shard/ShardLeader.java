@@ -44,7 +44,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     private final Linger linger;
     private final Committer committer;
     private final Hearing hearing;
-    private final Silences silences = new Silences(this::reconsider, _ -> {});
+    private final Silences silences = new Silences(this::reconsider, this::quiet);
 
     /** Keys that have claimants, and wait for the hearing to end or for the disk to catch up. */
     private final Set<Pending> ungranted = new LinkedHashSet<>();
@@ -89,6 +89,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
             case Commit unused when committer.bytes() > SHARD_FULL_BYTES -> link.close();
             case Release release
             when release.suspicion() != Suspicion.NONE -> {
+                silences.beWary();
                 markSuspect(release.key(), release.suspicion());
                 received(link, release);
             }
@@ -183,6 +184,12 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
             grant(pending);
         } else {
             ungranted.add(pending);
+        }
+    }
+
+    private void quiet(Link hub) {
+        if (silences.isWary()) {
+            revoke(hub, Loss.NO_DEATH);
         }
     }
 

@@ -120,6 +120,18 @@ public abstract class Claims<P extends Pending> {
         }
     }
 
+    /** Grants a late holder's keys to others. It is not told, and its value still counts if it comes first. */
+    public final void revoke(Link link, Loss loss) {
+        List<P> held = table.values().stream()
+                .filter(pending -> pending.holder == link && pending.commit == null)
+                .toList();
+        for (P pending : held) {
+            pending.holder = null;
+            pending.suspicion = pending.suspicion.plus(loss);
+            settle(pending, 0);
+        }
+    }
+
     /** Settles the keys that waited for a late claimant, which may have been heard since. */
     public final void reconsider() {
         List<P> keys = List.copyOf(passedOver);

@@ -10,16 +10,17 @@ import java.util.function.Consumer;
  * Notices which children of a node have stopped being heard, long before their links close. Without it, a lost child's
  * work could pass to another that is already cut off, and wait out a second silence there.
  *
- * <p>Neither step here is a death. The child keeps its claims, so no function runs twice, though a client's lambda may.
- * It is used again as soon as it is heard.
+ * <p>Neither step here is a death, and the child is used again as soon as it is heard. Unless the node is wary, it also
+ * keeps its claims, so no function runs twice for a mere pause, though a client's lambda may.
  */
 public final class Silences {
     /** A heartbeat is overdue, so the child is given nothing new. */
     public static final long LATE_NANOS = 800_000_000;
 
     /** Two more are overdue, so its top-level calls are dealt to others as well. */
-    private static final long QUIET_NANOS = 1_500_000_000;
+    public static final long QUIET_NANOS = 1_500_000_000;
 
+    private static final long WARY_NANOS = 10_000_000_000L;
     private static final long CHECK_NANOS = 100_000_000;
 
     private final Set<Link> children = new LinkedHashSet<>();
@@ -28,6 +29,7 @@ public final class Silences {
     private final Runnable onChange;
     private final Consumer<Link> onQuiet;
     private long nextCheck;
+    private long waryUntil;
 
     /**
      * @param onChange runs when a child has become late, or has been heard again
@@ -45,7 +47,19 @@ public final class Silences {
     public void closed(Link child) {
         children.remove(child);
         late.remove(child);
-        quiet.remove(child);
+        if (quiet.remove(child)) {
+            beWary();
+        }
+    }
+
+    /** Some node has been lost, here or below. */
+    public void beWary() {
+        waryUntil = nextCheck + WARY_NANOS;
+    }
+
+    /** Whether a loss is so recent that another silence is more likely the same fault, spreading, than a pause. */
+    public boolean isWary() {
+        return nextCheck < waryUntil;
     }
 
     /** As of the last check, so that the answer never changes without {@code onChange}. */
