@@ -87,6 +87,11 @@ final class LoadedRoutine implements Routine {
     }
 
     @Override
+    public void checkStatics() {
+        program.checkStatics(method);
+    }
+
+    @Override
     public Signature signature() {
         Signature known = signature;
         if (known == null) {

@@ -5,6 +5,8 @@ import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.library.Classes;
+import dev.knotwork.code.live.Captures;
+import dev.knotwork.code.live.StaticWatch;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.state.SideEffects;
 import dev.knotwork.code.weave.Weaver;
@@ -15,6 +17,7 @@ import java.lang.classfile.MethodModel;
 import java.lang.reflect.AccessFlag;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bundle, loaded and woven so that its calls go to a dispatcher. Programs share no classes or static state, and one
@@ -26,6 +29,7 @@ public final class Program {
     private final ProgramLoader loader;
     private final Values values;
     private final Identities identities;
+    private final @Nullable StaticWatch watch;
     private final Map<String, Routine> routines = new ConcurrentHashMap<>();
 
     private Program(Bundle bundle, ChunkStore chunks, Dispatcher dispatcher, boolean fetched) {
@@ -34,8 +38,15 @@ public final class Program {
         Catalog catalog = new Catalog(classes);
         SideEffects effects = new SideEffects(catalog);
         this.identities = new Identities(bundle, catalog);
+        this.watch = fetched ? null : new StaticWatch(catalog);
         this.loader = new ProgramLoader(
-                bundle, new Weaver(classes, effects, fetched), identities.guard, dispatcher, this::routine);
+                bundle,
+                new Weaver(classes, effects, fetched),
+                identities.guard,
+                watch,
+                Captures.mayBeInAccessOrder(classes),
+                dispatcher,
+                this::routine);
         this.values = new Values(loader, chunks, true);
     }
 
@@ -116,6 +127,12 @@ public final class Program {
             Launcher.run(loader, mainClass(), args);
         } finally {
             thread.setContextClassLoader(previous);
+        }
+    }
+
+    void checkStatics(Symbol function) {
+        if (watch != null) {
+            watch.check(function);
         }
     }
 

@@ -8,6 +8,7 @@ import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Library;
+import dev.knotwork.code.live.StaticWatch;
 import dev.knotwork.code.state.SettingGuard;
 import dev.knotwork.code.weave.Weaver;
 import java.io.ByteArrayInputStream;
@@ -44,6 +45,8 @@ final class ProgramLoader extends ClassLoader implements Hooks.Host {
     private final Bundle bundle;
     private final Weaver weaver;
     private final SettingGuard guard;
+    private final @Nullable StaticWatch watch;
+    private final boolean accessOrder;
     private final Dispatcher dispatcher;
     private final Function<String, Routine> routines;
     private final MethodHandles.Lookup lookup;
@@ -52,12 +55,16 @@ final class ProgramLoader extends ClassLoader implements Hooks.Host {
             Bundle bundle,
             Weaver weaver,
             SettingGuard guard,
+            @Nullable StaticWatch watch,
+            boolean accessOrder,
             Dispatcher dispatcher,
             Function<String, Routine> routines) {
         super(getPlatformClassLoader()); // It has no name, which stack traces would print.
         this.bundle = bundle;
         this.weaver = weaver;
         this.guard = guard;
+        this.watch = watch;
+        this.accessOrder = accessOrder;
         this.dispatcher = dispatcher;
         this.routines = routines;
         clearAssertionStatus(); // Results must not depend on the flags of the worker that happens to compute them.
@@ -87,6 +94,23 @@ final class ProgramLoader extends ClassLoader implements Hooks.Host {
     @Override
     public Routine routine(String name) {
         return routines.apply(name);
+    }
+
+    @Override
+    public boolean usesAccessOrder() {
+        return accessOrder;
+    }
+
+    @Override
+    public void initializing(Class<?> type, int change) {
+        if (watch != null) {
+            watch.initializing(type, change);
+        }
+    }
+
+    @Override
+    public void assigned(Class<?> type, String field) {
+        Objects.requireNonNull(watch).assigned(type, field);
     }
 
     @Override

@@ -130,7 +130,11 @@ class SharedStateTest {
             '' | System.setProperty("other", "2"); Locale.setDefault(Locale.ROOT); | return System.getProperty("rate", "%d".formatted(1));
             """)
     void soundProgramsAreNotRefused(String members, String main, String body) throws Exception {
-        assertThat(function(members, main, body).identity()).isNotNull();
+        Sample sample = Sample.of(members + " @Knot static Object f() { " + body + " }"
+                + " static Object client() { return f(); }"
+                + " public static void main(String[] args) throws Exception { " + main + " f(); }");
+        assertThat(sample.routine("f").identity()).isNotNull();
+        assertThat(sample.routine("client").identity()).isNotNull();
     }
 
     @ParameterizedTest

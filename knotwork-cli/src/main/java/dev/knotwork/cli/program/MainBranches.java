@@ -20,6 +20,8 @@ final class MainBranches {
 
     private record Threw(Throwable thrown) {}
 
+    final StaticChecks checks = new StaticChecks();
+
     private final MainDispatcher dispatcher;
     private final @Nullable Object[] items;
     private final Function<@Nullable Object, ?> function;
@@ -155,8 +157,10 @@ final class MainBranches {
         }
         Object outcome;
         try {
-            Object value = apply(items[index]);
-            outcome = value instanceof TailCall tail ? dispatcher.send(tail) : new Returned(value);
+            outcome = checks.during(() -> {
+                Object value = apply(items[index]);
+                return value instanceof TailCall tail ? dispatcher.send(tail) : new Returned(value);
+            });
         } catch (Throwable thrown) {
             end.accumulateAndGet(index + 1, Math::min);
             outcome = new Threw(thrown);

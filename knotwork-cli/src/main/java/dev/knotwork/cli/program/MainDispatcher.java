@@ -8,6 +8,7 @@ import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.TailCall;
 import dev.knotwork.protocol.RunSummary;
+import dev.knotwork.values.call.Arguments;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -65,6 +66,7 @@ final class MainDispatcher implements Dispatcher {
 
     @Override
     public @Nullable Object call(Routine function, @Nullable Object[] arguments) {
+        checkStatics(function, arguments);
         Call call = encode(function, arguments);
         Call same = recent.find(function, call);
         if (same != null) {
@@ -77,8 +79,30 @@ final class MainDispatcher implements Dispatcher {
         }
     }
 
+    @Override
+    public @Nullable Object settle(@Nullable Object result) {
+        if (result instanceof TailCall tail) {
+            StaticChecks.beforeCall(tail.function());
+        }
+        return Dispatcher.super.settle(result);
+    }
+
+    @Override
+    public void waiting(Runnable wait) {
+        StaticChecks.takingTurn();
+        wait.run();
+    }
+
     Sent send(TailCall tail) {
+        checkStatics(tail.function(), tail.arguments());
         return send(tail.function(), encode(tail.function(), tail.arguments()));
+    }
+
+    /** A call that was settled was checked then, when plain Java would have made it. */
+    private static void checkStatics(Routine function, @Nullable Object[] arguments) {
+        if (arguments.length != 1 || !(arguments[0] instanceof Arguments)) {
+            StaticChecks.beforeCall(function);
+        }
     }
 
     private Call encode(Routine function, @Nullable Object[] arguments) {
@@ -111,6 +135,7 @@ final class MainDispatcher implements Dispatcher {
             for (int index = 0; index < branches.size(); index++) {
                 results.add(branches.take(index));
             }
+            branches.checks.afterMap();
         } finally {
             branches.abandon();
         }

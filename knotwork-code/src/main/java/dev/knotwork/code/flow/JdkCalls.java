@@ -203,6 +203,12 @@ public final class JdkCalls {
         };
     }
 
+    /** Whole numbers add up to the same in any order. */
+    public static boolean isCount(Symbol method) {
+        return method.owner().matches("java/util/concurrent/atomic/(Atomic(Integer|Long)|LongAdder)")
+                && method.name().matches("(getAnd)?([iI]ncrement|[dD]ecrement|[aA]dd)(AndGet)?");
+    }
+
     public static boolean takesLock(Instruction instruction) {
         return instruction.opcode() == Opcode.MONITORENTER
                 || (instruction instanceof InvokeInstruction call

@@ -22,6 +22,8 @@ import java.util.regex.Pattern;
  */
 final class StatefulFunctions {
     private static final String JDK_FUNCTIONS = "java/util/function/";
+    private static final Set<String> OTHER_FUNCTIONS =
+            Set.of("java/lang/Iterable", "java/util/Comparator", "java/util/concurrent/Callable");
 
     /** These run the lambdas that they are given, and hand them to nobody. */
     private static final Pattern USES_UP = Pattern.compile("(java/util/(stream/|Optional)|dev/knotwork/).*"
@@ -47,7 +49,7 @@ final class StatefulFunctions {
     }
 
     private boolean isAmong(Set<String> interfaces, String type) {
-        if (!type.startsWith(JDK_FUNCTIONS) && !classes.isBundled(type)) {
+        if (!type.startsWith(JDK_FUNCTIONS) && !OTHER_FUNCTIONS.contains(type) && !classes.isBundled(type)) {
             return false;
         }
         if (!surveyed) {

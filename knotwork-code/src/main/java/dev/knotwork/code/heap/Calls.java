@@ -97,6 +97,7 @@ final class Calls {
         if (!receiver.exact()
                 && receiver.site().lambda == null
                 && (bundled
+                        || (Thing.isVariable(receiver.root()) && !type.matches(".*Iterator|java/lang/Object"))
                         || (receiver.isShared()
                                 && receiver.site().foreign
                                 && type.startsWith("java/util/function/")))) {

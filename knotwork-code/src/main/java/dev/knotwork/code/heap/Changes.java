@@ -16,8 +16,11 @@ import java.util.stream.Stream;
 /** Notes which shared objects an {@link OutsideCall} reads and changes. */
 final class Changes {
     private static final Pattern EMPTIES = Pattern.compile("clear|reset|set|setLength|sumThenReset");
-    private static final Pattern FILLS = Pattern.compile("put.*|compute(IfAbsent)?|remove|clear|format.*|parse.*");
+    private static final Pattern FILLS =
+            Pattern.compile("get(OrDefault)?|put.*|compute(IfAbsent)?|remove|clear|format.*|parse.*");
     private static final Pattern TELLS_NOTHING = Pattern.compile("append|add|put");
+    private static final Pattern REFLECTS = Pattern.compile(
+            "java/lang/(reflect/(Field|Method|Array)|invoke/\\w+Handle)\\.(set|invoke|getAnd|\\w*[cC]ompareAnd).*");
 
     private final Pass pass;
     private final Heap heap;
@@ -37,8 +40,19 @@ final class Changes {
      */
     void note(Set<Thing> helpers, Set<Thing> filled) {
         filled.forEach(this::change);
+        for (Thing map : call.receivers()) {
+            map.site().accessOrdered |= method.toString().equals("java/util/LinkedHashMap.<init>(IFZ)V");
+            if (map.site().accessOrdered && method.name().matches("get(OrDefault)?")) {
+                change(map);
+            }
+        }
         if (Summaries.isLogging(method) || (Pass.rootOf(helpers).isEmpty() && !call.isGivenShared())) {
             return;
+        }
+        if (REFLECTS.matcher(method.owner() + "." + method.name()).matches()) {
+            call.arguments().stream()
+                    .skip(call.isStatic() ? 0 : 1)
+                    .forEach(things -> pass.note(things, Site.ANY, Visit.Use.WRITE, false));
         }
         Symbol generator = call.isStatic() ? null : Generators.changedBy(heap.classes, method);
         int changed = call.library() ? -1 : JdkCalls.changed(method, call.isStatic());
@@ -50,14 +64,20 @@ final class Changes {
             }
         }
         if (generator != null) {
-            // Drawing matters only once a function has seeded the generator.
+            // Drawing from a static one matters only once a function has seeded it.
             pass.note(
-                    generator.equals(Generators.SEEDED) ? call.receivers() : Set.of(), Site.ELEMENTS, Visit.Use.WRITE);
+                    call.receivers().stream()
+                            .filter(thing -> generator.equals(Generators.SEEDED) || Thing.isVariable(thing.root()))
+                            .toList(),
+                    Site.ELEMENTS,
+                    Visit.Use.WRITE);
             call.argument(method.name().equals("nextBytes") ? 1 : -1).forEach(this::change);
         } else if (call.library()) {
             noteLibrarysChanges(helpers);
         } else {
-            call.argument(changed).forEach(this::change);
+            call.argument(changed)
+                    .forEach(thing ->
+                            change(thing, call.argument(changed).stream().allMatch(Thing::isShared)));
             call.argument(JdkCalls.filledBuffer(method, call.isStatic())).forEach(this::change);
             if (!call.isStatic() && !method.owner().endsWith("Iterator") && JdkCalls.mayChangeReceiver(method)) {
                 call.receivers().forEach(this::change);
@@ -96,22 +116,31 @@ final class Changes {
     }
 
     private void change(Thing thing) {
+        change(thing, false);
+    }
+
+    private void change(Thing thing, boolean sure) {
         if (!thing.isShared() || thing.site().lambda != null) {
             return;
         }
         Set<Thing> one = Set.of(thing);
         boolean empties = EMPTIES.matcher(method.name()).matches() && !pass.visit.body.isConditional(pass.at);
         if (ThreadSafety.of(thing.type()) || ThreadSafety.of(thing.site().maker)) {
-            // Each call is safe, but a body that empties it means to have it to itself.
-            pass.note(empties ? one : Set.of(), Site.ELEMENTS, Visit.Use.WRITE);
+            // Each call is safe, but a body that empties it means to have it to itself, and a branch's order shows.
+            boolean shows = empties
+                    || (Thing.isVariable(thing.root())
+                            && JdkCalls.changed(method, call.isStatic()) >= 0
+                            && !JdkCalls.isCount(method));
+            pass.note(shows ? one : Set.of(), Site.ELEMENTS, Visit.Use.WRITE, sure);
+            pass.noteChange(one, Site.ELEMENTS);
             return;
         }
         if (!thing.type().startsWith("[")) {
-            pass.note(one, Site.ELEMENTS, Visit.Use.FILL);
+            pass.note(one, Site.ELEMENTS, Visit.Use.FILL, sure);
         }
         boolean stateless = heap.isA(thing.type(), "java/util/Map") || heap.isA(thing.type(), "java/text/Format");
         if (empties || !stateless || !FILLS.matcher(method.name()).matches()) {
-            pass.note(one, Site.ELEMENTS, Visit.Use.WRITE);
+            pass.note(one, Site.ELEMENTS, Visit.Use.WRITE, sure);
         }
     }
 }

@@ -3,12 +3,9 @@ package dev.knotwork.code.heap;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.reach.Catalog;
 import java.lang.classfile.MethodModel;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,7 +46,7 @@ public final class Hazards {
             survey(List.of(function));
         }
         Visit entry = Objects.requireNonNull(entries.get(Symbol.of(function)));
-        Set<Visit> visits = beneath(entry);
+        Set<Visit> visits = entry.beneath();
         if (visits.stream().anyMatch(visit -> visit.abandoned)
                 || accesses(visits)
                         .anyMatch(access -> unfinished.contains(access.root().owner()))) {
@@ -79,17 +76,55 @@ public final class Hazards {
     public Set<Integer> usesIn(MethodModel branch) {
         Visit entry = heap.start(branch);
         heap.settle();
-        Set<Visit> visits = beneath(entry);
+        Set<Visit> visits = entry.beneath();
         if (visits.stream().anyMatch(visit -> visit.abandoned)) {
             return Set.of(0);
         }
         Set<Cell> changed = unsafeAmong(accesses(visits).toList(), _ -> true).keySet();
-        Predicate<Visit.Access> counts = access -> changed.contains(access.cell());
+        return leadingTo(entry, access -> changed.contains(access.cell()));
+    }
+
+    /**
+     * The instructions of a branch's code that must wait because of a change in what it captured or was given.
+     *
+     * @param captured how many parameters, with a receiver, all the items share
+     * @param known the instructions whose changes have been allowed for
+     */
+    public Set<Integer> sharedUsesIn(MethodModel branch, int captured, Set<Integer> known) {
+        Visit entry = heap.startSharing(branch, captured);
+        heap.settle();
+        if (entry.beneath().stream().anyMatch(visit -> visit.abandoned)
+                || accesses(entry.beneath())
+                        .anyMatch(access -> access.key().equals(Site.ANY) && Thing.isVariable(access.root()))) {
+            return Set.of(0);
+        }
+        Predicate<Visit.Access> changes = access -> access.use() != Visit.Use.READ && Thing.isVariable(access.root());
+        Set<Cell> missed = Stream.concat(
+                        entry.accesses.stream().filter(access -> !known.contains(access.at())),
+                        entry.calls.stream()
+                                .filter(call -> !known.contains(call.at()))
+                                .flatMap(call -> accesses(call.callee().beneath())))
+                .filter(changes)
+                .map(Visit.Access::cell)
+                .collect(Collectors.toSet());
+        // The items may also be reached through what was captured, as when each body reads its neighbours.
+        Set<Object> setInItems = accesses(entry.beneath())
+                .filter(changes.and(access -> Thing.isItem(access.root()) && access.key() instanceof Symbol))
+                .map(Visit.Access::key)
+                .collect(Collectors.toSet());
+        return leadingTo(
+                entry,
+                access -> Thing.isItem(access.root())
+                        ? changes.test(access) && missed.contains(access.cell())
+                        : missed.contains(access.cell()) || setInItems.contains(access.key()));
+    }
+
+    private static Set<Integer> leadingTo(Visit entry, Predicate<Visit.Access> counts) {
         return Stream.concat(
                         entry.accesses.stream().filter(counts).map(Visit.Access::at),
                         entry.calls.stream()
-                                .filter(call -> !changed.isEmpty()
-                                        && accesses(beneath(call.callee())).anyMatch(counts))
+                                .filter(call ->
+                                        accesses(call.callee().beneath()).anyMatch(counts))
                                 .map(Visit.Call::at))
                 .collect(Collectors.toSet());
     }
@@ -102,12 +137,12 @@ public final class Hazards {
             }
         }
         heap.initializers().forEach((type, initializer) -> {
-            if (beneath(initializer).stream().anyMatch(visit -> visit.abandoned)) {
+            if (initializer.beneath().stream().anyMatch(visit -> visit.abandoned)) {
                 unfinished.add(type);
             }
         });
         List<List<Visit.Access>> all = entries.values().stream()
-                .map(entry -> accesses(beneath(entry)).toList())
+                .map(entry -> accesses(entry.beneath()).toList())
                 .toList();
         Set<Cell> read = all.stream()
                 .flatMap(List::stream)
@@ -116,7 +151,7 @@ public final class Hazards {
                 .collect(Collectors.toSet());
         all.forEach(own -> unsafeAmong(own, read::contains).forEach(unsafe::putIfAbsent));
         for (Visit entry : entries.values()) {
-            Set<Visit> visits = beneath(entry);
+            Set<Visit> visits = entry.beneath();
             if (visits.stream().anyMatch(visit -> visit.context.lock() != null || visit.body.takesLock())) {
                 accesses(visits)
                         .filter(access -> unsafe.containsKey(access.cell()))
@@ -161,16 +196,5 @@ public final class Hazards {
 
     private static Stream<Visit.Access> accesses(Set<Visit> visits) {
         return visits.stream().flatMap(visit -> visit.accesses.stream());
-    }
-
-    private static Set<Visit> beneath(Visit entry) {
-        Set<Visit> found = new LinkedHashSet<>(List.of(entry));
-        for (Deque<Visit> open = new ArrayDeque<>(found); !open.isEmpty(); ) {
-            open.remove().calls.stream()
-                    .map(Visit.Call::callee)
-                    .filter(found::add)
-                    .forEach(open::add);
-        }
-        return found;
     }
 }

@@ -20,13 +20,14 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the authors' initializers and functions on {@link Thing}s, until no cell gains one. */
 final class Heap {
     /** Objects of these types lead to nothing that changes. */
-    private static final Pattern INERT = Pattern.compile(".|java/(math|time)/.*|java/util/(UUID|Locale|Currency)"
+    static final Pattern INERT = Pattern.compile(".|java/(math|time)/.*|java/util/(UUID|Locale|Currency)"
             + "|java/lang/(String|Class|Number|Double|Float|Long|Integer|Short|Byte|Character|Boolean)");
 
     /** A method is followed apart for this many callers, and once for the rest. */
@@ -77,15 +78,34 @@ final class Heap {
 
     /** Has a method be called from outside, with arguments of which only the types are known. */
     Visit start(MethodModel method) {
+        return start(method, List.of());
+    }
+
+    /** Starts a branch's code, whose arguments are shared. The first so many are captured, and the rest is its item. */
+    Visit startSharing(MethodModel branch, int captured) {
+        return start(
+                branch,
+                IntStream.range(0, parameters(branch).size())
+                        .mapToObj(i ->
+                                Optional.of(Thing.variable(Symbol.of(branch).owner(), i >= captured)))
+                        .toList());
+    }
+
+    private Visit start(MethodModel method, List<Optional<Symbol>> roots) {
         Symbol name = Symbol.of(method);
         boolean initializing = name.name().equals(ConstantDescs.CLASS_INIT_NAME);
         Visit.Place entry = new Visit.Place(name, -1);
         Visit.Place lock = method.flags().has(AccessFlag.SYNCHRONIZED) ? entry : null;
-        Visit visit = visit(method, new Visit.Context(name, entry, initializing, lock, List.of()));
+        Visit visit = visit(method, new Visit.Context(name, entry, initializing, lock, roots));
         List<String> types = parameters(method);
         for (int i = 0; i < types.size(); i++) {
             int source = Operands.parameter(i);
-            add(visit.value(source), unknown(visit.site(source, name, true, null), types.get(i)));
+            Symbol root = roots.isEmpty() ? null : roots.get(i).orElseThrow();
+            add(
+                    visit.value(source),
+                    unknown(visit.site(source, name, true, null), types.get(i)).stream()
+                            .map(thing -> thing.reachedFrom(root))
+                            .toList());
         }
         return visit;
     }
@@ -181,8 +201,8 @@ final class Heap {
     List<String> kindsOf(String type) {
         return kinds.computeIfAbsent(
                 type,
-                _ -> catalog.subtypes(type).stream()
-                        .filter(catalog.authored::contains)
+                _ -> catalog.authored.stream()
+                        .filter(kind -> classes.ancestors(kind).contains(type))
                         .toList());
     }
 

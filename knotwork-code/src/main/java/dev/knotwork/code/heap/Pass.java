@@ -154,6 +154,7 @@ final class Pass {
         if (shared && !visit.body.isLazy(at)) {
             note(objects, field, Visit.Use.WRITE);
         }
+        noteChange(objects, field);
         store(objects, field, operands.getLast());
         publish(objects);
         return Set.of();
@@ -225,10 +226,24 @@ final class Pass {
     }
 
     void note(Collection<Thing> objects, Object key, Visit.Use use) {
+        note(objects, key, use, objects.stream().allMatch(Thing::isShared));
+    }
+
+    void note(Collection<Thing> objects, Object key, Visit.Use use, boolean sure) {
         for (Thing object : objects) {
             Symbol root = object.root();
             if (root != null && !visit.context.initializing()) {
-                visit.accesses.add(new Visit.Access(at, object.site().cell(key), use, root, lock()));
+                visit.accesses.add(new Visit.Access(at, object.site().cell(key), key, use, sure, root, lock()));
+            }
+        }
+        noteChange(use == Visit.Use.READ ? List.of() : objects, key);
+    }
+
+    void noteChange(Collection<Thing> objects, Object key) {
+        for (Thing object : objects) {
+            Symbol root = object.root();
+            if (root != null) {
+                visit.changes.add(new Footprints.Change(root, object.type(), key));
             }
         }
     }

@@ -13,11 +13,17 @@ final class Site {
     /** The key of the callbacks and helpers that another's object was given, and may use in any of its methods. */
     static final String HELD = "held";
 
+    /** The key of a change by reflection, which may be to any field. */
+    static final String ANY = "any";
+
     /** Its class, or the method that returned it. */
     final String maker;
 
     /** Whether it was filled out of sight, so that its fields can hold anything that their types allow. */
     final boolean foreign;
+
+    /** Whether it is a map that may be in access order, which {@code get} changes. */
+    boolean accessOrdered;
 
     final @Nullable Lambda lambda;
     private final Map<Object, Cell> cells = new HashMap<>();

@@ -29,6 +29,19 @@ record Thing(
         return 31 * site.hashCode() + type.hashCode();
     }
 
+    /** Stands for a branch's captured variable or its item, in place of a static field. */
+    static Symbol variable(String owner, boolean item) {
+        return new Symbol(owner, item ? "item" : "captured", "");
+    }
+
+    static boolean isVariable(@Nullable Symbol root) {
+        return root != null && root.descriptor().isEmpty();
+    }
+
+    static boolean isItem(Symbol root) {
+        return isVariable(root) && root.name().equals("item");
+    }
+
     boolean isShared() {
         return root != null;
     }

@@ -3,6 +3,8 @@ package dev.knotwork.code.heap;
 import dev.knotwork.code.classfile.Lambda;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.flow.Operands;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -40,10 +42,13 @@ final class Visit {
         WRITE
     }
 
+    /** @param sure whether the instruction can touch nothing but shared objects */
     record Access(
             int at,
             Cell cell,
+            Object key,
             Use use,
+            boolean sure,
             Symbol root,
             @Nullable Place lock) {}
 
@@ -60,6 +65,9 @@ final class Visit {
 
     // What its latest run found.
     final Set<Access> accesses = new LinkedHashSet<>();
+    /** These include the harmless ones, such as the filling of a lazy field or a concurrent cache. */
+    final Set<Footprints.Change> changes = new HashSet<>();
+
     final Set<Call> calls = new LinkedHashSet<>();
     final Set<Integer> waits = new HashSet<>();
     boolean waitsUnderLock;
@@ -78,6 +86,15 @@ final class Visit {
     /** What an instruction or a parameter gives: see {@link Operands}. */
     Cell value(int source) {
         return values.computeIfAbsent(source, _ -> new Cell());
+    }
+
+    /** This and all that it calls. */
+    Set<Visit> beneath() {
+        Set<Visit> found = new LinkedHashSet<>(List.of(this));
+        for (Deque<Visit> open = new ArrayDeque<>(found); !open.isEmpty(); ) {
+            open.remove().calls.stream().map(Call::callee).filter(found::add).forEach(open::add);
+        }
+        return found;
     }
 
     Site site(int at, Symbol maker, boolean foreign, @Nullable Lambda lambda) {

@@ -3,6 +3,7 @@ package dev.knotwork.code.hooks;
 import dev.knotwork.Fork;
 import dev.knotwork.Knotwork;
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.live.Captures;
 import dev.knotwork.values.call.LostFields;
 import java.lang.invoke.CallSite;
 import java.lang.invoke.ConstantCallSite;
@@ -35,6 +36,14 @@ public final class Hooks {
 
         Routine routine(String name);
 
+        /** See {@link Captures#mayBeInAccessOrder}. */
+        boolean usesAccessOrder();
+
+        /** These two are for the {@code StaticWatch}. */
+        void initializing(Class<?> type, int change);
+
+        void assigned(Class<?> type, String field);
+
         /** These four throw if a library must not read it here. */
         void readingSetting(String name);
 
@@ -53,6 +62,8 @@ public final class Hooks {
 
     private static final Host HOST = (Host) Hooks.class.getClassLoader();
     private static final Dispatcher DISPATCHER = HOST.dispatcher();
+    private static final boolean ACCESS_ORDER = HOST.usesAccessOrder();
+    private static final StackWalker STACK = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
     /** The thread-locals that the program's authors have set on this thread, and whether they bound a scoped value. */
     private static final ThreadLocal<Set<ThreadLocal<?>>> LOCALS = ThreadLocal.withInitial(HashSet::new);
@@ -80,24 +91,38 @@ public final class Hooks {
     }
 
     public static List<@Nullable Object> map(Collection<?> items, Function<@Nullable Object, ?> function) {
-        return map(items, function, false);
+        return getsReorder(function, items) ? mapInOrder(items, function) : map(items, function, false);
     }
 
     public static List<@Nullable Object> mapDeferring(Collection<?> items, Function<@Nullable Object, ?> function) {
-        return map(items, function, true);
+        return getsReorder(function, items) ? mapInOrder(items, function) : map(items, function, true);
     }
 
     public static Fork<?> fork(Supplier<?> branch) {
-        return branch instanceof Turns.InOrder ? forkInOrder(branch) : fork(branch, false);
+        return branch instanceof Turns.InOrder || getsReorder(branch) ? forkInOrder(branch) : fork(branch, false);
     }
 
     public static Fork<?> forkDeferring(Supplier<?> branch) {
-        return fork(branch, true);
+        return getsReorder(branch) ? forkInOrder(branch) : fork(branch, true);
     }
 
     /** For a lambda that calls {@link #turn} before it touches what the items share. It may be deferring. */
     public static List<@Nullable Object> mapInTurns(Collection<?> items, Function<@Nullable Object, ?> function) {
-        return Turns.map(DISPATCHER, Hooks::map, items, function);
+        Object lambda = function instanceof Turns.Changing changing ? changing.function() : function;
+        boolean tangled = getsReorder(lambda, items)
+                || (function instanceof Turns.Changing changing
+                        && Captures.overlap(lambda, items, changing.variables()));
+        return Turns.map(
+                DISPATCHER, (all, each) -> map(all, each, false), items, tangled ? inOrder(function) : function);
+    }
+
+    public static Function<@Nullable Object, ?> changing(Function<@Nullable Object, ?> function, long variables) {
+        return new Turns.Changing(function, variables);
+    }
+
+    /** Whether a branch can get at a map in access order. No type tells that from one which {@code get} leaves alone. */
+    private static boolean getsReorder(Object... shared) {
+        return ACCESS_ORDER && Captures.leadToAccessOrder(shared);
     }
 
     /** For a method that changes what the items share, and has no such calls. It may be deferring. */
@@ -170,6 +195,12 @@ public final class Hooks {
 
     public static void initializing(int change) {
         DISPATCHER.initializing(change);
+        HOST.initializing(STACK.getCallerClass(), change);
+    }
+
+    /** Follows the setting of a lazy static field, in the process that runs {@code main}. */
+    public static void assigned(Class<?> type, String field) {
+        HOST.assigned(type, field);
     }
 
     public static void locking(int change) {

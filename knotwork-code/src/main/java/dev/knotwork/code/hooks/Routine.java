@@ -32,6 +32,9 @@ public interface Routine {
 
     Scratch scratch();
 
+    /** Throws a {@code KnotworkException} if {@code main} has run here and has changed static state that it reads. */
+    void checkStatics();
+
     Signature signature();
 
     /** Runs the method's own code on this thread. */

@@ -1,6 +1,7 @@
 package dev.knotwork.code.hooks;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.live.Captures;
 import dev.knotwork.values.call.Outcomes;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,6 +42,15 @@ public final class Turns {
         @Override
         public @Nullable Object get() {
             return branch.get();
+        }
+    }
+
+    /** Marks a function that makes changes through these of its captured variables: see {@link Captures#overlap}. */
+    public record Changing(Function<@Nullable Object, ?> function, long variables)
+            implements Function<@Nullable Object, @Nullable Object> {
+        @Override
+        public @Nullable Object apply(@Nullable Object item) {
+            return function.apply(item);
         }
     }
 

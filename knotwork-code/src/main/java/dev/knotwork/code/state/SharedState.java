@@ -10,6 +10,7 @@ import dev.knotwork.code.flow.JdkCalls;
 import dev.knotwork.code.flow.Origin;
 import dev.knotwork.code.flow.Setting;
 import dev.knotwork.code.flow.Summaries;
+import dev.knotwork.code.heap.Footprints;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.Facts;
@@ -42,10 +43,12 @@ public final class SharedState {
     /** The annotations by which command-line parsers and containers set a field. */
     private static final Pattern INJECTED = Pattern.compile(".*[/$](Option|Parameters?|Argument|Inject);");
 
+    private final boolean hasMain;
     private final Catalog catalog;
     private final Classes classes;
     private final Summaries summaries;
     private final Impurities impurities;
+    private final Footprints footprints;
     private final Map<Origin.Root, List<Change>> changes = new LinkedHashMap<>();
     private final Map<Origin.Root, Symbol> setByFunctions = new LinkedHashMap<>();
     private final List<Effects.Alias> aliases = new ArrayList<>();
@@ -54,11 +57,14 @@ public final class SharedState {
     private boolean surveyed;
     private @Nullable Reach onWorkers;
 
-    public SharedState(Catalog catalog) {
+    /** @param hasMain false for a client's bundle */
+    public SharedState(Catalog catalog, boolean hasMain) {
+        this.hasMain = hasMain;
         this.catalog = catalog;
         this.classes = catalog.classes;
         this.summaries = new Summaries(catalog, Summaries.Scope.SETTINGS);
         this.impurities = new Impurities(catalog, summaries);
+        this.footprints = new Footprints(catalog);
     }
 
     /** Throws if the function cannot run on a worker. */
@@ -103,6 +109,27 @@ public final class SharedState {
                     throw new KnotworkException(Wording.reading(Symbol.of(function), member, root) + ", which "
                             + setter.label() + " sets. Calls run on different workers and are saved by their arguments"
                             + " alone, so pass the value as an argument.");
+                }
+            }
+        }
+        if (!hasMain || !Classes.isKnot(function)) {
+            checkObjects(Symbol.of(function), reach);
+        }
+    }
+
+    /** A client is not woven, so no {@code StaticWatch} sees what it changes. Its objects are followed instead. */
+    private void checkObjects(Symbol lambda, Reach reach) {
+        for (Origin.Root root : readByAuthors(reach)) {
+            for (Symbol user : readBy.getOrDefault(root, List.of())) {
+                if (root instanceof Origin.Field(Symbol field)
+                        && catalog.mayBeState(field)
+                        && !user.name().equals(CLASS_INIT_NAME)
+                        && !reach.methods.containsKey(user)
+                        && !runsOnWorkers(user)) {
+                    footprints.changedBy(user, lambda).map(Origin.Field::new).ifPresent(changed -> {
+                        Effects.Write write = new Effects.Write(new Origin.Part(changed, null), false, null);
+                        throw new KnotworkException(explain(lambda, lambda, changed, new Change(user, write)));
+                    });
                 }
             }
         }

@@ -8,11 +8,11 @@ import dev.knotwork.code.flow.JdkCalls;
 import dev.knotwork.code.flow.Origin;
 import dev.knotwork.code.flow.Summaries;
 import dev.knotwork.code.flow.Trace;
+import dev.knotwork.code.heap.Footprints;
 import dev.knotwork.code.heap.Hazards;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.Facts;
-import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
@@ -58,7 +58,9 @@ public final class SideEffects {
         List<Effects.Write> shared = trace.steps.values().stream()
                 .flatMap(step -> step.writes().stream())
                 .filter(write -> outlivesItem(write.target())
-                        && !(write.target().root() instanceof Origin.Parameter(int index) && index >= captured))
+                        && !(write.target().root() instanceof Origin.Parameter(int index)
+                                && index >= captured
+                                && isItemsOwn(write, body)))
                 .toList();
         Set<Origin.Root> read = trace.steps.values().stream()
                 .flatMap(step -> step.reads().stream())
@@ -66,7 +68,8 @@ public final class SideEffects {
                 .collect(Collectors.toSet());
         Set<Integer> turns = new TreeSet<>();
         trace.steps.forEach((at, step) -> {
-            boolean counts = isCount(code.instructions.get(at));
+            boolean counts = code.instructions.get(at) instanceof InvokeInstruction call
+                    && JdkCalls.isCount(Symbol.of(call.method()));
             if (step.writes().stream()
                             .map(Effects.Write::target)
                             .anyMatch(target -> outlivesItem(target) && (!counts || read.contains(target.root())))
@@ -74,6 +77,7 @@ public final class SideEffects {
                 turns.add(at);
             }
         });
+        turns.addAll(sharedUses(body, captured, turns));
         turns.addAll(staticUses(body));
         for (int at = 0; at < code.instructions.size(); at++) {
             if (printsLast(code, at)) {
@@ -89,6 +93,20 @@ public final class SideEffects {
         return turns;
     }
 
+    /** Another object that an item leads to may be several items' too, as an account is of its trades. */
+    private boolean isItemsOwn(Effects.Write write, MethodModel body) {
+        Symbol via = write.target().via();
+        return via == null
+                || !catalog.authored.contains(via.owner())
+                || Classes.namedIn(body.methodTypeSymbol()
+                                .parameterList()
+                                .getLast()
+                                .descriptorString())
+                        .stream()
+                        .anyMatch(type -> classes.ancestors(type).contains(via.owner())
+                                || classes.ancestors(via.owner()).contains(type));
+    }
+
     /** A summary ends at a static field's lambdas and collections, so what they lead to is followed apart. */
     private Set<Integer> staticUses(MethodModel branch) {
         if (of(branch).reads.stream()
@@ -97,10 +115,44 @@ public final class SideEffects {
                         && catalog.mayBeState(field))) {
             return Set.of();
         }
+        return hazards().usesIn(branch);
+    }
+
+    /** A summary also loses an object that passes through a collection or a callback. */
+    private Set<Integer> sharedUses(MethodModel branch, int captured, Set<Integer> known) {
+        return branch.code().isEmpty() || onlyPassesOn(branch)
+                ? Set.of()
+                : hazards().sharedUsesIn(branch, captured, known);
+    }
+
+    /** A quick test, which spares the usual lambda the rest: it sets nothing, and calls only functions and arithmetic. */
+    private boolean onlyPassesOn(MethodModel branch) {
+        return of(branch).writes.isEmpty()
+                && catalog.facts(branch).calls().allMatch(call -> {
+                    MethodModel callee = classes.isBundled(call.owner()) ? classes.resolve(call) : null;
+                    return callee == null
+                            ? Footprints.isInert(call.owner())
+                                    && !call.descriptor().contains("Object;")
+                            : Classes.isKnot(callee);
+                });
+    }
+
+    private Hazards hazards() {
         if (hazards == null) {
             hazards = new Hazards(catalog);
         }
-        return hazards.usesIn(branch);
+        return hazards;
+    }
+
+    /** A bit for each captured variable through which a lambda's body changes something, and the sign for its item. */
+    public synchronized long changedCaptures(MethodModel body, int captured) {
+        long changed = 0;
+        for (Effects.Write write : of(body).writes) {
+            if (write.target().root() instanceof Origin.Parameter(int index)) {
+                changed |= index < captured ? 1L << index : Long.MIN_VALUE;
+            }
+        }
+        return changed;
     }
 
     /** Names what a method changes outside itself: that which this instruction touches, if it touches any. */
@@ -124,7 +176,10 @@ public final class SideEffects {
         return summaries.trace(maker).step(at).writes().stream()
                         .map(Effects.Write::target)
                         .anyMatch(target -> target.root() instanceof Origin.Local || outlivesItem(target))
-                || (body != null && !Classes.isKnot(body) && !staticUses(body).isEmpty());
+                || (body != null
+                        && !Classes.isKnot(body)
+                        && !(staticUses(body).isEmpty()
+                                && sharedUses(body, Integer.MAX_VALUE, Set.of()).isEmpty()));
     }
 
     /**
@@ -176,15 +231,36 @@ public final class SideEffects {
                     && takesContainer(lambda.site().typeSymbol())) {
                 return true; // Its caller gets the fork, and is free to change what it passed.
             }
+            Set<Origin.Root> keepers = trace.steps.values().stream()
+                    .filter(step -> step.reads().contains(used))
+                    .flatMap(step -> step.writes().stream())
+                    .map(write -> write.target().root())
+                    .filter(root -> !root.equals(used.root()))
+                    .collect(Collectors.toSet());
             for (int later : code.following(at, used.root() instanceof Origin.Local(int made) ? made : -1)) {
-                if (trace.step(later).writes().stream()
-                        .anyMatch(write -> overlap(write.target(), used)
-                                && (used.root() instanceof Origin.Local || outlivesItem(write.target())))) {
+                if (changesPart(code, trace.step(later), keepers)
+                        || trace.step(later).writes().stream()
+                                .anyMatch(write -> overlap(write.target(), used)
+                                        && (used.root() instanceof Origin.Local || outlivesItem(write.target())))) {
                     return true;
                 }
             }
         }
         return false;
+    }
+
+    /** Whether a step changes something that it took out of one of these objects, as opposed to a container itself. */
+    private boolean changesPart(Listing code, Trace.Step step, Set<Origin.Root> keepers) {
+        List<Origin.Part> targets =
+                step.writes().stream().map(Effects.Write::target).toList();
+        return targets.stream().anyMatch(target -> keepers.contains(target.root()))
+                && targets.stream()
+                        .anyMatch(target -> (target.via() != null
+                                        && catalog.authored.contains(
+                                                target.via().owner()))
+                                || (target.root() instanceof Origin.Local(int made)
+                                        && code.instructions.get(made) instanceof InvokeInstruction call
+                                        && call.typeSymbol().returnType().equals(ConstantDescs.CD_Object)));
     }
 
     /** Printing is no part of an answer, so it is put in order only where that holds up no call. */
@@ -233,12 +309,5 @@ public final class SideEffects {
 
     private static boolean areSiblings(@Nullable Symbol one, @Nullable Symbol other) {
         return one != null && other != null && one.owner().equals(other.owner()) && !one.equals(other);
-    }
-
-    /** Whole numbers add up to the same in any order. */
-    private static boolean isCount(Instruction instruction) {
-        return instruction instanceof InvokeInstruction call
-                && call.owner().asInternalName().matches("java/util/concurrent/atomic/(Atomic(Integer|Long)|LongAdder)")
-                && call.name().stringValue().matches("(getAnd)?([iI]ncrement|[dD]ecrement|[aA]dd)(AndGet)?");
     }
 }

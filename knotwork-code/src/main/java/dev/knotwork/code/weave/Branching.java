@@ -128,6 +128,14 @@ final class Branching {
         return deferring ? Style.DEFERRING : Style.PLAIN;
     }
 
+    /** Through what a lambda with turns makes its changes: see {@link SideEffects#changedCaptures}. */
+    long changedBy(Lambda lambda) {
+        MethodModel body = bodyOf(lambda);
+        return body == null || turnsIn(body).isEmpty()
+                ? 0
+                : effects.changedCaptures(body, lambda.site().typeSymbol().parameterCount());
+    }
+
     /** A fork that a lambda returns, as in a stream, is judged by what the method around that lambda does next. */
     private boolean isOvertaken(MethodModel maker, int at, Lambda lambda) {
         Facts facts = new Facts(classes, maker);

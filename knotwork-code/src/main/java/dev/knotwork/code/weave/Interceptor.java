@@ -1,8 +1,10 @@
 package dev.knotwork.code.weave;
 
+import static java.lang.constant.ConstantDescs.CD_Class;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_Throwable;
+import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
@@ -37,7 +39,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,13 +121,13 @@ final class Interceptor implements CodeTransform {
                     planLambda(at, lambda);
                     if (branching.needsMark(method, code, at, lambda)) {
                         ClassDesc type = lambda.site().typeSymbol().returnType();
-                        Edit make = edits.getOrDefault(at, out -> out.with(instruction));
-                        edits.put(at, out -> {
-                            make.write(out);
-                            out.invokestatic(Emit.HOOKS, "inOrder", MethodTypeDesc.of(type, type));
-                        });
+                        insertAfter(
+                                at,
+                                lambda,
+                                out -> out.invokestatic(Emit.HOOKS, "inOrder", MethodTypeDesc.of(type, type)));
                     }
                 }
+                planOverlap(at, lambda, branching.changedBy(lambda));
             } else if (instruction instanceof InvokeInstruction call && call.opcode() != Opcode.INVOKESPECIAL) {
                 MethodTypeDesc hook = hookFor(Symbol.of(call.method()), call.opcode() == Opcode.INVOKESTATIC);
                 if (hook != null) {
@@ -138,6 +142,13 @@ final class Interceptor implements CodeTransform {
                                 .invokestatic(
                                         Emit.HOOKS, "reading", MethodTypeDesc.of(CD_void, CD_Throwable, CD_String))
                                 .with(read));
+            } else if (instruction instanceof FieldInstruction store && !guarded && isLazy(method, code, store)) {
+                edits.put(
+                        at,
+                        out -> out.with(store)
+                                .loadConstant(store.owner().asSymbol())
+                                .loadConstant(store.name().stringValue())
+                                .invokestatic(Emit.HOOKS, "assigned", MethodTypeDesc.of(CD_void, CD_Class, CD_String)));
             } else if (instruction.opcode() == Opcode.MONITORENTER) {
                 edits.put(
                         at,
@@ -171,6 +182,19 @@ final class Interceptor implements CodeTransform {
                 at, call.name().equalsString("map") ? Branching.Style.IN_TURNS : Branching.Style.PLAIN);
     }
 
+    /** Whether one of the authors' classes sets a static field of its own that it also compares with null. */
+    private boolean isLazy(MethodModel method, Listing code, FieldInstruction store) {
+        return authored
+                && store.opcode() == Opcode.PUTSTATIC
+                && !method.methodName().equalsString(CLASS_INIT_NAME)
+                && store.owner().name().equalsString(Symbol.of(method).owner())
+                && IntStream.range(1, code.instructions.size())
+                        .anyMatch(
+                                at -> code.instructions.get(at).opcode().name().endsWith("NULL")
+                                        && code.instructions.get(at - 1) instanceof FieldInstruction read
+                                        && read.field().equals(store.field()));
+    }
+
     private boolean readsException(FieldInstruction access) {
         return access.opcode() == Opcode.GETFIELD
                 && !access.typeSymbol().isPrimitive()
@@ -184,6 +208,25 @@ final class Interceptor implements CodeTransform {
             first.write(out);
             rest.write(out);
         });
+    }
+
+    private void insertAfter(int at, Lambda lambda, Edit last) {
+        Edit make = edits.getOrDefault(at, out -> out.with(lambda.site()));
+        edits.put(at, out -> {
+            make.write(out);
+            last.write(out);
+        });
+    }
+
+    private void planOverlap(int at, Lambda lambda, long changed) {
+        ClassDesc type = lambda.site().typeSymbol().returnType();
+        if (changed != 0 && lambda.isPlain() && type.equals(Emit.desc(Function.class))) {
+            insertAfter(
+                    at,
+                    lambda,
+                    out -> out.loadConstant(changed)
+                            .invokestatic(Emit.HOOKS, "changing", MethodTypeDesc.of(type, type, CD_long)));
+        }
     }
 
     /** Returns whether the lambda is that of a branch. */

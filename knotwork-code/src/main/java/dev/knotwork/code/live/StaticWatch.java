@@ -1,0 +1,119 @@
+package dev.knotwork.code.live;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.heap.Footprints;
+import dev.knotwork.code.reach.Catalog;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * In the process that runs {@code main}, refuses a call if static state that it reads is no longer as the class
+ * initializers left it, which is how a worker has it. This needs no knowledge of how the change was made.
+ */
+public final class StaticWatch {
+    /** Looking at this many values costs less than working out which of them a function reads. */
+    private static final long WORK_BEFORE_ANALYSIS = 1_000_000;
+
+    private record Watched(List<Reading> all, Map<Symbol, List<Reading>> byFunction) {}
+
+    private final Catalog catalog;
+    private final Footprints footprints;
+    private final AtomicReference<Watched> watched = new AtomicReference<>(new Watched(List.of(), Map.of()));
+    private final Set<String> assigned = ConcurrentHashMap.newKeySet();
+    private final AtomicLong work = new AtomicLong();
+
+    /** For each initializer that a thread is in, what had changed before it began. */
+    private final ThreadLocal<Deque<Set<Reading>>> changedBefore = ThreadLocal.withInitial(ArrayDeque::new);
+
+    public StaticWatch(Catalog catalog) {
+        this.catalog = catalog;
+        this.footprints = new Footprints(catalog);
+    }
+
+    /** This thread enters (+1) or leaves (-1) an initializer. What that changes in other classes, it does on workers too. */
+    public void initializing(Class<?> type, int change) {
+        if (!catalog.authored.contains(Fields.nameOf(type))) {
+            return;
+        }
+        Set<Reading> changed =
+                watched.get().all.stream().filter(Reading::hasChanged).collect(Collectors.toSet());
+        if (change > 0) {
+            changedBefore.get().push(changed);
+            return;
+        }
+        Set<Reading> before = changedBefore.get().pop();
+        Set<Reading> stale =
+                changed.stream().filter(each -> !before.contains(each)).collect(Collectors.toSet());
+        Survey survey = new Survey(catalog.authored);
+        stale.forEach(survey::repeat);
+        survey.addStatics(type, _ -> true);
+        add(survey, stale);
+    }
+
+    /** A lazy static field has been given a value. The first is the one that a worker would give it. */
+    public void assigned(Class<?> type, String name) {
+        if (assigned.add(type.getName() + "." + name)) {
+            Survey survey = new Survey(catalog.authored);
+            survey.addStatics(type, name::equals);
+            add(survey, Set.of());
+        }
+    }
+
+    private void add(Survey survey, Set<Reading> stale) {
+        if (!survey.readings.isEmpty()) {
+            watched.updateAndGet(known -> new Watched(
+                    Stream.concat(known.all.stream().filter(each -> !stale.contains(each)), survey.readings.stream())
+                            .toList(),
+                    new ConcurrentHashMap<>()));
+        }
+    }
+
+    public void check(Symbol function) {
+        Watched known = watched.get();
+        if (known.all.isEmpty() || (!known.byFunction.containsKey(function) && isAllAsItWas(known.all))) {
+            return;
+        }
+        for (Reading reading : known.byFunction.computeIfAbsent(function, _ -> readBy(function, known.all))) {
+            if (reading.hasChanged()) {
+                throw new KnotworkException(function.label() + " reads the field " + reading.root.label()
+                        + ", and your process has changed "
+                        + (reading.via.equals(reading.root) ? "what it holds" : reading.via.label() + " in it")
+                        + " since its class was initialized. Workers do not share static state with your process, so"
+                        + " they would not see the change. Pass the value as an argument (in a Ref if it is large), or"
+                        + " change a deep copy.");
+            }
+        }
+    }
+
+    private boolean isAllAsItWas(List<Reading> readings) {
+        return readings.stream()
+                .allMatch(each -> work.addAndGet(each.size()) < WORK_BEFORE_ANALYSIS && !each.hasChanged());
+    }
+
+    /** What functions change by themselves is a cache, a counter or scratch state, which {@code main} may use as they do. */
+    private List<Reading> readBy(Symbol function, List<Reading> all) {
+        Footprints.Footprint footprint = footprints.of(function);
+        Set<Object> caches = Collections.newSetFromMap(new IdentityHashMap<>());
+        all.stream()
+                .filter(each -> each.field == null
+                        && footprint.changesContent(
+                                each.root, each.owner.getClass().isArray(), each.owner instanceof Map))
+                .forEach(each -> caches.add(each.owner));
+        return all.stream()
+                .filter(each -> each.field == null
+                        ? footprint.names(each.root) && footprint.names(each.via) && !caches.contains(each.owner)
+                        : footprint.dependsOn(each.root, each.via))
+                .toList();
+    }
+}
