@@ -110,6 +110,13 @@ class OrderTest {
             call fork     | var all = new ArrayList<int[]>(); all.add(cells); var fork = Knotwork.fork(() -> f(cells[0]) + 1); all.get(0)[0]++; fork.join();
             call fork     | Knotwork.fork(() -> { var mine = new ArrayDeque<int[]>(); mine.push(cells); return mine.pop()[0] = f(1); }).join();
             map call      | Knotwork.map(ONE, i -> { var mine = new ArrayList<>(list); mine.sort(null); for (var each = mine.iterator(); each.hasNext(); each.remove()) each.next(); return f(mine.size()) + 1; });
+            map turn call | int[][] rows = {cells}; Knotwork.map(Arrays.asList(rows), row -> row[0] = f(rows[0][0]));
+            map turn call | record Trade(List<Integer> log) {} Knotwork.map(List.of(new Trade(list)), t -> t.log.add(f(t.log.size())));
+            map call turn | var order = new TreeSet<Integer>((a, b) -> cells[0]++); Knotwork.map(ONE, i -> order.contains(f(i)));
+            map call      | var order = new TreeSet<Integer>((a, b) -> b - a); Knotwork.map(ONE, i -> order.contains(f(i)));
+            map turn call | var out = new java.io.PrintStream(new java.io.ByteArrayOutputStream()); Knotwork.map(ONE, i -> { out.print(i); return f(i) + 1; });
+            call fork     | class Job { static void run(long n, int[] in, int[] out) { var fork = Knotwork.fork(() -> f(in[0]) + 1); out[0]++; fork.join(); } } Job.run(1, cells, cells);
+            fork call     | class Job { static void run(long n, int[] in, int[] out) { var fork = Knotwork.fork(() -> f(in[0]) + 1); out[0]++; fork.join(); } } Job.run(1, cells, new int[1]);
             map turn      | Function<Integer, Boolean> kept = list::add; Knotwork.map(ONE, kept);
             call fork     | Supplier<Boolean> kept = () -> list.add(f(1)); Knotwork.fork(kept).join();
             map turn call | Knotwork.map(ONE, i -> cells[0] += f(i));

@@ -68,6 +68,7 @@ class SharedStateTest {
             Model.X | static final List<List<int[]>> X = List.of(List.of(new int[1])); | X.stream().flatMap(List::stream).forEach(row -> row[0]++); | return X.get(0).get(0)[0];
             Model.X | record Box(int[] row) {} static final List<Box> X = List.of(new Box(new int[1])); | X.stream().map(Box::row).toList().get(0)[0]++; | return X.get(0).row()[0];
             Model.X | static final List<int[]> X = List.of(new int[1]); | X.stream().map(row -> row[0]++).toList(); | return X.get(0)[0];
+            Model.X | static final Map<Integer, int[]> X = new ConcurrentHashMap<>(); static int[] row() { return X.computeIfAbsent(1, k -> new int[1]); } | var all = new ArrayList<int[]>(); all.add(row()); all.get(0)[0] = 2; | return row()[0];
             Model.X | static final AtomicLong X = new AtomicLong(); | X.set(4); | return X.get();
             Model.X | static final Properties X = new Properties(); | X.load(System.in); | return X.getProperty("a");
             C.ONE | static class C { static final C ONE = new C(); int n; static C get() { return ONE; } void set(int m) { n = m; } } | C.get().set(3); | return C.get().n;

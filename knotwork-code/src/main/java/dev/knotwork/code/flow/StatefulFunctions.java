@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the interfaces behind which the authors keep a function that changes as it is called, such as {@code
@@ -22,8 +23,10 @@ import java.util.regex.Pattern;
  */
 final class StatefulFunctions {
     private static final String JDK_FUNCTIONS = "java/util/function/";
+    private static final String COMPARATOR = "java/util/Comparator";
+    private static final Pattern MAY_BE_SORTED = Pattern.compile("java/util/(Tree|Sorted|Navigable)?(Map|Set)");
     private static final Set<String> OTHER_FUNCTIONS =
-            Set.of("java/lang/Iterable", "java/util/Comparator", "java/util/concurrent/Callable");
+            Set.of("java/lang/Iterable", COMPARATOR, "java/util/concurrent/Callable");
 
     /** These run the lambdas that they are given, and hand them to nobody. */
     private static final Pattern USES_UP = Pattern.compile("(java/util/(stream/|Optional)|dev/knotwork/).*"
@@ -34,6 +37,7 @@ final class StatefulFunctions {
     private final Set<String> stateful = new HashSet<>();
     private final Set<String> changers = new HashSet<>();
     private boolean surveyed;
+    private @Nullable Boolean makesSorted;
 
     StatefulFunctions(Catalog catalog) {
         this.catalog = catalog;
@@ -41,7 +45,19 @@ final class StatefulFunctions {
     }
 
     boolean areBehind(String type) {
-        return isAmong(stateful, type);
+        return isAmong(stateful, MAY_BE_SORTED.matcher(type).matches() && makesSorted() ? COMPARATOR : type);
+    }
+
+    /** A sorted collection runs its comparator even to look something up. */
+    private boolean makesSorted() {
+        if (makesSorted == null) {
+            makesSorted = catalog.authored.stream()
+                    .flatMap(type -> classes.methods(type).stream())
+                    .flatMap(method -> catalog.facts(method).direct.stream())
+                    .anyMatch(call -> MAY_BE_SORTED.matcher(call.owner()).matches()
+                            && call.descriptor().contains(COMPARATOR));
+        }
+        return makesSorted;
     }
 
     boolean mayChangeArguments(String type) {

@@ -54,6 +54,15 @@ final class Changes {
                     .skip(call.isStatic() ? 0 : 1)
                     .forEach(things -> pass.note(things, Site.ANY, Visit.Use.WRITE, false));
         }
+        if (method.owner().equals("java/io/PrintStream")) {
+            // One that is handed around may lead to a file or a buffer.
+            pass.note(
+                    call.receivers().stream()
+                            .filter(thing -> Thing.isVariable(thing.root()))
+                            .toList(),
+                    Site.ELEMENTS,
+                    Visit.Use.WRITE);
+        }
         Symbol generator = call.isStatic() ? null : Generators.changedBy(heap.classes, method);
         int changed = call.library() ? -1 : JdkCalls.changed(method, call.isStatic());
         boolean blind = method.descriptor().endsWith(")V")

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,7 @@ public final class Footprints {
         public boolean changesContent(Symbol root, boolean isArray, boolean isMap) {
             return filled.stream()
                     .anyMatch(change -> change.root.equals(root)
-                            && (change.type.equals(Thing.OBJECT)
+                            && (change.type.matches("java/(lang/Object|nio/.*)")
                                     || (change.type.startsWith("[") == isArray
                                             && (isMap || !change.type.endsWith("Map")))));
         }
@@ -71,22 +72,30 @@ public final class Footprints {
         return known.computeIfAbsent(function, this::find);
     }
 
-    /** A static field under which a method surely changes something that the function depends on. */
-    public synchronized Optional<Symbol> changedBy(Symbol method, Symbol function) {
+    /**
+     * A static field under which a method changes something that the function depends on. Under one that functions fill
+     * too, any change by other code than theirs counts. Elsewhere it must be sure.
+     *
+     * @param watched whether a {@code StaticWatch} sees to the rest, so that only the first sort is wanted
+     */
+    public synchronized Optional<Symbol> changedBy(Symbol method, Symbol function, boolean watched) {
         Footprint footprint = of(function);
-        Set<Cell> read = new HashSet<>();
-        functions(function)
-                .forEach(each ->
-                        visits(each).forEach(visit -> visit.accesses.forEach(access -> read.add(access.cell()))));
+        Set<Cell> read = functions(function).stream()
+                .flatMap(each -> visits(each).stream())
+                .flatMap(visit -> visit.accesses.stream())
+                .filter(access -> access.use() == Visit.Use.READ)
+                .map(Visit.Access::cell)
+                .collect(Collectors.toSet());
         return visits(method).stream()
                 .filter(visit -> !visit.abandoned)
-                .flatMap(visit -> visit.accesses.stream())
-                .filter(access -> access.sure() && access.use() != Visit.Use.READ && read.contains(access.cell()))
+                .flatMap(visit -> visit.accesses.stream()
+                        .filter(access -> footprint.filled.stream().anyMatch(fill -> fill.root.equals(access.root()))
+                                ? !footprint.reached.contains(visit.context.method())
+                                : access.sure() && !watched))
+                .filter(access -> access.use() != Visit.Use.READ && read.contains(access.cell()))
                 .filter(access -> access.key() instanceof Symbol field
                         ? footprint.dependsOn(access.root(), field)
-                        : footprint.names(access.root())
-                                && !footprint.changesContent(access.root(), true, false)
-                                && !footprint.changesContent(access.root(), false, true))
+                        : footprint.names(access.root()))
                 .map(Visit.Access::root)
                 .findFirst();
     }
@@ -112,6 +121,7 @@ public final class Footprints {
             }
         }
         footprint.reached.addAll(reach.fields);
+        footprint.reached.addAll(reach.methods.keySet());
         Set<Symbol> late = reach.afterInitialization();
         reach.methods.forEach((name, method) -> {
             for (Symbol reference : catalog.facts(method).fields) {

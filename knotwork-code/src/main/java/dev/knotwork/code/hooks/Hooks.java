@@ -99,11 +99,22 @@ public final class Hooks {
     }
 
     public static Fork<?> fork(Supplier<?> branch) {
-        return branch instanceof Turns.InOrder || getsReorder(branch) ? forkInOrder(branch) : fork(branch, false);
+        return mustRunFirst(branch) ? forkInOrder(branch) : fork(branch, false);
     }
 
     public static Fork<?> forkDeferring(Supplier<?> branch) {
-        return getsReorder(branch) ? forkInOrder(branch) : fork(branch, true);
+        return mustRunFirst(branch) ? forkInOrder(branch) : fork(branch, true);
+    }
+
+    /** For a fork whose parent goes on to change this object. */
+    public static Supplier<?> before(Supplier<?> branch, @Nullable Object changed) {
+        return !(branch instanceof Turns.InOrder) && changed != null && Captures.leadTo(branch, changed)
+                ? inOrder(branch)
+                : branch;
+    }
+
+    private static boolean mustRunFirst(Supplier<?> branch) {
+        return branch instanceof Turns.InOrder || getsReorder(branch);
     }
 
     /** For a lambda that calls {@link #turn} before it touches what the items share. It may be deferring. */

@@ -21,7 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Answers two questions about the objects that a lambda captured, which their types leave open. */
+/** Answers questions about the objects that a lambda captured, which their types leave open. */
 public final class Captures {
     /** A search takes the nearest objects first, and so many of one array's elements at most. */
     private static final int MOST_OBJECTS = 512;
@@ -46,6 +46,10 @@ public final class Captures {
         return false;
     }
 
+    public static boolean leadTo(Object lambda, Object object) {
+        return near(Stream.of(lambda)).contains(object);
+    }
+
     /** Whether they lead to a map that {@code get} changes. */
     public static boolean leadToAccessOrder(Object... objects) {
         return near(Arrays.stream(objects)).stream()
@@ -62,6 +66,13 @@ public final class Captures {
     public static boolean overlap(Object lambda, Collection<?> items, long changed) {
         Set<Object> distinct = Collections.newSetFromMap(new IdentityHashMap<>());
         if (changed < 0 && !items.stream().allMatch(distinct::add)) {
+            return true;
+        }
+        // A change in an item's field is matched with its readers in bytecode, but one in a row or a list is not.
+        if (changed < 0
+                && near(Stream.of(lambda)).stream()
+                        .filter(distinct::contains)
+                        .anyMatch(item -> Reading.contentOf(item) != null)) {
             return true;
         }
         if (changed << 1 == 0 || Fields.of(lambda).size() < 2) {

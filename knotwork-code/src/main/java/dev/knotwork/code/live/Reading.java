@@ -5,6 +5,7 @@ import dev.knotwork.values.form.RawObjects;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.nio.Buffer;
 import java.util.BitSet;
 import java.util.Calendar;
 import java.util.Collection;
@@ -66,6 +67,7 @@ final class Reading {
             case Map.Entry<?, ?> entry -> new Object[] {entry.getKey(), entry.getValue()};
             case Optional<?> optional -> optional.stream().toArray();
             case AtomicReference<?> reference -> new Object[] {reference.get()};
+            case Buffer buffer -> buffer.hasArray() ? new Object[] {buffer.array()} : null;
             case BitSet bits -> bits.clone();
             case Date date -> date.clone();
             case Calendar calendar -> calendar.clone();

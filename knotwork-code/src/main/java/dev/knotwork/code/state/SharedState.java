@@ -112,13 +112,14 @@ public final class SharedState {
                 }
             }
         }
-        if (!hasMain || !Classes.isKnot(function)) {
-            checkObjects(Symbol.of(function), reach);
-        }
+        checkObjects(Symbol.of(function), reach, hasMain && Classes.isKnot(function));
     }
 
-    /** A client is not woven, so no {@code StaticWatch} sees what it changes. Its objects are followed instead. */
-    private void checkObjects(Symbol lambda, Reach reach) {
+    /**
+     * Follows objects where no {@code StaticWatch} can see a change: in a client, which is not woven, and in a cache, which
+     * its initializer leaves empty.
+     */
+    private void checkObjects(Symbol function, Reach reach, boolean watched) {
         for (Origin.Root root : readByAuthors(reach)) {
             for (Symbol user : readBy.getOrDefault(root, List.of())) {
                 if (root instanceof Origin.Field(Symbol field)
@@ -126,10 +127,14 @@ public final class SharedState {
                         && !user.name().equals(CLASS_INIT_NAME)
                         && !reach.methods.containsKey(user)
                         && !runsOnWorkers(user)) {
-                    footprints.changedBy(user, lambda).map(Origin.Field::new).ifPresent(changed -> {
-                        Effects.Write write = new Effects.Write(new Origin.Part(changed, null), false, null);
-                        throw new KnotworkException(explain(lambda, lambda, changed, new Change(user, write)));
-                    });
+                    footprints
+                            .changedBy(user, function, watched)
+                            .map(Origin.Field::new)
+                            .ifPresent(changed -> {
+                                Effects.Write write = new Effects.Write(new Origin.Part(changed, null), false, null);
+                                throw new KnotworkException(
+                                        explain(function, function, changed, new Change(user, write)));
+                            });
                 }
             }
         }

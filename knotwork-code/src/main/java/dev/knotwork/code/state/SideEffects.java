@@ -98,13 +98,14 @@ public final class SideEffects {
         Symbol via = write.target().via();
         return via == null
                 || !catalog.authored.contains(via.owner())
-                || Classes.namedIn(body.methodTypeSymbol()
-                                .parameterList()
-                                .getLast()
-                                .descriptorString())
-                        .stream()
-                        .anyMatch(type -> classes.ancestors(type).contains(via.owner())
-                                || classes.ancestors(via.owner()).contains(type));
+                || (write.assigns()
+                        && Classes.namedIn(body.methodTypeSymbol()
+                                        .parameterList()
+                                        .getLast()
+                                        .descriptorString())
+                                .stream()
+                                .anyMatch(type -> classes.ancestors(type).contains(via.owner())
+                                        || classes.ancestors(via.owner()).contains(type)));
     }
 
     /** A summary ends at a static field's lambdas and collections, so what they lead to is followed apart. */
@@ -247,6 +248,18 @@ public final class SideEffects {
             }
         }
         return false;
+    }
+
+    /** The parameters whose objects a method may change after an instruction. */
+    public synchronized List<Integer> parametersChangedAfter(MethodModel method, int at) {
+        Trace trace = summaries.trace(method);
+        return new Listing(method.code().orElseThrow())
+                .following(at, -1).stream()
+                        .flatMap(later -> trace.step(later).writes().stream())
+                        .map(write -> write.target().root() instanceof Origin.Parameter(int index) ? index : -1)
+                        .filter(index -> index >= 0)
+                        .distinct()
+                        .toList();
     }
 
     /** Whether a step changes something that it took out of one of these objects, as opposed to a container itself. */

@@ -11,6 +11,7 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
 import java.util.HashMap;
 import java.util.List;
@@ -134,6 +135,22 @@ final class Branching {
         return body == null || turnsIn(body).isEmpty()
                 ? 0
                 : effects.changedCaptures(body, lambda.site().typeSymbol().parameterCount());
+    }
+
+    /** The slots of the parameters that a method changes after it forks, and that the lambda's captures may lead to. */
+    List<Integer> changedBehind(MethodModel maker, int at, Lambda lambda) {
+        if (lambda.site().typeSymbol().parameterList().stream().allMatch(ClassDesc::isPrimitive)
+                || maker.methodName().equalsString(ConstantDescs.INIT_NAME)) {
+            return List.of();
+        }
+        List<String> types = Symbol.of(maker).parameters(maker.flags().has(AccessFlag.STATIC));
+        return effects.parametersChangedAfter(maker, at).stream()
+                .filter(index -> !types.get(index).matches("[ZBCSIJFD]"))
+                .map(index -> types.stream()
+                        .limit(index)
+                        .mapToInt(type -> type.matches("[JD]") ? 2 : 1)
+                        .sum())
+                .toList();
     }
 
     /** A fork that a lambda returns, as in a stream, is judged by what the method around that lambda does next. */

@@ -240,6 +240,16 @@ final class Interceptor implements CodeTransform {
         if (variant != null) {
             edits.put(at, out -> out.invokedynamic(variant));
         }
+        if (call.name().equalsString("fork")) {
+            ClassDesc type = lambda.site().typeSymbol().returnType();
+            for (int slot : branching.changedBehind(method, at, lambda)) {
+                insertAfter(
+                        at,
+                        lambda,
+                        out -> out.aload(slot)
+                                .invokestatic(Emit.HOOKS, "before", MethodTypeDesc.of(type, type, CD_Object)));
+            }
+        }
         branches.merge(
                 next,
                 branching.styleOf(call.name().stringValue(), method, at, lambda, variant != null),
