@@ -120,19 +120,19 @@ programs each tried one idiom against plain Java on a cluster, 50 before any fix
 | Kind | Wrong | Now |
 | --- | --- | --- |
 | A static object changed by a method with no telling name: `accept`, `or`, `roll`, `reverse` | 6 | Refused. A method that returns nothing counts as a change, unless its class is known to be harmless. |
-| `main` changes a static table's elements through a shallow copy, a stream or an array literal | 14 | 13 refused. One, through `addAll` into a new list, is still wrong. |
+| `main` changes a static table's elements through a shallow copy, a stream or an array literal | 14 | 13 refused. The last, through `addAll` into a new list, needed [a check at run time](static-state.md#comparing-the-objects). |
 | A lambda changes a captured `Stream.Builder`, buffer, queue or statistics object | 5 | In order |
 | A lambda calls a captured function that has state, or that changes its argument | 2 | In order |
 | A lambda changes a captured object through a copy, a literal or a default | 5 | In order |
-| A lambda calls `get` on a map in access order | 1 | Still wrong |
+| A lambda calls `get` on a map in access order | 1 | [In order](shared-objects.md#following-captured-objects), later |
 
-The manual lists the two that remain. The 12 sound programs that were written to provoke a false refusal got none.
+The 12 sound programs that were written to provoke a false refusal got none.
 
 - **Copies.** Following every copy would refuse the usual deep copy, `m = TABLE.clone()` and then `m[i] = m[i].clone()`. So a copy is let go once the method
   gives it any new element. That is a miss, and was preferred to refusing a sound program.
 - **Functions with state.** `DoubleSupplier noise = random::nextGaussian` was a race. Counting every call on a captured function as a change would serialize each
   payoff that is passed as a lambda. So an interface counts only if the program keeps such a function behind it somewhere.
-- **Not tried.** The [points-to analysis](following-objects.md) could follow `main` and captured objects too, and might close the whole kind. But its false alarms
+- **Not tried then.** The [points-to analysis](following-objects.md) could follow `main` and captured objects too, and might close the whole kind. But its false alarms
   cost only speed today, and in `main` they would be refusals.
 
 `explain` on a program with Jackson, Guava and Commons Math took 2.2 s before and after. With one of the three counted as the authors' own code it took

@@ -24,3 +24,18 @@ A review then found three more. A body that filled a static buffer across a nest
 body's numbers, and that answer was saved. Stepping aside had only been documented, which is no fix, so such a body now counts as a lock holder:
 right, but serial beneath it. And a doubt did not cost only parallelism: a static memo in a lambda turned a catchable exception into an error,
 and forks made in a stream ran one by one because their lambda "let them escape". Both are now recognised.
+
+## Following captured objects
+
+**Problem.** A lambda's summary lost a captured object once it went into a collection or came out of a callback, and no type shows that `get` changes a map in access order.
+
+| Option | Verdict |
+| --- | --- |
+| Compare the captured objects before and after each `map` | Not tried. Every `map` would pay for the size of what it captured, and get an error where order gives an answer. |
+| Count `get` as a change wherever a program makes such a map | Not tried. One LRU cache would serialize every lambda that reads a table. |
+| Take two captured arrays of one type for the same | Not tried. It would serialize `out[i] = f(in[i])`. |
+| Run the [points-to analysis](following-objects.md) on the lambda, with its captures marked shared | Chosen, for changes |
+| Search the captured objects when the `map` starts | Chosen, for access order and overlap. It runs only in a program that makes such a map, or for a lambda that already takes turns. |
+
+[The probes](static-state.md#comparing-the-objects) cover both. The price is parallelism in a doubt. Of 28 sound lambdas and forks, 3 more now run one at a time, each with a hint: two
+make a deep copy by replacing the elements of a shallow one, and one by `Collectors.toMap`. The stress model, the benchmarks and the fault workload get no new hint or refusal.

@@ -37,3 +37,42 @@ of common libraries without an error.
 
 It is a heuristic in both directions, and docs/reruns.md lists what it misses. Sending `main`'s static state to the
 workers was not tried: it would have to be part of every key.
+
+## Comparing the objects
+
+**Problem.** Each batch of small programs found more ways for `main` to reach a static object, such as `addAll` into a new list, and a rule for each was not converging.
+
+| Option | Verdict |
+| --- | --- |
+| Follow `main` with the points-to analysis, and refuse on a doubt | It would refuse the usual deep copy. Kept only where every object at the instruction is the static one, for clients and caches. |
+| A check at every store in `main` | Not tried. It slows numeric code, and does not see through the JDK's views. |
+| Run the initializers again in a second loader, and compare | Not tried. It would work in a client, but an initializer that opens a file for writing would do so twice. |
+| One digest for each static field | Not tried. It cannot tell a lazy hash code from a rate. |
+| Keep each mutable field's value and each container's elements after the initializer, and compare at a call | Chosen |
+
+A difference counts only if the function reads that field or container and no function changes it, which the points-to analysis says. That analysis runs only once something
+differs or a million values have been compared. What one class's initializer changes in another class is accepted, or an enum that registers its constants would be refused.
+Comparing for a share of the time, as a `Ref` does, was ruled out: bump, call and restore is the commonest case, and it would slip through.
+
+**Probes.** Three batches, each written before the fixes that it led to, were compared with plain Java on a cluster, one jar each. They were aimed at
+suspected gaps, so the counts are no rate for real programs. They cover [lambdas](shared-objects.md#following-captured-objects) too, where a race can pass by luck.
+
+| Batch | Programs | Sound ones | Wrong before | Wrong at first try | Wrong now |
+| --- | --- | --- | --- | --- | --- |
+| 1, with the two known cases | 62 | 14 | 42 | 7 | 0 |
+| 2 | 54 | 12 | 31 | 9 | 0 |
+| 3 | 34 | 8 | 20 | 7 | 2 |
+
+The two are a thread-local's object that `main` changes through a list, and a captured object that is thrown, caught and changed. So the kind is much narrower and is not closed: a
+fourth batch would probably find more. One sound program was newly refused on the way, when any doubt counted under a cache, and is not now. Another was refused before and still is.
+
+**Cost.** Single runs on 7 shared cores, before and after:
+
+| Static table | 300,000 calls in a `map` | One new call | One repeated call |
+| --- | --- | --- | --- |
+| 100 doubles | | | 0.23 us, 0.28 us |
+| 5 million doubles | 4.3 s, 4.3 s | 13 ms, 16 ms | 4 us, 2 ms |
+| 500,000 mutable objects | 4.2 s, 4.3 and 4.7 s | 13 ms, 37 and 41 ms | 37 us, 20 and 26 ms |
+
+A loop in `main` that repeats a call over a large table is the case that pays. A program with Jackson, Guava and Commons Math in static fields took 15 s before
+and 19 s after, with its cluster's start, in one run each.

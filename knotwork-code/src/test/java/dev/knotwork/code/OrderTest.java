@@ -117,6 +117,9 @@ class OrderTest {
             map turn call | var out = new java.io.PrintStream(new java.io.ByteArrayOutputStream()); Knotwork.map(ONE, i -> { out.print(i); return f(i) + 1; });
             call fork     | class Job { static void run(long n, int[] in, int[] out) { var fork = Knotwork.fork(() -> f(in[0]) + 1); out[0]++; fork.join(); } } Job.run(1, cells, cells);
             fork call     | class Job { static void run(long n, int[] in, int[] out) { var fork = Knotwork.fork(() -> f(in[0]) + 1); out[0]++; fork.join(); } } Job.run(1, cells, new int[1]);
+            map turn call turn call | class C { int n; C left = this; } C a = new C(), b = new C(); b.left = a; Knotwork.map(List.of(a, b), c -> c.n = f(c.left.n));
+            map turn call | class C { int[] in = {0}, out = in; } var c = new C(); Knotwork.map(ONE, i -> c.out[0] = f(c.in[0]));
+            map call turn | class C { int[] in = {0}, out = {0}; } var c = new C(); Knotwork.map(ONE, i -> c.out[0] = f(c.in[0]));
             map turn      | Function<Integer, Boolean> kept = list::add; Knotwork.map(ONE, kept);
             call fork     | Supplier<Boolean> kept = () -> list.add(f(1)); Knotwork.fork(kept).join();
             map turn call | Knotwork.map(ONE, i -> cells[0] += f(i));

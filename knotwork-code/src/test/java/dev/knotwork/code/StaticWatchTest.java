@@ -54,6 +54,7 @@ class StaticWatchTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             static final List<C> X = List.of(new C()); | var all = new ArrayList<C>(); all.addAll(X); all.get(0).other = 2; | return X.get(0).n;
+            static final Map<Integer, List<Integer>> X = new ConcurrentHashMap<>(); static List<Integer> g(int n) { return X.computeIfAbsent(n, k -> new ArrayList<>(List.of(k))); } | Stream.of(4).map(Model::g).collect(Collectors.groupingBy(List::size)).get(1).clear(); | return g(4).size();
             static final C X = new C(), Y = new C(); | Y.n = 2; | return X.n;
             static final List<C> X = List.of(new C()); | var all = new ArrayList<>(X); all.replaceAll(c -> new C()); all.get(0).n = 2; | return X.get(0).n;
             static class K { int h; public int hashCode() { if (h == 0) h = 7; return h; } } static final List<K> X = List.of(new K()); | new HashSet<>(X); | return X.size();

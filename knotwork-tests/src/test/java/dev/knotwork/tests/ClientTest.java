@@ -207,6 +207,16 @@ class ClientTest {
     }
 
     @Test
+    void aChangeInAStaticTableIsNoticedWheneverMainMakesIt() throws Exception {
+        UserProgram bumps = UserProgram.named("Bumps");
+        for (String moment : List.of("before", "during", "after")) {
+            assertThat(cluster.knotwork("run", bumps.jar(), moment).await().err())
+                    .as(moment)
+                    .contains("Bumps.rate(int) reads the field Bumps.CURVES, and your process has changed");
+        }
+    }
+
+    @Test
     void aFunctionThatChangesItsArgumentFails() throws Exception {
         assertThat(cluster.knotwork("run", habits.jar(), "sorts").await().err())
                 .contains("Habits.least changed its parameter 1 (int[])");

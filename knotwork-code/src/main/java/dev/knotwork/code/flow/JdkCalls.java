@@ -54,7 +54,8 @@ public final class JdkCalls {
             "get(OrDefault|First|Last|Key|Value)?|compute.*|putIfAbsent|values|keySet|entrySet|(list|descending)?[iI]terator"
                     + "|next|sub(List|Map|Set)|(head|tail)(Map|Set)|reversed|peek.*|orElse.*|first(Entry)?|last(Entry)?"
                     + "|(floor|ceiling|higher|lower)(Entry)?|requireNonNull|asList|wrap|unmodifiable.*|synchronized.*"
-                    + "|stream|filter|findFirst|findAny|append|ofNullable|descending(Map|Set)");
+                    + "|stream|filter|findFirst|findAny|append|ofNullable|descending(Map|Set|KeySet)|navigableKeySet"
+                    + "|asLifoQueue|newSetFromMap|checked.*|sequenced.*");
 
     /** These give some of the elements that they have. */
     private static final Pattern SELECTS = Pattern.compile("java/util/(stream/Stream|Optional|Collections)\\."

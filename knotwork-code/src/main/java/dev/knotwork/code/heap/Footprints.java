@@ -32,6 +32,7 @@ public final class Footprints {
         private final Set<Symbol> reached = new HashSet<>();
         private final Set<Object> read = new HashSet<>();
         private final Set<Object> set = new HashSet<>();
+        private final Set<Symbol> filledRoots = new HashSet<>();
         private final Set<Change> filled = new HashSet<>();
 
         public boolean names(Symbol field) {
@@ -73,10 +74,10 @@ public final class Footprints {
     }
 
     /**
-     * A static field under which a method changes something that the function depends on. Under one that functions fill
-     * too, any change by other code than theirs counts. Elsewhere it must be sure.
+     * A static field under which a method surely changes something that the function depends on. Under one that functions
+     * fill too, only other code than theirs counts.
      *
-     * @param watched whether a {@code StaticWatch} sees to the rest, so that only the first sort is wanted
+     * @param watched whether a {@code StaticWatch} sees to the rest, so that only those that functions fill are wanted
      */
     public synchronized Optional<Symbol> changedBy(Symbol method, Symbol function, boolean watched) {
         Footprint footprint = of(function);
@@ -89,10 +90,10 @@ public final class Footprints {
         return visits(method).stream()
                 .filter(visit -> !visit.abandoned)
                 .flatMap(visit -> visit.accesses.stream()
-                        .filter(access -> footprint.filled.stream().anyMatch(fill -> fill.root.equals(access.root()))
+                        .filter(access -> footprint.filledRoots.contains(access.root())
                                 ? !footprint.reached.contains(visit.context.method())
-                                : access.sure() && !watched))
-                .filter(access -> access.use() != Visit.Use.READ && read.contains(access.cell()))
+                                : !watched))
+                .filter(access -> access.sure() && access.use() != Visit.Use.READ && read.contains(access.cell()))
                 .filter(access -> access.key() instanceof Symbol field
                         ? footprint.dependsOn(access.root(), field)
                         : footprint.names(access.root()))
@@ -111,6 +112,7 @@ public final class Footprints {
                 }
                 for (Change change : visit.changes) {
                     footprint.set.add(change.key);
+                    footprint.filledRoots.add(change.root);
                     if (!(change.key instanceof Symbol)) {
                         footprint.filled.add(change);
                     }

@@ -134,7 +134,9 @@ final class OutsideCall {
         heap.add(answers, calls.callBack(helpers, offered, true));
         // A shared cache or lazy value keeps what its loader made.
         Symbol keeper = Pass.rootOf(call.receivers().stream()
-                        .filter(thing -> thing.site().foreign || heap.isA(thing.type(), "java/lang/ClassValue"))
+                        .filter(thing -> thing.site().foreign
+                                || method.name().equals("computeIfAbsent")
+                                || heap.isA(thing.type(), "java/lang/ClassValue"))
                         .toList())
                 .orElse(null);
         return answers.things.stream()

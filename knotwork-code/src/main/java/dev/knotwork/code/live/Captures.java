@@ -58,40 +58,69 @@ public final class Captures {
     }
 
     /**
-     * Whether a variable through which a lambda makes changes leads to the same object as another does, or an
-     * item that it changes comes twice.
+     * Whether what a lambda changes can also be reached in another way, which its bytecode takes for another object.
      *
-     * @param changed a bit for each such variable, in the order of capture, and the sign for the items
+     * @param changed a bit for each variable through which it makes changes, in the order of capture, and the sign for its
+     *     items
      */
     public static boolean overlap(Object lambda, Collection<?> items, long changed) {
-        Set<Object> distinct = Collections.newSetFromMap(new IdentityHashMap<>());
-        if (changed < 0 && !items.stream().allMatch(distinct::add)) {
-            return true;
-        }
-        // A change in an item's field is matched with its readers in bytecode, but one in a row or a list is not.
-        if (changed < 0
-                && near(Stream.of(lambda)).stream()
+        return (changed < 0 && itemsOverlap(lambda, items)) || (changed << 1 != 0 && variablesOverlap(lambda, changed));
+    }
+
+    private static boolean itemsOverlap(Object lambda, Collection<?> items) {
+        Set<Object> distinct = identitySet();
+        // A change in an item's field is matched with the captures' readers in bytecode, but one in a row or a list is
+        // not.
+        return !items.stream().allMatch(distinct::add)
+                || near(Stream.of(lambda)).stream()
                         .filter(distinct::contains)
-                        .anyMatch(item -> Reading.contentOf(item) != null)) {
-            return true;
-        }
-        if (changed << 1 == 0 || Fields.of(lambda).size() < 2) {
-            return false;
-        }
-        List<Set<Object>> reached = Fields.of(lambda).stream()
-                .map(variable -> near(Stream.ofNullable(RawObjects.get(variable, lambda))))
-                .toList();
-        for (int i = 0; i < reached.size(); i++) {
-            for (int other = 0; (changed >>> i & 1) != 0 && other < reached.size(); other++) {
-                if (other != i
-                        && reached.get(i).stream()
-                                .filter(reached.get(other)::contains)
-                                .anyMatch(Captures::canChange)) {
-                    return true;
-                }
+                        .anyMatch(item -> Reading.contentOf(item) != null)
+                || distinct.stream().anyMatch(item -> item != null && hasNeighbour(item, distinct));
+    }
+
+    /** It looks as far as the elements of a list in one of the item's fields. */
+    @SuppressWarnings("ReferenceEquality")
+    private static boolean hasNeighbour(Object item, Set<Object> items) {
+        List<Object> level = List.of(item);
+        for (int depth = 0; depth < 3; depth++) {
+            level = level.stream()
+                    .flatMap(Captures::partsOf)
+                    .limit(MOST_ELEMENTS)
+                    .toList();
+            if (level.stream().anyMatch(part -> part != item && items.contains(part))) {
+                return true;
             }
         }
         return false;
+    }
+
+    private static boolean variablesOverlap(Object lambda, long changed) {
+        List<Field> variables = Fields.of(lambda);
+        for (int i = 0; i < variables.size(); i++) {
+            Field own = variables.get(i);
+            Object object = (changed >>> i & 1) == 0 ? null : RawObjects.get(own, lambda);
+            if (object == null) {
+                continue;
+            }
+            Set<Object> others = identitySet();
+            variables.stream()
+                    .filter(other -> !other.equals(own))
+                    .forEach(other -> others.addAll(near(Stream.ofNullable(RawObjects.get(other, lambda)))));
+            Set<Object> inFields = identitySet();
+            if ((!others.isEmpty()
+                            && near(Stream.of(object)).stream()
+                                    .filter(others::contains)
+                                    .anyMatch(Captures::canChange))
+                    || (Reading.contentOf(object) == null
+                            && !partsOf(object).filter(Captures::canChange).allMatch(inFields::add))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static Set<Object> identitySet() {
+        return Collections.newSetFromMap(new IdentityHashMap<>());
     }
 
     private static boolean canChange(Object object) {
@@ -102,7 +131,7 @@ public final class Captures {
     }
 
     private static Set<Object> near(Stream<Object> starts) {
-        Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        Set<Object> seen = identitySet();
         List<Object> found = new ArrayList<>();
         Stream<Object> next = starts;
         for (int at = 0; ; at++) {
@@ -115,13 +144,17 @@ public final class Captures {
         }
     }
 
-    /** The JDK's containers are read by their fields, since only those tell what a view or a wrapper is of. */
     private static Stream<Object> partsOf(Object object) {
+        return contentOf(object).filter(part -> part != null && !Fields.isValue(part));
+    }
+
+    /** The JDK's containers are read by their fields, since only those tell what a view or a wrapper is of. */
+    private static Stream<Object> contentOf(Object object) {
         if (object instanceof Object[] array) {
             return Arrays.stream(array).limit(MOST_ELEMENTS);
         }
         if (Fields.isFrozen(object) && Reading.contentOf(object) instanceof Object[] parts) {
-            return partsOf(parts);
+            return contentOf(parts);
         }
         boolean container = object instanceof Collection
                 || object instanceof Map

@@ -1,7 +1,6 @@
 package dev.knotwork.code.live;
 
 import dev.knotwork.code.classfile.Symbol;
-import dev.knotwork.values.form.RawObjects;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -13,6 +12,7 @@ import java.util.Date;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TimeZone;
 import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
@@ -44,11 +44,15 @@ final class Reading {
         this.via = via;
         this.owner = owner;
         this.field = field;
+        if (field != null) {
+            field.setAccessible(true);
+        }
         Object now = now();
         this.then = field == null && owner.getClass().isArray() ? copyOf(owner) : now;
     }
 
     /** An array of what a container holds, or a value that stands for its state; null if it is none that can be read. */
+    @SuppressWarnings("JavaUtilDate")
     static @Nullable Object contentOf(Object object) {
         Class<?> type = object.getClass();
         if (type.isArray()) {
@@ -71,6 +75,7 @@ final class Reading {
             case BitSet bits -> bits.clone();
             case Date date -> date.clone();
             case Calendar calendar -> calendar.clone();
+            case TimeZone zone -> zone.clone();
             case String _ -> null;
             default -> TOLD_BY_TEXT.matcher(type.getName()).matches() ? object.toString() : null;
         };
@@ -94,7 +99,11 @@ final class Reading {
     }
 
     private @Nullable Object now() {
-        return field == null ? contentOf(owner) : RawObjects.get(field, owner);
+        try {
+            return field == null ? contentOf(owner) : field.get(owner);
+        } catch (IllegalAccessException e) {
+            throw new AssertionError(e);
+        }
     }
 
     /** Roughly what it costs to look again. */
