@@ -39,3 +39,11 @@ and forks made in a stream ran one by one because their lambda "let them escape"
 
 [The probes](static-state.md#comparing-the-objects) cover both. The price is parallelism in a doubt. Of 28 sound lambdas and forks, 3 more now run one at a time, each with a hint: two
 make a deep copy by replacing the elements of a shallow one, and one by `Collectors.toMap`. The stress model, the benchmarks and the fault workload get no new hint or refusal.
+
+Four runs of each build, taken alternately on 7 cores of a busy machine, show no difference beyond the noise:
+
+| Run | Before | After |
+| --- | --- | --- |
+| `stress --cost 0`, thousands of calls a second | 197, 230, 197, 197 | 218, 182, 241, 176 |
+| `million-run`, seconds | 15.7, 16.0, 15.9, 17.3 | 17.1, 16.2, 15.1, 17.9 |
+| `lambdas`, seconds | 11.9, 12.0, 11.9, 12.5 | 11.6, 11.4, 11.5, 13.1 |
