@@ -31,6 +31,12 @@ a true killer costs two workers there. A cluster of under four cannot spare the 
 That line was at sixteen until 12 one-slot workers on 6 busy cores lost one under load. All 11 survivors started a child at once, and calls stood still for 22 s, where 17 workers
 took 2.8 s. Since a worker now comes back from any crash but SIGKILL, the second costs little. Hubs also used to guess the fleet's size from their own workers, so the control leader now tells them.
 
+Two losses were still too few. One of 12 busy workers holds thousands of parked parents, so hundreds are on the next victim too, and a second kill 26 s later started nine children
+and cost 13.1 s. The reason for the line at four was that a killer should leave half of the fleet, so that is now the rule: a call may be lost with half as many workers as there are, up to four.
+A true killer costs a large cluster four restarts, where it cost two. With five kills of one call's holder on 6 cores, the longest wait fell from 10.6 s to 2.9 s, with [a quicker child](starting-children.md) as well.
+We considered sparing calls whose losses were far apart, but a call that crashes after 26 s looks the same. A rule that counted workers that fell silent together as one loss went too, since
+[a late worker is given nothing](silent-peers.md).
+
 ## Running out of heap
 
 The error goes to whichever thread allocates next. With four calls that each filled a 256 MB heap with small objects,

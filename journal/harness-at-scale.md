@@ -150,7 +150,7 @@ or once the others had what they wanted. `dealEach`, which serves a backlog, did
 So the miss reproduces, and it remains. The change's gain is too small to tell from chance, and the stricter rule gained nothing. A likely reason is that the next victim
 is often still sound when it gets the call, which no rule about silence can foresee. On idle workers, over 10 seeds, no call took over 8.4 s with or without the change.
 
-**We removed the rule** in a4d5f1f, and the miss stays among the [known ones](../docs/guarantees.md#known-misses).
+**We removed the rule** in a4d5f1f. [Silent peers](silent-peers.md) has what worked.
 
 ## Making the misses repeatable
 
