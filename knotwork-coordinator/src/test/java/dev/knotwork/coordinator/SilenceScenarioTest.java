@@ -90,12 +90,24 @@ class SilenceScenarioTest extends Scenario {
 
     @Test
     void soonAfterALossAQuietHubLosesItsKey() {
-        say(first, new Claim(key(2)));
         List.of(stranger, neighbour).forEach(worker -> say(worker, new Claim(KEY)));
         loseInSilence(first);
         hubs.get(1).mute();
         network.run(UNTIL_QUIET);
         assertThat(neighbour.take(Granted.class)).containsExactly(new Granted(KEY, Suspicion.NONE));
+    }
+
+    @Test
+    void aWorkerThatIsAlreadyQuietLosesItsKeyWhenAnotherHubLosesOne() {
+        List.of(stranger, neighbour).forEach(worker -> say(worker, new Claim(KEY)));
+        network.nodeOf(first.link).mute();
+        network.run(1000);
+        network.nodeOf(stranger.link).mute();
+        network.run(3000);
+        assertThat(neighbour.take(Granted.class)).isEmpty();
+        first.link.close();
+        network.run(200);
+        assertThat(neighbour.take(Granted.class)).containsExactly(new Granted(KEY, Suspicion.ONCE));
     }
 
     @Test

@@ -11,6 +11,7 @@ import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.Alarm;
 import dev.knotwork.protocol.NodeMessage.Directory;
 import dev.knotwork.protocol.NodeMessage.Epoch;
 import dev.knotwork.protocol.NodeMessage.Following;
@@ -66,6 +67,7 @@ public final class Hub implements Endpoint {
     private final Polls polls = new Polls(workers::staying, POLL_NANOS);
     private final Clients clients;
     private final Outages outages;
+    private final Alarms alarms;
     private final Relays relays;
     private final EpochGate gate;
     private final Referrals referrals;
@@ -82,6 +84,7 @@ public final class Hub implements Endpoint {
         this.control = new Upstream(loop, hello(Hello.CONTROL), config.coordinators(), this::newControlLeader);
         this.clients = new Clients(control);
         this.outages = new Outages(control);
+        this.alarms = new Alarms(control, shards, workers);
         this.relays = new Relays(control, workers, worker -> isBlocked() || workers.isLate(worker));
         this.gate = new EpochGate(control);
         this.referrals = new Referrals(config, control, workers, clients);
@@ -152,8 +155,8 @@ public final class Hub implements Endpoint {
         Hello hello = link.hello();
         if (hello.service() != Hello.HUB) {
             outages.closed(link, reason, loop.now());
-            if (hello.service() < shards.count()) {
-                upstream(hello).closed(link);
+            if (hello.service() < shards.count() && upstream(hello).closed(link)) {
+                alarms.closed(link, loop.now());
             }
         } else if (hello.role() == Role.WORKER) {
             if (workers.isStaying(link)) {
@@ -163,6 +166,7 @@ public final class Hub implements Endpoint {
             claims.closed(link, loss, loop.now());
             relays.closed(link, loss);
             polls.closed(link);
+            alarms.closed(link, loop.now());
             reportSoon();
         } else {
             claims.closed(link, Loss.NO_DEATH, loop.now());
@@ -281,6 +285,7 @@ public final class Hub implements Endpoint {
             case Answer answer -> clients.route(answer.run(), answer);
             case WorkMessage work -> relays.fromControl(work);
             case RunMessage run -> clients.route(run.run(), run);
+            case Alarm unused -> workers.beWary();
             case Reply reply -> clients.reply(reply);
             case Move move -> {
                 workers.moveOne(move.hub(), loop.now());

@@ -1,5 +1,6 @@
 package dev.knotwork.hub;
 
+import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Directory;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,10 @@ final class Shards {
             all.add(create.apply(all.size()));
         }
         all.forEach(shard -> shard.dialer.dial(directory.coordinators()));
+    }
+
+    void tellAll(Message message) {
+        all.forEach(shard -> shard.send(message, 0));
     }
 
     /** Replaces every link with a new one. */

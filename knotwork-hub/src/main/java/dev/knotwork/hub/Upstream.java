@@ -91,10 +91,11 @@ final class Upstream {
                         link -> coordinator.equals(dialer.addressOf(link)) && link.quietNanos() < Silences.LATE_NANOS);
     }
 
-    void closed(Link link) {
-        open.remove(link);
+    /** Returns whether the link had opened. */
+    boolean closed(Link link) {
         dialer.closed(link);
         following(link);
+        return open.remove(link);
     }
 
     private void choose() {

@@ -91,6 +91,10 @@ final class Workers {
         return silences.isLate(link);
     }
 
+    void beWary() {
+        silences.beWary();
+    }
+
     boolean isWary() {
         return silences.isWary();
     }

@@ -6,6 +6,7 @@ import dev.knotwork.protocol.EpochReply;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.Alarm;
 import dev.knotwork.protocol.NodeMessage.HubReport;
 import dev.knotwork.protocol.NodeMessage.Polled;
 import dev.knotwork.protocol.NodeMessage.Query;
@@ -17,6 +18,7 @@ import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.protocol.WorkMessage.Stalled;
 import dev.knotwork.protocol.WorkMessage.Tasks;
 import dev.knotwork.protocol.relay.Polls;
+import dev.knotwork.protocol.relay.Silences;
 import dev.knotwork.replication.Group;
 import java.util.List;
 import java.util.stream.Stream;
@@ -110,6 +112,7 @@ final class ControlLeader implements Endpoint {
                 runs.tally(report);
             }
             case HubReport report -> fleet.reported(link, report);
+            case Alarm alarm -> fleet.tellAll(alarm);
             case Polled polled -> polls.polled(link, polled.id());
             case Query query -> queries.answer(link, query);
             default -> {}
@@ -119,6 +122,9 @@ final class ControlLeader implements Endpoint {
     @Override
     public void closed(Link link, String reason) {
         fleet.closed(link, reason);
+        if (link.quietNanos() >= Silences.QUIET_NANOS) {
+            fleet.tellAll(new Alarm());
+        }
         runs.closed(link);
         polls.closed(link);
     }

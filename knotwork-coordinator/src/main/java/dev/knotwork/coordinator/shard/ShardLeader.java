@@ -15,6 +15,7 @@ import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.Alarm;
 import dev.knotwork.protocol.NodeMessage.Repeated;
 import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.relay.Claims;
@@ -89,12 +90,12 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
             case Commit unused when committer.bytes() > SHARD_FULL_BYTES -> link.close();
             case Release release
             when release.suspicion() != Suspicion.NONE -> {
-                silences.beWary();
                 markSuspect(release.key(), release.suspicion());
                 received(link, release);
             }
             case Watch watch -> watch(link, watch);
             case KeyMessage key -> received(link, key);
+            case Alarm unused -> silences.beWary();
             case Repeated unused -> hearing.heard(link);
             default -> {}
         }
@@ -120,6 +121,9 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     @Override
     public void closed(Link link, String reason) {
         hearing.lost(link);
+        if (silences.isQuiet(link)) {
+            silences.beWary();
+        }
         silences.closed(link);
         closed(link, Loss.NO_DEATH, loop.now());
     }

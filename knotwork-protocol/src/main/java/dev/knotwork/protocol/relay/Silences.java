@@ -30,10 +30,11 @@ public final class Silences {
     private final Consumer<Link> onQuiet;
     private long nextCheck;
     private long waryUntil;
+    private boolean remind;
 
     /**
      * @param onChange runs when a child has become late, or has been heard again
-     * @param onQuiet is told of a child once in each silence
+     * @param onQuiet is told of a child once in each silence, and again if this node becomes wary meanwhile
      */
     public Silences(Runnable onChange, Consumer<Link> onQuiet) {
         this.onChange = onChange;
@@ -47,13 +48,12 @@ public final class Silences {
     public void closed(Link child) {
         children.remove(child);
         late.remove(child);
-        if (quiet.remove(child)) {
-            beWary();
-        }
+        quiet.remove(child);
     }
 
-    /** Some node has been lost, here or below. */
+    /** Some node has been lost to silence, anywhere in the cluster. */
     public void beWary() {
+        remind |= !isWary();
         waryUntil = nextCheck + WARY_NANOS;
     }
 
@@ -90,9 +90,10 @@ public final class Silences {
             onChange.run();
         }
         for (Link child : children) {
-            if (child.quietNanos() >= QUIET_NANOS && quiet.add(child)) {
+            if (child.quietNanos() >= QUIET_NANOS && (quiet.add(child) || remind)) {
                 onQuiet.accept(child);
             }
         }
+        remind = false;
     }
 }

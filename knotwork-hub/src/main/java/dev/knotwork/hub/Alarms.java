@@ -1,0 +1,32 @@
+package dev.knotwork.hub;
+
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.NodeMessage.Alarm;
+import dev.knotwork.protocol.relay.Silences;
+
+/** Tells the leaders when a hub loses a worker or a coordinator to silence, so that the whole cluster is wary. */
+final class Alarms {
+    /** A cut closes many links together, and one alarm does for them all. */
+    private static final long GAP_NANOS = 1_000_000_000;
+
+    private final Upstream control;
+    private final Shards shards;
+    private final Workers workers;
+    private long next;
+
+    Alarms(Upstream control, Shards shards, Workers workers) {
+        this.control = control;
+        this.shards = shards;
+        this.workers = workers;
+    }
+
+    /** A link that was open has closed. */
+    void closed(Link link, long now) {
+        if (link.quietNanos() >= Silences.QUIET_NANOS && now >= next) {
+            next = now + GAP_NANOS;
+            workers.beWary();
+            control.send(new Alarm(), 0);
+            shards.tellAll(new Alarm());
+        }
+    }
+}
