@@ -40,13 +40,22 @@ Two ideas that we had dropped for showing no gain in 3 of 192 were the ones need
 | --- | --- | --- | --- |
 | With the review's corrections below, `bb522f4` | 6.5 s | 9.3 s | 19 of 384 |
 | A hub hands its calls back when a shard is quiet | 6.2 s | 8.8 s | 11 of 384 |
-| **Clients leave a quiet hub, and after a loss a quiet holder's claims go to others**, `60bde3f` | 5.6 s | 7.1 s | 2 of 300 |
+| Clients leave a quiet hub, and after a loss a quiet holder's claims go to others, `60bde3f` | 5.6 s | 7.1 s | 2 of 300 |
 | Or also: workers leave a quiet hub | 4.8 s | 6.9 s | 2 of 300 |
 | Or that, and a quiet holder always loses its claims | 4.1 s | 5.4 s | 0 of 300 |
 
+At `60bde3f` each node was wary only after a loss that it had seen itself. A run on real processes then held a call for 11.1 s. By the times of the cuts, the first loss was on one hub,
+and the shard knew nothing of it when the other hub went. So a hub now raises an alarm, which reaches every leader and hub.
+
+| Seeds 3001 to 3308, on which only the last change was chosen | Median | p90 | Seeds over 10 s | Longest | Over 10 s from the call to its answer |
+| --- | --- | --- | --- | --- | --- |
+| Before, `22930b0` | 8.6 s | 10.6 s | 60 | 13.6 s | 129 |
+| `60bde3f` | 5.5 s | 7.0 s | 3 | 10.9 s | 8 |
+| **With the alarm**, `d2bc163` | 4.6 s | 6.1 s | 3 | 10.4 s | 7 |
+
 ## The choice
 
-The last row is the quickest, and the simplest. But it makes any pause of 1.5 s run functions twice, and a full collection of a large heap, or seven JVMs on two cores, can take that long.
+Always taking a quiet holder's claims is the quickest, and the simplest. But it makes any pause of 1.5 s run functions twice, and a full collection of a large heap, or seven JVMs on two cores, can take that long.
 Running each call once in a sound cluster matters every night, and the last second of a rare partition does not. Workers that leave a quiet hub have the same fault in a
 smaller way: one that takes over a second to find another hub loses its claims. So a first silence keeps its 4 s, and only what cannot cause a rerun happens sooner.
 
@@ -65,7 +74,5 @@ A claim that is taken must count against its call. Otherwise a call that makes i
 
 ## What remains
 
-@@REMAINS@@
-
-No timeout removes them all. In most, the hubs lose a shard's leader one by one while it keeps its majority, and the election comes only when the series ends. The leader would have to give way
+About one seed in a hundred still has a call over 10 s, and so did a silence of 2 s. In several that we traced, the hubs lose a shard's leader one by one while it keeps its majority, and the election comes only when the series ends. The leader would have to give way
 when its hubs go, and then dead hubs would cause elections. P4 gives 10 s for each loss, and these checks give 10 s for the whole series.
