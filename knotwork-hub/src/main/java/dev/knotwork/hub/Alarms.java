@@ -22,7 +22,7 @@ final class Alarms {
 
     /** A link that was open has closed. */
     void closed(Link link, long now) {
-        if (link.quietNanos() >= Silences.QUIET_NANOS && now >= next) {
+        if (Silences.isQuiet(link) && now >= next) {
             next = now + GAP_NANOS;
             workers.beWary();
             control.send(new Alarm(), 0);

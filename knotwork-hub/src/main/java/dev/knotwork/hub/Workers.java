@@ -201,7 +201,7 @@ final class Workers {
      * loss. A worker that falls silent was most likely frozen or cut off, so one such loss is never enough.
      */
     private Loss lossOf(Link link) {
-        return isStaying(link) ? new Loss(Math.max(lives, silences.isQuiet(link) ? 2 : 1)) : Loss.NO_DEATH;
+        return isStaying(link) ? new Loss(Math.max(lives, Silences.isQuiet(link) ? 2 : 1)) : Loss.NO_DEATH;
     }
 
     private boolean repace() {

@@ -131,7 +131,7 @@ public final class Uplink {
             if (open
                     && hello.role() == Hello.Role.CLIENT
                     && known.size() > 1
-                    && link.quietNanos() >= Silences.QUIET_NANOS) {
+                    && Silences.isQuiet(link)) {
                 link.close();
             }
             return Long.MAX_VALUE;

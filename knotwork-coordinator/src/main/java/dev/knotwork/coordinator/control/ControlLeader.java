@@ -122,7 +122,7 @@ final class ControlLeader implements Endpoint {
     @Override
     public void closed(Link link, String reason) {
         fleet.closed(link, reason);
-        if (link.quietNanos() >= Silences.QUIET_NANOS) {
+        if (Silences.isQuiet(link)) {
             fleet.tellAll(new Alarm());
         }
         runs.closed(link);

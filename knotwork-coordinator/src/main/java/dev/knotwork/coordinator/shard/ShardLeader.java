@@ -121,7 +121,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     @Override
     public void closed(Link link, String reason) {
         hearing.lost(link);
-        if (silences.isQuiet(link)) {
+        if (Silences.isQuiet(link)) {
             silences.beWary();
         }
         silences.closed(link);

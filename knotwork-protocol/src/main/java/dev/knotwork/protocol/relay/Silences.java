@@ -67,8 +67,9 @@ public final class Silences {
         return !late.isEmpty() && late.contains(child);
     }
 
-    public boolean isQuiet(Link child) {
-        return quiet.contains(child);
+    /** Whether any link is quiet, or was when it closed. */
+    public static boolean isQuiet(Link link) {
+        return link.quietNanos() >= QUIET_NANOS;
     }
 
     /** Returns when to call it again. */
@@ -90,7 +91,7 @@ public final class Silences {
             onChange.run();
         }
         for (Link child : children) {
-            if (child.quietNanos() >= QUIET_NANOS && (quiet.add(child) || remind)) {
+            if (isQuiet(child) && (quiet.add(child) || remind)) {
                 onQuiet.accept(child);
             }
         }
