@@ -69,15 +69,16 @@ final class Referrals {
             return false;
         }
         List<Address> others = othersAmong(coordinators);
-        // A coordinator that this hub hears is on its side of any cut, and so is probably stranded too. Later
-        // tries go round them all, as those below may not reach the likeliest either.
-        if (overdue < STRANDED_NANOS && !others.stream().allMatch(control::hears)) {
-            others.removeIf(control::hears);
-        }
-        if (!others.isEmpty()) {
-            workers.stayingSince(now - STRANDED_NANOS).forEach(worker -> workers.dismiss(worker, nextOf(others)));
+        // The majority's side of a cut is the likeliest to have the leaders. Later tries go round all the
+        // coordinators, as those below may not reach that side.
+        List<Address> likeliest = others.stream()
+                .filter(other -> control.hears(other) == majority)
+                .toList();
+        List<Address> targets = overdue < STRANDED_NANOS && !likeliest.isEmpty() ? likeliest : others;
+        if (!targets.isEmpty()) {
+            workers.stayingSince(now - STRANDED_NANOS).forEach(worker -> workers.dismiss(worker, nextOf(targets)));
             for (Link client : clients.presentSince(now - STRANDED_NANOS)) {
-                client.send(new Move(nextOf(others)), 0);
+                client.send(new Move(nextOf(targets)), 0);
                 client.close();
             }
         }

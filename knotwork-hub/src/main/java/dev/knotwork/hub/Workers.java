@@ -4,6 +4,7 @@ import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.Alarm;
 import dev.knotwork.protocol.NodeMessage.Directory;
 import dev.knotwork.protocol.NodeMessage.Move;
 import dev.knotwork.protocol.NodeMessage.Pace;
@@ -92,6 +93,9 @@ final class Workers {
     }
 
     void beWary() {
+        if (!silences.isWary()) {
+            tellAll(new Alarm());
+        }
         silences.beWary();
     }
 

@@ -103,7 +103,7 @@ public sealed interface NodeMessage extends Message {
     /** The answer to a Query: JSON, or the reason that it failed. */
     record Reply(long id, boolean ok, String text) implements NodeMessage {}
 
-    /** From a hub to every leader, and on from the control leader to every hub: some node has been lost to silence. */
+    /** From a hub to every leader, and on from the control leader to every hub and worker: some node has been lost to silence. */
     record Alarm() implements NodeMessage {}
 
     /** Up, a worker's last word: it was told to stop, so no call that it still holds is to blame. */

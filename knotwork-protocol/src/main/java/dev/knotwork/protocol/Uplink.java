@@ -39,6 +39,7 @@ public final class Uplink {
     private boolean shunsSeparateHubs;
     private boolean open;
     private long nextRound;
+    private long waryUntil;
     private long epoch;
     private boolean bound;
 
@@ -90,6 +91,9 @@ public final class Uplink {
     }
 
     public void closed() {
+        if (open && link != null && Silences.isQuiet(link)) {
+            waryUntil = loop.now() + Silences.WARY_NANOS;
+        }
         open = false;
         link = null;
         if (address != null) {
@@ -119,6 +123,7 @@ public final class Uplink {
                 from.close();
             }
             case NodeMessage.Epoch hubs when !bound -> epoch = hubs.number();
+            case NodeMessage.Alarm _ -> waryUntil = loop.now() + Silences.WARY_NANOS;
             case NodeMessage.Pace pace -> from.pace(pace.nanos());
             default -> {}
         }
@@ -127,12 +132,8 @@ public final class Uplink {
     /** Connects if there is no link, or gives up a quiet one. Returns when to call it again. */
     public long tick(long now) {
         if (link != null) {
-            // A client holds no claims, so it loses nothing by leaving a hub that has only paused.
-            if (open
-                    && hello.role() == Hello.Role.CLIENT
-                    && known.size() > 1
-                    && Silences.isQuiet(link)) {
-                link.close();
+            if (open && Silences.isQuiet(link) && known.size() > 1) {
+                leaveQuiet(link, now);
             }
             return Long.MAX_VALUE;
         }
@@ -148,6 +149,16 @@ public final class Uplink {
         address = untried.removeLast();
         link = loop.connect(address, hello);
         return Long.MAX_VALUE;
+    }
+
+    /** A client loses nothing by leaving a hub that has only paused, but a worker that is slow to move loses its claims. */
+    private void leaveQuiet(Link quiet, long now) {
+        if (hello.role() == Hello.Role.CLIENT) {
+            quiet.close();
+        } else if (now < waryUntil) {
+            quiet.send(new NodeMessage.Leaving(), 0);
+            quiet.close();
+        }
     }
 
     private boolean isAvoided(Address hub) {

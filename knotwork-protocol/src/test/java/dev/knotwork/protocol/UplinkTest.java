@@ -70,6 +70,18 @@ class UplinkTest {
         assertThat(wires.closed).isTrue();
     }
 
+    @Test
+    void aWorkerLeavesAQuietHubOnlySoonAfterAnAlarm() {
+        dial();
+        uplink.opened();
+        uplink.received(wires, new NodeMessage.Alarm());
+        wires.quiet = 2 * SECOND;
+        uplink.tick(wires.now + 11 * SECOND);
+        assertThat(wires.closed).isFalse();
+        uplink.tick(wires.now + 9 * SECOND);
+        assertThat(wires.closed).isTrue();
+    }
+
     private Address sentTo(Address hub) {
         uplink.opened();
         uplink.received(wires, new NodeMessage.Move(hub));

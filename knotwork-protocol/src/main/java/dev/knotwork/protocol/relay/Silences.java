@@ -20,7 +20,9 @@ public final class Silences {
     /** Two more are overdue, so its top-level calls are dealt to others as well. */
     public static final long QUIET_NANOS = 1_500_000_000;
 
-    private static final long WARY_NANOS = 10_000_000_000L;
+    /** How long after a silent loss another silence is taken for the same fault. */
+    public static final long WARY_NANOS = 10_000_000_000L;
+
     private static final long CHECK_NANOS = 100_000_000;
 
     private final Set<Link> children = new LinkedHashSet<>();
