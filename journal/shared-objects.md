@@ -40,6 +40,9 @@ and forks made in a stream ran one by one because their lambda "let them escape"
 [The probes](static-state.md#comparing-the-objects) cover both. The price is parallelism in a doubt. Of 28 sound lambdas and forks, 3 more now run one at a time, each with a hint: two
 make a deep copy by replacing the elements of a shallow one, and one by `Collectors.toMap`. The stress model, the benchmarks and the fault workload get no new hint or refusal.
 
+A handler gets every exception of the program's own classes that its method or a callee makes or throws, whatever its type and range, and so does a call such as `getCause`.
+Following only `throw` would miss `orElseThrow` and causes. One cell for the whole program was ruled out, since one lambda's exceptions would then order another's items.
+
 Four runs of each build, taken alternately on 7 cores of a busy machine, show no difference beyond the noise:
 
 | Run | Before | After |

@@ -61,10 +61,10 @@ suspected gaps, so the counts are no rate for real programs. They cover [lambdas
 | --- | --- | --- | --- | --- | --- |
 | 1, with the two known cases | 62 | 14 | 42 | 7 | 0 |
 | 2 | 54 | 12 | 31 | 9 | 0 |
-| 3 | 34 | 8 | 20 | 7 | 2 |
+| 3 | 34 | 8 | 20 | 7 | 0 |
 
-The two are a thread-local's object that `main` changes through a list, and a captured object that is thrown, caught and changed. So the kind is much narrower and is not closed: a
-fourth batch would probably find more. One sound program was newly refused on the way, when any doubt counted under a cache, and is not now. Another was refused before and still is.
+The last two to go were a thread-local's object that `main` changed through a list, and a captured object that was thrown, caught and changed. The kind is much narrower and is not closed:
+another batch would probably find more. One sound program was newly refused on the way, when any doubt counted under a cache, and is not now. Another was refused before and still is.
 
 **Cost.** Single runs on 7 shared cores, before and after:
 
@@ -76,3 +76,24 @@ fourth batch would probably find more. One sound program was newly refused on th
 
 A loop in `main` that repeats a call over a large table is the case that pays. A program with Jackson, Guava and Commons Math in static fields took 15 s before
 and 19 s after, with its cluster's start, in one run each.
+
+## Thread-locals, and what looking at objects broke
+
+A thread-local has no content when its initializer ends, so in `main`'s process `get` is woven, and each thread's first value is read then. The readings stay with their thread, and a
+branch also checks those of the thread that started it. One list for all threads was ruled out, since it would grow with every item of a `map`. Bytecode alone catches the change only if the list
+holds nothing else, which is all that a client gets.
+
+A review then tried 29 sound programs, with loggers, executors, weak maps, a ring of a million nodes and threads that change state during a comparison. The comparison broke six:
+
+| Program | What happened | Now |
+| --- | --- | --- |
+| `Collections.nCopies` of two billion | It was listed, and the run failed | A wrapper from `Collections` is read by its final fields |
+| An unmodifiable view of the program's own list | Its `get` ran inside the initializer | The same |
+| A synchronized list whose lock another thread holds | Every call waited for the lock | The same. A `Vector`, `Hashtable` or `StringBuffer` is still read under its lock. |
+| Subclasses that override `entrySet` or `toArray`, two programs | The override ran, and printed or threw | Such a container is not listed |
+| A class whose initializer failed, which `main` caught | The next call failed | Its fields count as unchanged |
+
+Watching thread-locals refused a seventh, whose buffer `MessageDigest.digest` fills. The JDK's methods that fill an array are known by name, and one that is missing there gives such a refusal.
+
+Every initializer also compared all static state twice. Beside a list of 500,000 objects, 200 enums took 11.9 s to initialize, and take 0.5 s now that one which reaches no other class's state
+is spared (one run each, on 6 shared cores). A static array still takes twice its size in `main`: a digest in place of the copy was not tried.

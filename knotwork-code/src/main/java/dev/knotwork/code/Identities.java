@@ -28,7 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Gives each function of a bundle its identity, or refuses it. docs/reruns.md states the rules. */
 final class Identities {
     /** Changes with the rules, so that no result is trusted that weaker ones let through. */
-    private static final int VERSION = 7;
+    private static final int VERSION = 8;
 
     private static final ClassFile WITHOUT_DEBUG_INFORMATION = ClassFile.of(
             ClassFile.ConstantPoolSharingOption.NEW_POOL,

@@ -114,6 +114,18 @@ final class ProgramLoader extends ClassLoader implements Hooks.Host {
     }
 
     @Override
+    public void got(ThreadLocal<?> local, @Nullable Object value) {
+        Objects.requireNonNull(watch).got(local, value);
+    }
+
+    @Override
+    public void dropped(ThreadLocal<?> local) {
+        if (watch != null) {
+            watch.dropped(local);
+        }
+    }
+
+    @Override
     public void readingSetting(String name) {
         refuse(guard.refusalOf(Setting.valueOf(name)));
     }

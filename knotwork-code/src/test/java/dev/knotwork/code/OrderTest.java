@@ -98,6 +98,10 @@ class OrderTest {
             map call turn | class Id { int n; public String toString() { return "" + n++; } } var id = new Id(); Knotwork.map(ONE, i -> f(i) + ":" + id);
             map call turn | Iterable<Integer> draws = () -> List.of(cells[0]++).iterator(); Knotwork.map(ONE, i -> f(i) + draws.iterator().next());
             map call turn | Knotwork.map(ONE, i -> { int n = f(i); var mine = new ArrayList<int[]>(); mine.add(cells); return mine.get(0)[0] = n; });
+            map call turn | class Stop extends RuntimeException { int[] held; Stop(int[] held) { this.held = held; } } Knotwork.map(ONE, i -> { int n = f(i); try { throw new Stop(cells); } catch (Stop e) { return e.held[0] = n; } });
+            map call turn | class Stop extends RuntimeException { int[] held; Stop(int[] held) { this.held = held; } } Knotwork.map(ONE, i -> { int n = f(i); try { return Optional.empty().orElseThrow(() -> new RuntimeException(new Stop(cells))); } catch (RuntimeException e) { return ((Stop) e.getCause()).held[0] = n; } });
+            map call turn | class Stop extends RuntimeException { int n; } var stop = new Stop(); Knotwork.map(ONE, i -> { int n = f(i); try { throw stop; } catch (Stop e) { return e.n = n; } });
+            map call      | class Stop extends RuntimeException { int[] held; Stop(int[] held) { this.held = held; } } Knotwork.map(ONE, i -> { int n = f(i); try { throw new Stop(cells.clone()); } catch (Stop e) { return e.held[0] = n; } });
             map call turn | Function<Integer, int[]> pick = i -> cells; Knotwork.map(ONE, i -> { int n = f(i); return pick.apply(i)[0] = n; });
             map turn call | Knotwork.map(ONE, i -> { java.lang.reflect.Array.setInt(cells, 0, f(i)); return i; });
             map turn call | var view = Collections.unmodifiableList(list); Knotwork.map(ONE, i -> list.add(view.size() + f(i)));

@@ -47,6 +47,20 @@ public final class JdkCalls {
             Map.entry("swap", 0),
             Map.entry("copy", 0));
 
+    /** The array that a method fills, by the start of its name and descriptor. No key is the start of another. */
+    private static final Map<String, Integer> FILLED_ARRAY = Map.ofEntries(
+            Map.entry("digest([BII)", 1),
+            Map.entry("doFinal([BI)", 1),
+            Map.entry("doFinal([BII[B", 4),
+            Map.entry("update([BII[B", 4),
+            Map.entry("deflate([B", 1),
+            Map.entry("inflate([B", 1),
+            Map.entry("encode([B[B)", 2),
+            Map.entry("decode([B[B)", 2),
+            Map.entry("toChars(I[C", 1),
+            Map.entry("getBytes(II[B", 3),
+            Map.entry("get(I[", 2));
+
     private static final Set<String> FILLS_ARGUMENT =
             Set.of("read", "readFully", "readNBytes", "nextBytes", "toArray", "get", "drainTo");
 
@@ -129,6 +143,12 @@ public final class JdkCalls {
         for (int i = 0; i < types.size(); i++) {
             if (types.get(i).displayName().matches("Appendable|Writer|OutputStream|(Double|Int|Long)Consumer")) {
                 return isStatic ? i : i + 1;
+            }
+        }
+        String call = method.name() + method.descriptor();
+        for (Map.Entry<String, Integer> filled : FILLED_ARRAY.entrySet()) {
+            if (call.startsWith(filled.getKey())) {
+                return filled.getValue();
             }
         }
         return switch (isStatic ? "" : method.name()) {

@@ -17,6 +17,7 @@ import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
 import java.lang.classfile.instruction.NewReferenceArrayInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.classfile.instruction.ThrowInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
@@ -103,7 +104,7 @@ public final class Operands extends Interpreter {
                 taken.addAll(Collections.nCopies(array.dimensions(), ConstantDescs.CD_int));
             case NewPrimitiveArrayInstruction _, NewReferenceArrayInstruction _, TypeCheckInstruction _ ->
                 taken.add(ConstantDescs.CD_Object);
-            case MonitorInstruction _ -> {
+            case MonitorInstruction _, ThrowInstruction _ -> {
                 taken.add(ConstantDescs.CD_Object);
                 given = ConstantDescs.CD_void;
             }
@@ -123,7 +124,7 @@ public final class Operands extends Interpreter {
         sources.put(
                 at, arguments(taken, frame).stream().map(Operands::positions).toList());
         frame.push(given.isPrimitive() ? NONE : madeAt(at), size(given));
-        return !(instruction instanceof ReturnInstruction);
+        return !(instruction instanceof ReturnInstruction || instruction instanceof ThrowInstruction);
     }
 
     private static Set<Origin> madeAt(int at) {

@@ -142,6 +142,7 @@ final class Calls {
             heap.add(callee.value(Operands.parameter(i)), passed.get(i));
         }
         visit.calls.add(new Visit.Call(pass.at, callee, callbacks > 0));
+        pass.mayThrow(List.copyOf(pass.watch(callee.thrown)));
         return new LinkedHashSet<>(pass.watch(callee.result));
     }
 

@@ -46,6 +46,12 @@ final class Changes {
                 change(map);
             }
         }
+        // It is a cache, which get fills.
+        pass.noteChange(
+                call.receivers().stream()
+                        .filter(thing -> heap.isA(thing.type(), "java/lang/ClassValue"))
+                        .toList(),
+                Site.ELEMENTS);
         if (Summaries.isLogging(method) || (Pass.rootOf(helpers).isEmpty() && !call.isGivenShared())) {
             return;
         }

@@ -1,6 +1,8 @@
 package dev.knotwork.code.heap;
 
 import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.flow.Origin;
+import dev.knotwork.code.flow.Summaries;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.Reach;
 import java.lang.classfile.FieldModel;
@@ -45,6 +47,11 @@ public final class Footprints {
                     && (read.contains(field) || (namedEarly.contains(root) && reached.contains(field)));
         }
 
+        /** Whether functions set or remove a thread-local under this field. */
+        public boolean rebinds(Symbol root) {
+            return filled.stream().anyMatch(change -> change.root.equals(root) && change.type.endsWith("ThreadLocal"));
+        }
+
         /** A change may be made through a view, so its type tells only arrays and maps from the rest. */
         public boolean changesContent(Symbol root, boolean isArray, boolean isMap) {
             return filled.stream()
@@ -75,7 +82,7 @@ public final class Footprints {
 
     /**
      * A static field under which a method surely changes something that the function depends on. Under one that functions
-     * fill too, only other code than theirs counts.
+     * fill too, only other code than theirs counts, and none if it is a thread-local, which is then scratch state.
      *
      * @param watched whether a {@code StaticWatch} sees to the rest, so that only those that functions fill are wanted
      */
@@ -92,6 +99,7 @@ public final class Footprints {
                 .flatMap(visit -> visit.accesses.stream()
                         .filter(access -> footprint.filledRoots.contains(access.root())
                                 ? !footprint.reached.contains(visit.context.method())
+                                        && !Summaries.isThreadLocal(new Origin.Field(access.root()))
                                 : !watched))
                 .filter(access -> access.sure() && access.use() != Visit.Use.READ && read.contains(access.cell()))
                 .filter(access -> access.key() instanceof Symbol field
@@ -153,7 +161,7 @@ public final class Footprints {
 
     private Set<Visit> visits(Symbol method) {
         return entries.computeIfAbsent(method, _ -> {
-                    heap = heap == null ? new Heap(catalog) : heap;
+                    heap = heap == null ? new Heap(catalog, true) : heap;
                     Visit entry = heap.start(resolve(method));
                     heap.settle();
                     return entry;

@@ -35,7 +35,7 @@ public final class Hazards {
     private @Nullable Symbol besideLock;
 
     public Hazards(Catalog catalog) {
-        this.heap = new Heap(catalog);
+        this.heap = new Heap(catalog, false);
     }
 
     public Optional<Hazard> of(MethodModel function) {

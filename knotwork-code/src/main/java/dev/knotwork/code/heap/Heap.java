@@ -41,6 +41,10 @@ final class Heap {
     final Catalog catalog;
     final Classes classes;
     final LibraryCalls libraries;
+
+    /** Whether all the code shares a thread-local's content, as it does in plain Java. */
+    final boolean oneThread;
+
     final Site statics = new Site("", false, null);
 
     private final Map<Symbol, Body> bodies = new HashMap<>();
@@ -60,7 +64,8 @@ final class Heap {
     private long budget = BUDGET;
     private long limit;
 
-    Heap(Catalog catalog) {
+    Heap(Catalog catalog, boolean oneThread) {
+        this.oneThread = oneThread;
         this.catalog = catalog;
         this.classes = catalog.classes;
         this.libraries = new LibraryCalls(catalog);
@@ -120,7 +125,7 @@ final class Heap {
             Visit visit = new Visit(context, bodies.computeIfAbsent(context.method(), _ -> new Body(method)));
             add(
                     visit.value(Operands.CAUGHT),
-                    unknown(visit.site(Operands.CAUGHT, context.method(), true, null), "java/lang/Throwable"));
+                    unknown(visit.site(Operands.CAUGHT, context.method(), true, null), Thing.THROWABLE));
             open.add(visit);
             return visit;
         });

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One call into the JDK, Knotwork or a library. Such code is taken to keep the values that it is given, to hand them to
@@ -43,7 +44,7 @@ final class OutsideCall {
         this.method = declared == null || library ? named : Symbol.of(declared);
         this.types = named.parameters(isStatic);
         List<Set<Thing>> passed = new ArrayList<>(arguments);
-        if (!isStatic && heap.isA(named.owner(), "java/lang/ThreadLocal")) {
+        if (!isStatic && !heap.oneThread && heap.isA(named.owner(), "java/lang/ThreadLocal")) {
             passed.set(0, ownCopies(arguments.getFirst()));
         }
         this.call = new Invocation(method, opcode, library, passed);
@@ -136,6 +137,7 @@ final class OutsideCall {
         Symbol keeper = Pass.rootOf(call.receivers().stream()
                         .filter(thing -> thing.site().foreign
                                 || method.name().equals("computeIfAbsent")
+                                || heap.isA(thing.type(), "java/lang/ThreadLocal")
                                 || heap.isA(thing.type(), "java/lang/ClassValue"))
                         .toList())
                 .orElse(null);
@@ -153,6 +155,11 @@ final class OutsideCall {
             return result;
         }
         Set<Thing> first = call.argument(0);
+        if (!type.startsWith("[") && heap.isA(type, Thing.THROWABLE)) {
+            // It may be a cause, or the exception itself.
+            Stream.of(pass.watch(pass.visit.thrown), helpers, first)
+                    .forEach(things -> result.addAll(heap.cast(things, type)));
+        }
         boolean copies = name.matches("clone|collect");
         if (call.library() && call.isGivenShared()) {
             for (int index : heap.libraries.of(method, call.opcode()).returned()) {

@@ -1,6 +1,7 @@
 package dev.knotwork.code.heap;
 
 import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.flow.Operands;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
@@ -14,6 +15,7 @@ import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
 import java.lang.classfile.instruction.NewReferenceArrayInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.classfile.instruction.ThrowInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
@@ -109,14 +111,33 @@ final class Pass {
                 heap.add(visit.result, operands.getFirst());
                 yield Set.of();
             }
+            case ThrowInstruction _ -> {
+                mayThrow(operands.getFirst());
+                yield Set.of();
+            }
             default -> Set.of();
         };
     }
 
+    /** Any handler from here up may get these. */
+    void mayThrow(Collection<Thing> things) {
+        List<Thing> exceptions = things.stream()
+                .filter(thing -> heap.classes.isBundled(thing.type()) || Thing.isVariable(thing.root()))
+                .toList();
+        if (!exceptions.isEmpty()) {
+            heap.add(visit.thrown, exceptions);
+            heap.add(visit.value(Operands.CAUGHT), exceptions);
+        }
+    }
+
     Thing make(String type) {
         boolean librarys = heap.classes.isBundled(type) && !heap.catalog.authored.contains(type);
-        return new Thing(
+        Thing made = new Thing(
                 visit.site(at, new Symbol(type, ConstantDescs.INIT_NAME, "()V"), librarys, null), type, true, null);
+        if (heap.catalog.authored.contains(type) && heap.isA(type, Thing.THROWABLE)) {
+            mayThrow(Set.of(made)); // Others' code may throw it, or make it a cause.
+        }
+        return made;
     }
 
     private Thing makeRows(String type, int dimensions) {

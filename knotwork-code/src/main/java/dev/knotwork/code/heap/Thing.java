@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 record Thing(
         Site site, String type, boolean exact, @Nullable Symbol root) {
     static final String OBJECT = "java/lang/Object";
+    static final String THROWABLE = "java/lang/Throwable";
 
     /** One root is enough to name, and telling them apart would multiply the work. */
     @Override

@@ -61,6 +61,10 @@ final class Visit {
     final Context context;
     final Body body;
     final Cell result = new Cell();
+
+    /** The exceptions that it and its callees make or throw, and that can lead to the program's objects. */
+    final Cell thrown = new Cell();
+
     final Map<Integer, Map<Integer, Publication>> published = new HashMap<>();
 
     // What its latest run found.

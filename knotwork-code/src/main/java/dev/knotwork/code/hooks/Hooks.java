@@ -39,10 +39,14 @@ public final class Hooks {
         /** See {@link Captures#mayBeInAccessOrder}. */
         boolean usesAccessOrder();
 
-        /** These two are for the {@code StaticWatch}. */
+        /** These four are for the {@code StaticWatch}. */
         void initializing(Class<?> type, int change);
 
         void assigned(Class<?> type, String field);
+
+        void got(ThreadLocal<?> local, @Nullable Object value);
+
+        void dropped(ThreadLocal<?> local);
 
         /** These four throw if a library must not read it here. */
         void readingSetting(String name);
@@ -182,14 +186,24 @@ public final class Hooks {
         return anyContext && (SCOPED.isBound() || !LOCALS.get().isEmpty());
     }
 
+    public static <T> T get(ThreadLocal<T> local) {
+        T value = local.get();
+        if (!anyContext || !LOCALS.get().contains(local)) {
+            HOST.got(local, value);
+        }
+        return value;
+    }
+
     public static <T> void set(ThreadLocal<T> local, T value) {
         local.set(value);
+        HOST.dropped(local);
         anyContext = true;
         LOCALS.get().add(local);
     }
 
     public static void remove(ThreadLocal<?> local) {
         local.remove();
+        HOST.dropped(local);
         LOCALS.get().remove(local);
     }
 

@@ -2,10 +2,12 @@ package dev.knotwork.code.live;
 
 import dev.knotwork.code.heap.Footprints;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** What reflection says of a class. */
@@ -26,7 +28,36 @@ final class Fields {
         }
     };
 
+    /** The methods by which a {@link Reading} looks into the JDK's objects. */
+    private static final Set<String> READERS =
+            Set.of("toArray", "iterator", "size", "entrySet", "getKey", "getValue", "clone");
+
+    private static final ClassValue<Boolean> OVERRIDING = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+            try {
+                return Arrays.stream(type.getMethods())
+                        .filter(method -> isBundled(method.getDeclaringClass()))
+                        .map(Method::getName)
+                        .anyMatch(name -> READERS.contains(name)
+                                || (name.equals("toString") && Number.class.isAssignableFrom(type)));
+            } catch (LinkageError _) {
+                return true;
+            }
+        }
+    };
+
     private Fields() {}
+
+    /** Whether reading its content would run the program's own code. */
+    static boolean overridesReading(Class<?> type) {
+        return isBundled(type) && OVERRIDING.get(type);
+    }
+
+    /** Whether it is from {@code Collections.synchronizedList}, {@code nCopies} or their kin, which hold no more than their final fields. */
+    static boolean isWrapper(Object container) {
+        return container.getClass().getName().startsWith("java.util.Collections$");
+    }
 
     /** The instance fields, inherited ones included. */
     static List<Field> of(Object object) {

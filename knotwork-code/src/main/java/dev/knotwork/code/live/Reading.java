@@ -1,6 +1,7 @@
 package dev.knotwork.code.live;
 
 import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.values.form.RawObjects;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -58,10 +59,19 @@ final class Reading {
         if (type.isArray()) {
             return object;
         }
+        if (Fields.isWrapper(object)) {
+            // Its methods may wait for a lock, run the program's code, or list a billion copies.
+            return Fields.of(object).stream()
+                    .filter(field -> Fields.isFinal(field) && !field.getType().isPrimitive())
+                    .map(field -> RawObjects.get(field, object))
+                    .toArray();
+        }
         while (Fields.isBundled(type)) {
             type = type.getSuperclass();
         }
-        if (type == Object.class || Modifier.isAbstract(type.getModifiers())) {
+        if (type == Object.class
+                || Modifier.isAbstract(type.getModifiers())
+                || Fields.overridesReading(object.getClass())) {
             return null; // Its methods are the program's own.
         }
         return switch (object) {
@@ -117,6 +127,8 @@ final class Reading {
             now = now();
         } catch (RuntimeException _) {
             return true; // Another thread is changing it.
+        } catch (LinkageError | InternalError _) {
+            return false; // Its class's initializer failed, so nothing can read it.
         }
         if (field != null) {
             return !isSame(then, now);

@@ -4,18 +4,23 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.heap.Footprints;
 import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.reach.Reach;
+import java.lang.classfile.MethodModel;
+import java.lang.constant.ConstantDescs;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * In the process that runs {@code main}, refuses a call if static state that it reads is no longer as the class
@@ -25,16 +30,42 @@ public final class StaticWatch {
     /** Looking at this many values costs less than working out which of them a function reads. */
     private static final long WORK_BEFORE_ANALYSIS = 1_000_000;
 
-    private record Watched(List<Reading> all, Map<Symbol, List<Reading>> byFunction) {}
+    private record Watched(List<Reading> all, long size, Map<Symbol, List<Reading>> byFunction) {
+        Watched(List<Reading> all) {
+            this(all, all.stream().mapToLong(Reading::size).sum(), new ConcurrentHashMap<>());
+        }
+    }
+
+    /**
+     * The initial values of the thread-locals that a thread has used.
+     *
+     * @param starters those of the platform thread that started it, on which plain Java would run a branch
+     */
+    private record Initials(Map<ThreadLocal<?>, Watched> own, Map<ThreadLocal<?>, Watched> starters) {}
 
     private final Catalog catalog;
     private final Footprints footprints;
-    private final AtomicReference<Watched> watched = new AtomicReference<>(new Watched(List.of(), Map.of()));
+    private final AtomicReference<Watched> watched = new AtomicReference<>(new Watched(List.of()));
     private final Set<String> assigned = ConcurrentHashMap.newKeySet();
     private final AtomicLong work = new AtomicLong();
 
-    /** For each initializer that a thread is in, what had changed before it began. */
-    private final ThreadLocal<Deque<Set<Reading>>> changedBefore = ThreadLocal.withInitial(ArrayDeque::new);
+    private final Map<ThreadLocal<?>, Survey.Place> locals = new ConcurrentHashMap<>();
+
+    private final ThreadLocal<Initials> ofThread = new InheritableThreadLocal<>() {
+        @Override
+        protected Initials initialValue() {
+            return new Initials(new ConcurrentHashMap<>(), Map.of());
+        }
+
+        @Override
+        protected Initials childValue(Initials parent) {
+            return new Initials(
+                    new ConcurrentHashMap<>(), Thread.currentThread().isVirtual() ? parent.starters : parent.own);
+        }
+    };
+
+    /** For each initializer that a thread is in, what had changed before it began, unless it can change nothing. */
+    private final ThreadLocal<Deque<Optional<Set<Reading>>>> changedBefore = ThreadLocal.withInitial(ArrayDeque::new);
 
     public StaticWatch(Catalog catalog) {
         this.catalog = catalog;
@@ -46,19 +77,50 @@ public final class StaticWatch {
         if (!catalog.authored.contains(Fields.nameOf(type))) {
             return;
         }
-        Set<Reading> changed =
-                watched.get().all.stream().filter(Reading::hasChanged).collect(Collectors.toSet());
         if (change > 0) {
-            changedBefore.get().push(changed);
+            changedBefore.get().push(mayChangeOthers(type) ? Optional.of(changedBut(Set.of())) : Optional.empty());
             return;
         }
-        Set<Reading> before = changedBefore.get().pop();
-        Set<Reading> stale =
-                changed.stream().filter(each -> !before.contains(each)).collect(Collectors.toSet());
+        Set<Reading> stale = changedBefore.get().pop().map(this::changedBut).orElse(Set.of());
         Survey survey = new Survey(catalog.authored);
         stale.forEach(survey::repeat);
         survey.addStatics(type, _ -> true);
         add(survey, stale);
+    }
+
+    private Set<Reading> changedBut(Set<Reading> known) {
+        return watched.get().all.stream()
+                .filter(each -> each.hasChanged() && !known.contains(each))
+                .collect(Collectors.toSet());
+    }
+
+    /** Most initializers come nowhere near a large table, and need not pay for comparing it. */
+    private boolean mayChangeOthers(Class<?> type) {
+        if (watched.get().size < WORK_BEFORE_ANALYSIS) {
+            return true;
+        }
+        MethodModel initializer = catalog.classes.declared(Fields.nameOf(type), ConstantDescs.CLASS_INIT_NAME, "()V");
+        return initializer == null
+                || new Reach(catalog, List.of(initializer))
+                        .fields.stream()
+                                .anyMatch(field -> !field.owner().equals(Fields.nameOf(type))
+                                        && catalog.authored.contains(field.owner())
+                                        && catalog.mayBeState(field));
+    }
+
+    /** This thread has asked for a thread-local's initial value. At first it is as a worker would have it. */
+    public void got(ThreadLocal<?> local, @Nullable Object value) {
+        Survey.Place place = locals.get(local);
+        if (place != null && !ofThread.get().own.containsKey(local)) {
+            Survey survey = new Survey(catalog.authored);
+            survey.add(place, value);
+            ofThread.get().own.put(local, new Watched(survey.readings));
+        }
+    }
+
+    /** This thread has set or removed a thread-local. */
+    public void dropped(ThreadLocal<?> local) {
+        ofThread.get().own.remove(local);
     }
 
     /** A lazy static field has been given a value. The first is the one that a worker would give it. */
@@ -71,21 +133,31 @@ public final class StaticWatch {
     }
 
     private void add(Survey survey, Set<Reading> stale) {
+        locals.putAll(survey.locals);
         if (!survey.readings.isEmpty()) {
             watched.updateAndGet(known -> new Watched(
                     Stream.concat(known.all.stream().filter(each -> !stale.contains(each)), survey.readings.stream())
-                            .toList(),
-                    new ConcurrentHashMap<>()));
+                            .toList()));
         }
     }
 
     public void check(Symbol function) {
-        Watched known = watched.get();
+        check(function, watched.get(), false);
+        if (!locals.isEmpty()) {
+            Initials initials = ofThread.get();
+            initials.own.values().forEach(known -> check(function, known, true));
+            if (Thread.currentThread().isVirtual()) {
+                initials.starters.values().forEach(known -> check(function, known, true));
+            }
+        }
+    }
+
+    private void check(Symbol function, Watched known, boolean threads) {
         if (known.all.isEmpty() || (!known.byFunction.containsKey(function) && isAllAsItWas(known.all))) {
             return;
         }
         for (Reading reading : known.byFunction.computeIfAbsent(function, _ -> readBy(function, known.all))) {
-            if (reading.hasChanged()) {
+            if (reading.hasChanged() && !(threads && footprints.of(function).rebinds(reading.root))) {
                 throw new KnotworkException(function.label() + " reads the field " + reading.root.label()
                         + ", and your process has changed "
                         + (reading.via.equals(reading.root) ? "what it holds" : reading.via.label() + " in it")

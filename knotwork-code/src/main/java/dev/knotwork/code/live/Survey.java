@@ -23,7 +23,11 @@ final class Survey {
     /** @param via null inside a library's object */
     private record Step(Object object, @Nullable Symbol via) {}
 
+    /** Where a thread-local was found. */
+    record Place(Symbol root, Symbol via) {}
+
     final List<Reading> readings = new ArrayList<>();
+    final Map<ThreadLocal<?>, Place> locals = new IdentityHashMap<>();
 
     private final Set<String> authored;
     private final Map<Field, Symbol> names = new HashMap<>();
@@ -47,10 +51,14 @@ final class Survey {
 
     void repeat(Reading stale) {
         if (stale.field == null) {
-            walk(stale.root, () -> follow(stale.owner, stale.via));
+            add(new Place(stale.root, stale.via), stale.owner);
         } else {
             add(stale.root, stale.owner, stale.field);
         }
+    }
+
+    void add(Place place, @Nullable Object object) {
+        walk(place.root, () -> follow(object, place.via));
     }
 
     private void add(Symbol root, Object owner, Field field) {
@@ -63,6 +71,9 @@ final class Survey {
         while (!open.isEmpty()) {
             Step step = open.remove();
             readContent(root, step);
+            if (step.object instanceof ThreadLocal<?> local && step.via != null) {
+                locals.put(local, new Place(root, step.via));
+            }
             for (Field field : Fields.of(step.object)) {
                 Class<?> owner = field.getDeclaringClass();
                 if (isAuthored(field)) {
@@ -85,7 +96,10 @@ final class Survey {
     private void readContent(Symbol root, Step step) {
         try {
             Object content = Reading.contentOf(step.object);
-            if (content != null && step.via != null && !Fields.isFrozen(step.object)) {
+            if (content != null
+                    && step.via != null
+                    && !Fields.isFrozen(step.object)
+                    && !Fields.isWrapper(step.object)) {
                 Reading reading = new Reading(root, step.via, step.object, null);
                 if (reading.hasChanged()) {
                     return; // It is a view that makes new elements each time.

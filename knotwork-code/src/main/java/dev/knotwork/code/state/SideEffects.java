@@ -126,9 +126,10 @@ public final class SideEffects {
                 : hazards().sharedUsesIn(branch, captured, known);
     }
 
-    /** A quick test, which spares the usual lambda the rest: it sets nothing, and calls only functions and arithmetic. */
+    /** A quick test, which spares the usual lambda the rest: it sets and catches nothing, and calls only functions and arithmetic. */
     private boolean onlyPassesOn(MethodModel branch) {
         return of(branch).writes.isEmpty()
+                && branch.code().orElseThrow().exceptionHandlers().isEmpty()
                 && catalog.facts(branch).calls().allMatch(call -> {
                     MethodModel callee = classes.isBundled(call.owner()) ? classes.resolve(call) : null;
                     return callee == null

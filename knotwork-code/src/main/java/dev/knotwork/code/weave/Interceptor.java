@@ -92,6 +92,7 @@ final class Interceptor implements CodeTransform {
 
     private final Classes classes;
     private final boolean authored;
+    private final boolean guarded;
     private final Map<Integer, Edit> edits = new HashMap<>();
     private final Map<Integer, Edit> variant = new HashMap<>();
 
@@ -106,6 +107,7 @@ final class Interceptor implements CodeTransform {
 
     Interceptor(Classes classes, Deferring deferring, Branching branching, MethodModel method, boolean guarded) {
         this.classes = classes;
+        this.guarded = guarded;
         authored = classes.authored().contains(Symbol.of(method).owner());
         if (method.methodName().equalsString(CLASS_INIT_NAME)) {
             bracket = "initializing";
@@ -307,6 +309,9 @@ final class Interceptor implements CodeTransform {
             return exits || isBranch(called) ? called.type() : null;
         }
         String receiver = RECEIVERS.getOrDefault(called.name(), authored ? CONTEXTS.get(called.name()) : null);
+        if (authored && !guarded && called.name().equals("get")) {
+            receiver = "java/lang/ThreadLocal"; // Only the process that runs main watches their content.
+        }
         if (receiver == null || !classes.ancestors(called.owner()).contains(receiver)) {
             return null;
         }
