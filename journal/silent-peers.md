@@ -47,11 +47,15 @@ Two ideas that we had dropped for showing no gain in 3 of 192 were the ones need
 At `60bde3f` each node was wary only after a loss that it had seen itself. A run on real processes then held a call for 11.1 s. By the times of the cuts, the first loss was on one hub,
 and the shard knew nothing of it when the other hub went. So a hub now raises an alarm, which reaches every leader and hub.
 
-| Seeds 3001 to 3308, on which only the last change was chosen | Median | p90 | Seeds over 10 s | Longest | Over 10 s from the call to its answer |
+| Seeds 3001 to 3308, on which only the last two changes were chosen | Median | p90 | Seeds over 10 s | Longest | Over 10 s from the call to its answer |
 | --- | --- | --- | --- | --- | --- |
 | Before, `22930b0` | 8.6 s | 10.6 s | 60 | 13.6 s | 129 |
 | `60bde3f` | 5.5 s | 7.0 s | 3 | 10.9 s | 8 |
-| **With the alarm**, `d2bc163` | 4.6 s | 6.1 s | 3 | 10.4 s | 7 |
+| With the alarm, `d2bc163` | 4.6 s | 6.1 s | 3 | 10.4 s | 7 |
+| **And the two changes below**, `6b574c5` | 4.4 s | 6.0 s | 0 | 9.5 s | 2 |
+
+Real processes showed two more waits at `d2bc163`. The last worker of a series sat out a silence at each of two hubs, for 14.0 s in all, so a worker that has had an alarm now leaves a quiet hub.
+And two coordinators that were cut only from each other sent their workers to each other, which cost 9.0 s for one cut. A hub had always preferred the coordinators that it could not hear, which is right only in a minority.
 
 ## The choice
 
@@ -74,5 +78,5 @@ A claim that is taken must count against its call. Otherwise a call that makes i
 
 ## What remains
 
-About one seed in a hundred still has a call over 10 s, and so did a silence of 2 s. In several that we traced, the hubs lose a shard's leader one by one while it keeps its majority, and the election comes only when the series ends. The leader would have to give way
+Nothing bounds a whole series, and even a silence of 2 s left a seed over 10 s. In several slow ones that we traced, the hubs lose a shard's leader one by one while it keeps its majority, and the election comes only when the series ends. The leader would have to give way
 when its hubs go, and then dead hubs would cause elections. P4 gives 10 s for each loss, and these checks give 10 s for the whole series.
