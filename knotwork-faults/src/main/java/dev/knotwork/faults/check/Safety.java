@@ -51,7 +51,7 @@ final class Safety {
                             world, Call.parse(call.getFirst().call()))
                     .map(Set::of)
                     .orElseGet(() -> made(call));
-            if (Call.parse(call.getFirst().call()).kind() != Call.Kind.CYCLE
+            if (!Call.parse(call.getFirst().call()).neverHasValue()
                     && call.stream().anyMatch(event -> event.type() == ERRED)
                     && call.stream().noneMatch(event -> event.type() == REREAD)) {
                 violations.add(call.getFirst().call() + " failed of circumstance, and gave no value when read again");

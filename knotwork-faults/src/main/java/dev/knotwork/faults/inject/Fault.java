@@ -8,6 +8,11 @@ import java.util.Locale;
 public enum Fault {
     KILL_WORKER,
     FREEZE_WORKER,
+    /** Frozen for under 3 seconds, which is too short to lose its claims unless another node has just been lost. */
+    PAUSE_WORKER,
+    PAUSE_HUB,
+    /** A call halts each JVM that runs it, until it is blamed. */
+    HALTING_CALL,
     /** The worker that holds one call, five times in turn. */
     KILL_HOLDER,
     KILL_HUB,

@@ -4,6 +4,7 @@ import static dev.knotwork.faults.record.Event.Type.FAULT;
 import static dev.knotwork.faults.record.Event.Type.FORGOT;
 import static dev.knotwork.faults.record.Event.Type.HEALED;
 import static dev.knotwork.faults.record.Event.Type.OUTAGE;
+import static dev.knotwork.faults.record.Event.Type.PAUSED;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.local.LocalNode;
@@ -60,6 +61,12 @@ public final class Injector {
         switch (fault) {
             case KILL_WORKER -> kill(fault, List.of(worker), LOST);
             case FREEZE_WORKER -> freeze(fault, List.of(worker), LOST);
+            case PAUSE_WORKER -> pause(fault, List.of(worker));
+            case PAUSE_HUB -> pause(fault, List.of(hub));
+            case HALTING_CALL -> {
+                note(FAULT, fault, List.of());
+                load.callHalting();
+            }
             case KILL_HOLDER -> new Hunt(nodes, load.startQuarry(), notes).run();
             case KILL_HUB -> kill(fault, List.of(hub), LOST);
             case FREEZE_HUB -> freeze(fault, List.of(hub), LOST);
@@ -101,6 +108,15 @@ public final class Injector {
 
     private void freeze(Fault fault, List<LocalNode> victims, Duration time) throws IOException, InterruptedException {
         note(FAULT, fault, victims);
+        suspend(victims, time);
+    }
+
+    private void pause(Fault fault, List<LocalNode> victims) throws IOException, InterruptedException {
+        note(PAUSED, fault, victims);
+        suspend(victims, Duration.ofMillis(2500 + random.nextInt(450)));
+    }
+
+    private void suspend(List<LocalNode> victims, Duration time) throws IOException, InterruptedException {
         nodes.signal("STOP", victims);
         Thread.sleep(time);
         nodes.signal("CONT", victims);

@@ -148,6 +148,17 @@ public final class Load implements AutoCloseable {
         return quarry;
     }
 
+    /** Makes a call that halts its JVM, and waits for its error. One that takes too long is left for the check to name. */
+    public void callHalting() throws InterruptedException {
+        Client client = addClient();
+        CountDownLatch ended = new CountDownLatch(1);
+        once(() -> {
+            client.insist(new Call(Kind.HALT, singles.incrementAndGet())).await();
+            ended.countDown();
+        });
+        ended.await(DRAIN.toSeconds(), TimeUnit.SECONDS);
+    }
+
     private void addDeepTrees(BooleanSupplier enough) {
         Client client = addClient();
         for (int i = 0; i <= world.slots() / SLOTS_PER_DEEP_TREE; i++) {

@@ -44,7 +44,7 @@ public final class Reread {
         Set<Call> calls = new LinkedHashSet<>();
         for (List<Event> request : history.requests()) {
             Call call = Call.parse(request.getFirst().call());
-            if (call.kind() != Call.Kind.CYCLE && request.stream().noneMatch(event -> event.type() == REFUSED)) {
+            if (!call.neverHasValue() && request.stream().noneMatch(event -> event.type() == REFUSED)) {
                 addWithChildren(call, calls);
             }
         }

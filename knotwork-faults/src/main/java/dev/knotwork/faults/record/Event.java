@@ -44,6 +44,8 @@ public record Event(long at, Type type, long since, String request, String call,
         TOLD,
         /** Something was done to the cluster. */
         FAULT,
+        /** A node was about to be frozen, too briefly to be given up. */
+        PAUSED,
         /** A coordinator's disk has less room than its reserve, and will for some seconds. */
         LOW_DISK,
         /** Results were forgotten. The text has the time of the cut, and the time when the command began. */

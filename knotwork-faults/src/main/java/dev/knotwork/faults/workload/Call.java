@@ -36,6 +36,8 @@ public record Call(Kind kind, long id) {
         GUARD,
         /** One of a ring of calls that each need the next. */
         CYCLE,
+        /** Halts whichever JVM runs it. */
+        HALT,
         /** A pure function twelve deep, with enough work beneath it for many slots. */
         DEEP,
         /** Runs until the time that is its id, while a crowd of callers asks for it. */
@@ -106,8 +108,17 @@ public record Call(Kind kind, long id) {
     public boolean isShort() {
         return switch (kind) {
             case DRAW, THROW, BLOB, REF, ECHO, PARENT, TREE, INPUT, HOLD, RELAY, FLAKY, GUARD -> true;
-            case HUGE, FLOOD, CYCLE, DEEP, HOT, CROWD, QUARRY -> false;
+            case HUGE, FLOOD, CYCLE, HALT, DEEP, HOT, CROWD, QUARRY -> false;
         };
+    }
+
+    /** Whether it is meant to end in an error that is not saved, so that each request may run it again. */
+    public boolean isMeantToFail() {
+        return kind == Kind.FLAKY || kind == Kind.GUARD || neverHasValue();
+    }
+
+    public boolean neverHasValue() {
+        return kind == Kind.CYCLE || kind == Kind.HALT;
     }
 
     /** Whether this is the error that it is meant to end in. */
@@ -115,6 +126,7 @@ public record Call(Kind kind, long id) {
         return switch (kind) {
             case FLAKY, GUARD -> error.toString().contains(Functions.BAD_MOMENT);
             case CYCLE -> error.toString().contains("through this cycle");
+            case HALT -> error.toString().contains("halted or crashed its JVM");
             default -> false;
         };
     }

@@ -49,6 +49,7 @@ public final class Functions {
             case TREE -> tree(world.salt(), TREE_DEPTH, call.id());
             case INPUT -> checksum(input(world, call));
             case HUGE -> describe(ballast(world.salt() + call.id()));
+            case HALT -> halt(world, call);
             case DEEP -> Multitudes.deep(world, true, call.id());
             default -> impure(world, call);
         };
@@ -109,6 +110,18 @@ public final class Functions {
         }
         List<Long> below = Knotwork.map(List.of(id, id + 1), child -> tree(salt, depth - 1, child));
         return 31 * below.get(0) + Long.rotateLeft(below.get(1), depth);
+    }
+
+    /** A function of its own, since a worker distrusts the whole of one that has crashed it. A plain halt is refused. */
+    @Knot
+    static long halt(World world, Call call) {
+        world.recorder().add(STARTED, 0, "", call.name(), "");
+        try {
+            Runtime.class.getMethod("halt", int.class).invoke(Runtime.getRuntime(), 3);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(e);
+        }
+        return 0;
     }
 
     @Knot

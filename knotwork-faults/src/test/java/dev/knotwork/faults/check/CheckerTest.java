@@ -15,6 +15,7 @@ import static dev.knotwork.faults.record.Event.Type.LOW_DISK;
 import static dev.knotwork.faults.record.Event.Type.MADE;
 import static dev.knotwork.faults.record.Event.Type.OUTAGE;
 import static dev.knotwork.faults.record.Event.Type.PARKED;
+import static dev.knotwork.faults.record.Event.Type.PAUSED;
 import static dev.knotwork.faults.record.Event.Type.RECEIVED;
 import static dev.knotwork.faults.record.Event.Type.REFUSED;
 import static dev.knotwork.faults.record.Event.Type.REREAD;
@@ -380,6 +381,18 @@ class CheckerTest {
 
         events.removeIf(event -> event.at() == 28_000);
         assertThat(broken()).containsExactly("P4");
+    }
+
+    @Test
+    void aPauseAloneMayRunNothingTwice() {
+        add(900, PAUSED, "", "");
+        assertThat(broken()).isEmpty();
+
+        reassignAfter(2000);
+        assertThat(broken()).containsExactly("R1");
+
+        add(800, FAULT, "", "");
+        assertThat(broken()).isEmpty();
     }
 
     private void crowd(String call, int callers) {
