@@ -51,6 +51,8 @@ public final class StaticWatch {
 
     private final Map<ThreadLocal<?>, Survey.Place> locals = new ConcurrentHashMap<>();
 
+    /** A process runs one program, and so has one watch. */
+    @SuppressWarnings("ThreadLocalUsage")
     private final ThreadLocal<Initials> ofThread = new InheritableThreadLocal<>() {
         @Override
         protected Initials initialValue() {

@@ -27,7 +27,7 @@ final class Survey {
     record Place(Symbol root, Symbol via) {}
 
     final List<Reading> readings = new ArrayList<>();
-    final Map<ThreadLocal<?>, Place> locals = new IdentityHashMap<>();
+    final IdentityHashMap<ThreadLocal<?>, Place> locals = new IdentityHashMap<>();
 
     private final Set<String> authored;
     private final Map<Field, Symbol> names = new HashMap<>();
