@@ -178,3 +178,28 @@ Three more such cuts cost at most 3.2 s, and three at c18a9bd at most 6.9 s.
 
 `power-in-catch-up` ended a run in which it came first (`--drives --seed 473710`). It saved 51 MB for each shard, and a checkpoint comes at 64 MB, so we think that the wiped coordinator caught up from the log and had nothing to copy.
 It now saves until the logs are trimmed, and that seed holds.
+
+## After acting on silences
+
+[Silent peers](silent-peers.md) has the changes. Each figure is P4's longest wait, from one run with a new seed, and a bold one broke P4. P1, P2, P3 and P5 held in every run of the last two columns.
+
+| Run | Before | d2bc163, with the alarm | c6d3073, where a wary worker leaves a quiet hub |
+| --- | --- | --- | --- |
+| `bin/faults` | 7.7 s | 4.2 s, seed 705277 | **16.1 s** in `halting-call`, which is new. Otherwise 5.3 s. |
+| `bin/faults --drives` | 4.5 s | 5.0 s, seed 657431 | 6.1 s, and **17 s with no leader** |
+| `partitions`, the cuts that come at once | 9.7 s at d172de3, for probes alone | 9.0 s | 8.1 s |
+| `partitions`, the cuts that spread | **12.1 s** at 6222ada | **14.0 s**, for 2 calls | **11.9 s**, for 2 |
+| `hard-cases spread` | **15.2 s**, for 55 | 6.2 s | 7.3 s |
+| `hard-cases holder` | **10.6 s** | 5.3 s | 6.2 s |
+| `hard-cases hubs` | 8.7 s | 6.4 s | 6.5 s |
+| `bin/simulate spread`, seeds over 10 s of 308 | 60, up to 13.6 s | 3, up to 10.4 s | None, up to 9.5 s |
+
+"Before" is c18a9bd for real processes, unless it says otherwise. At 60bde3f, before the alarm, `hard-cases spread` held with 8.75 s, and `partitions` broke P4 in `spread-up` with 11.1 s. Six cuts at d2bc163 held with 6.5 s.
+
+- **Twelve workers now ride out a series, and three may not.** In the 14.0 s, two workers were cut off, and the last lost its hub at 5 s. It worked for an instant at 10 s, probably on the coordinator that was cut then.
+- **`two-coordinators` cost 9.0 s a second time**, with one worker idle for 8 s. With no separate hubs it cost 8.2 s, and three more cuts under 1 s. That led to 6b574c5. The one cut since cost 0.7 s, but may have found no worker on those two.
+- **Pauses.** The product now acts at 1.5 s, so we added R1, which counts executions. Sixteen pauses at each commit ran none of 34,497 and 28,508 calls twice. Pausing coordinators that had workers ran 111 of 16,058 twice, so the promise now names separate hubs.
+- **A halting call** ended in its error after 13 to 15 s on 3, 4 and 8 workers at d2bc163. It began 3, 4 and 5 times, every worker came back, and sound calls took at most 7.0, 4.7 and 7.1 s.
+  At c6d3073 one sound call followed it into both children. A child's JVM was up in about a second, but its first call began 3 to 5 s later.
+- **The leaderless 17 s** came in `crawl-minimum`, and took ten terms. The crawling coordinator led control in place of the preferred one, and lost the lead 2 s into the fault without a warning in its log.
+  `Leadership.yieldToPreferred` logs nothing and counts its own disk as quick, which fits. That code did not change with the rest, and is not fixed.
