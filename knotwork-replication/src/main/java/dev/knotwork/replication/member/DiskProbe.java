@@ -37,11 +37,16 @@ final class DiskProbe {
         CompletableFuture<Boolean> quick = new CompletableFuture<>();
         context.spawn("probe", () -> {
             try {
-                quick.complete(context.transport().call(seat, link -> {
-                    context.request(link, Op.PROBE);
-                    link.awaitReply();
-                    return true;
-                }));
+                if (seat == context.seats().own()) {
+                    write();
+                } else {
+                    context.transport().call(seat, link -> {
+                        context.request(link, Op.PROBE);
+                        link.awaitReply();
+                        return true;
+                    });
+                }
+                quick.complete(true);
             } catch (IOException e) {
                 quick.complete(false);
             }
@@ -50,6 +55,11 @@ final class DiskProbe {
     }
 
     void answer(Connection link) throws IOException {
+        write();
+        link.sayOk();
+    }
+
+    private void write() throws IOException {
         if (!writing.tryAcquire()) {
             throw new RefusedException("The last probe is still waiting for the disk");
         }
@@ -58,6 +68,5 @@ final class DiskProbe {
         } finally {
             writing.release();
         }
-        link.sayOk();
     }
 }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -119,10 +120,12 @@ final class Leadership {
         return true;
     }
 
+    /** This member's own disk is probed too, since the election may need its vote. */
     private void yieldToPreferred(RaftNode node) throws IOException {
-        List<Integer> quick = probe.quickAmong(context.seats().others());
+        List<Integer> quick = probe.quickAmong(
+                IntStream.range(0, context.seats().count()).boxed().toList());
         if (quick.contains(context.preferred())
-                && quick.size() + 1 >= context.seats().majority()) {
+                && quick.size() >= context.seats().majority()) {
             handOverNanos = System.nanoTime();
             node.handOver(context.preferred());
         }

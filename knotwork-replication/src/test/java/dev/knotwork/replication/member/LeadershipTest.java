@@ -104,6 +104,24 @@ class LeadershipTest {
     }
 
     @Test
+    void theLeadGoesBackOnlyOnceTheLeadersOwnDiskCouldVote() throws IOException {
+        try (Coordinators cluster = Coordinators.running(root, 3)) {
+            await().until(() -> cluster.ledger(0).leading);
+            cluster.stop(0);
+            await().until(() -> cluster.ledger(1).leading || cluster.ledger(2).leading);
+            int leader = cluster.ledger(1).leading ? 1 : 2;
+            Files.createDirectory(cluster.dir(3 - leader).resolve("g0/probe.new"));
+            Path obstacle = Files.createDirectory(cluster.dir(leader).resolve("g0/probe.new"));
+            cluster.start(0);
+            await().during(Duration.ofMillis(3L * Timing.ELECTION_MAX_MILLIS))
+                    .failFast(() -> !cluster.ledger(leader).leading)
+                    .until(() -> cluster.ledger(leader).leading);
+            Files.delete(obstacle);
+            await().until(() -> cluster.ledger(0).leading);
+        }
+    }
+
+    @Test
     void aFollowerRefusesAppendsAndTheLargestEntryGoesThrough() throws IOException {
         try (Coordinators cluster = Coordinators.running(root, 3)) {
             await().until(() -> cluster.ledger(0).leading);
