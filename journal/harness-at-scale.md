@@ -202,4 +202,4 @@ It now saves until the logs are trimmed, and that seed holds.
 - **A halting call** ended in its error after 13 to 15 s on 3, 4 and 8 workers at d2bc163. It began 3, 4 and 5 times, every worker came back, and sound calls took at most 7.0, 4.7 and 7.1 s.
   At c6d3073 one sound call followed it into both children. A child's JVM was up in about a second, but its first call began 3 to 5 s later.
 - **The leaderless 17 s** came in `crawl-minimum`, and took ten terms. The crawling coordinator led control in place of the preferred one, and lost the lead 2 s into the fault without a warning in its log.
-  `Leadership.yieldToPreferred` logs nothing and counts its own disk as quick, which fits. That code did not change with the rest, and is not fixed.
+  `Leadership.yieldToPreferred` logs nothing and counts its own disk as quick, which fits. That code did not change with the rest. [It has been fixed since](slow-disks.md#handing-the-lead-back).

@@ -28,6 +28,13 @@ moment when the trouble began, and a disk that slowed just afterwards looks soun
 
 The first version also broke ties by seat, and after two faults one coordinator led five groups of six. Each group now favours a seat of its own.
 
+## Handing the lead back
+
+At `c6d3073`, `bin/faults --drives --seed 336562` broke P4 in `crawl-minimum`: control had no leader for 17 s (20.1 s as the check counts it). We inferred the cause, since that step logs nothing:
+the crawling leader handed the lead back to the preferred coordinator, counting its own disk as quick, and the election needed that disk. Since `01e4640` it probes its own disk too, and a test in
+`LeadershipTest` fails without that. One rerun of the seed held, but a seed does not fix the timing. This time the preferred coordinator was one of the two that were down, so the rerun does not confirm the fix.
+A disk that slows just after its probe can still leave the group without a leader.
+
 ## What is left
 
 - A leader that replays its log after a restart can look slow, and hand over. That cost under 0.3 s, and it gets the lead back after a minute.
