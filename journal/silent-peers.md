@@ -80,3 +80,8 @@ A claim that is taken must count against its call. Otherwise a call that makes i
 
 Nothing bounds a whole series, and even a silence of 2 s left a seed over 10 s. In several slow ones that we traced, the hubs lose a shard's leader one by one while it keeps its majority, and the election comes only when the series ends. The leader would have to give way
 when its hubs go, and then dead hubs would cause elections. P4 gives 10 s for each loss, and these checks give 10 s for the whole series.
+
+The default `partitions` run, which has three workers, broke its 10 s in a series in each of its five runs since `618f7f7`, by up to 4.3 s. With twelve workers the same cuts have held since `60bde3f`.
+The logs of the last one point at child processes. Two workers fell silent 2.5 s apart, which in so small a cluster makes suspects, and the third started a child 4 s into the series. A child has its own link and
+has heard no alarm, so it probably waited out a whole silence at each hub that it lost. Two remedies are untried. A hub could pass its alarm to newcomers. And silences could need more than two losses
+to make a suspect, but then a call that freezes its JVM would take all three workers.
