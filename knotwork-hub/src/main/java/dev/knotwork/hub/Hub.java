@@ -206,7 +206,7 @@ public final class Hub implements Endpoint {
         if (isBlocked() != wasBlocked) {
             relays.reconsider();
         }
-        if (quiet && directory != null && directory.lives() > 0) {
+        if (quiet && workers.haveStandIns()) {
             workers.staying().forEach(worker -> relays.recall(worker, Loss.NO_DEATH));
         }
     }

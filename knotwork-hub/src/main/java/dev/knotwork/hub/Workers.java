@@ -61,7 +61,7 @@ final class Workers {
      */
     Workers(Runnable onChange, BiConsumer<Link, Loss> onQuiet) {
         silences = new Silences(onChange, link -> {
-            if (lives > 0) {
+            if (haveStandIns()) {
                 onQuiet.accept(link, lossOf(link));
             }
         });
@@ -86,6 +86,11 @@ final class Workers {
         members.remove(link);
         repace();
         return loss;
+    }
+
+    /** Whether the cluster has another worker to deal a call to. */
+    boolean haveStandIns() {
+        return lives > 0;
     }
 
     boolean isLate(Link link) {

@@ -119,7 +119,7 @@ public final class Captures {
         return false;
     }
 
-    private static Set<Object> identitySet() {
+    static Set<Object> identitySet() {
         return Collections.newSetFromMap(new IdentityHashMap<>());
     }
 

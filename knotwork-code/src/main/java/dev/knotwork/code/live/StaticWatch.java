@@ -8,9 +8,7 @@ import dev.knotwork.code.reach.Reach;
 import java.lang.classfile.MethodModel;
 import java.lang.constant.ConstantDescs;
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.Deque;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -178,7 +176,7 @@ public final class StaticWatch {
     /** What functions change by themselves is a cache, a counter or scratch state, which {@code main} may use as they do. */
     private List<Reading> readBy(Symbol function, List<Reading> all) {
         Footprints.Footprint footprint = footprints.of(function);
-        Set<Object> caches = Collections.newSetFromMap(new IdentityHashMap<>());
+        Set<Object> caches = Captures.identitySet();
         all.stream()
                 .filter(each -> each.field == null
                         && footprint.changesContent(

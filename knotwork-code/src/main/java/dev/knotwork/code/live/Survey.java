@@ -5,7 +5,6 @@ import dev.knotwork.values.form.RawObjects;
 import java.lang.reflect.Field;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -66,7 +65,7 @@ final class Survey {
     }
 
     private void walk(Symbol root, Runnable start) {
-        seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        seen = Captures.identitySet();
         start.run();
         while (!open.isEmpty()) {
             Step step = open.remove();
