@@ -9,25 +9,24 @@
 
   <modules>
     <module>knotwork-api</module>
-    <module>knotwork-values</module>
-    <module>knotwork-code</module>
-    <module>knotwork-protocol</module>
-    <module>knotwork-net</module>
-    <module>knotwork-store</module>
-    <module>knotwork-replication</module>
-    <module>knotwork-worker</module>
-    <module>knotwork-hub</module>
-    <module>knotwork-coordinator</module>
-    <module>knotwork-session</module>
-    <module>knotwork-web</module>
+    <module>core/values</module>
+    <module>program/code</module>
+    <module>core/protocol</module>
+    <module>core/net</module>
+    <module>storage/store</module>
+    <module>storage/replication</module>
+    <module>roles/worker</module>
+    <module>roles/hub</module>
+    <module>roles/coordinator</module>
+    <module>app/client</module>
+    <module>app/web</module>
     <module>knotwork-client</module>
-    <module>knotwork-stress</module>
-    <module>knotwork-cli</module>
-    <module>knotwork-bench</module>
-    <module>knotwork-crowd</module>
-    <module>knotwork-sim</module>
-    <module>knotwork-tests</module>
-    <module>knotwork-faults</module>
+    <module>app/stress</module>
+    <module>app/cli</module>
+    <module>verify/bench</module>
+    <module>verify/sim</module>
+    <module>verify/tests</module>
+    <module>verify/faults</module>
   </modules>
 
   <properties>

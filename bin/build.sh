@@ -16,7 +16,7 @@ current_build() (
 )
 
 fingerprint() {
-  find pom.xml .mvn knotwork-*/pom.xml knotwork-*/src/main -type f -exec cksum {} + | LC_ALL=C sort | sha256sum | cut -c1-16
+  find pom.xml .mvn knotwork-{api,client}/pom.xml knotwork-api/src/main {app,core,program,roles,storage}/*/{pom.xml,src/main} -type f -exec cksum {} + | LC_ALL=C sort | sha256sum | cut -c1-16
 }
 
 is_built() {
@@ -30,14 +30,14 @@ make_build() {
     return 1
   fi
   echo "knotwork: building..."
-  rm -rf knotwork-cli/target/lib "$staging"
-  if ! mvn -q -B -T1C -Dmaven.test.skip -Plib -pl knotwork-cli,knotwork-client -am package >"$log" 2>&1 </dev/null 9>&-; then
+  rm -rf app/cli/target/lib "$staging"
+  if ! mvn -q -B -T1C -Dmaven.test.skip -Plib -pl app/cli,knotwork-client -am package >"$log" 2>&1 </dev/null 9>&-; then
     cat "$log"
     echo "knotwork: the build failed."
     return 1
   fi
-  mv knotwork-cli/target/lib "$staging" &&
-    cp knotwork-cli/target/knotwork-cli-*.jar knotwork-cli/src/main/resources/jvm/*.args "$staging" || return
+  mv app/cli/target/lib "$staging" &&
+    cp app/cli/target/knotwork-cli-*.jar app/cli/src/main/resources/jvm/*.args "$staging" || return
   [[ -d $1 ]] || mv "$staging" "$1" || return
   bin/cache-classes "$1" >"$log" 2>&1 9>&- || echo "knotwork: commands will start slowly. See $PWD/$log."
   remove_unused_builds "$1"

@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>dev.knotwork</groupId>
-      <artifactId>knotwork-session</artifactId>
+      <artifactId>knotwork-client-core</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>
@@ -83,7 +83,7 @@
   </build>
 
   <profiles>
-    <!-- The source of what this jar offers is in knotwork-session. -->
+    <!-- The source of what this jar offers is in app/client. -->
     <profile>
       <id>dist</id>
       <build>
@@ -97,7 +97,7 @@
                   <goal>jar</goal>
                 </goals>
                 <configuration>
-                  <classesDirectory>${project.basedir}/../knotwork-session/src/main/java</classesDirectory>
+                  <classesDirectory>${project.basedir}/../app/client/src/main/java</classesDirectory>
                   <classifier>sources</classifier>
                   <outputDirectory>${project.build.directory}/dist</outputDirectory>
                 </configuration>
@@ -107,7 +107,7 @@
           <plugin>
             <artifactId>maven-javadoc-plugin</artifactId>
             <configuration>
-              <sourcepath>${project.basedir}/../knotwork-session/src/main/java</sourcepath>
+              <sourcepath>${project.basedir}/../app/client/src/main/java</sourcepath>
               <sourceFileIncludes>
                 <sourceFileInclude>dev/knotwork/*.java</sourceFileInclude>
               </sourceFileIncludes>

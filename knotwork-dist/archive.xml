@@ -14,7 +14,7 @@
 
   <fileSets>
     <fileSet>
-      <directory>../knotwork-cli/src/main/resources/jvm</directory>
+      <directory>../app/cli/src/main/resources/jvm</directory>
       <outputDirectory>lib</outputDirectory>
     </fileSet>
     <fileSet>

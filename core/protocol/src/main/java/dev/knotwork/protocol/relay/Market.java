@@ -1,0 +1,252 @@
+package dev.knotwork.protocol.relay;
+
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.RunMessage.Submit;
+import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.Ticket;
+import dev.knotwork.protocol.WorkMessage.Demand;
+import dev.knotwork.protocol.WorkMessage.Tasks;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves one run's unstarted calls among the children of a node: the workers of a hub, or the hubs of the control
+ * leader. It keeps no queue. Whatever it cannot place goes back to its caller.
+ *
+ * <p>A steal takes at most half of a child's spare calls. It rounds up only for a child that is idle, so two busy
+ * children never pass a last call back and forth.
+ */
+public final class Market {
+    private static final Comparator<StealPeer> LATEST_SERVED = Comparator.comparingLong(trader -> -trader.served);
+
+    private final long run;
+    private final Predicate<Link> isLate;
+    private final Map<Link, StealPeer> traders = new LinkedHashMap<>();
+    private final Map<Ticket, Dealt> tickets = new LinkedHashMap<>();
+    private long turn;
+
+    private record Dealt(Task task, Link to) {}
+
+    /**
+     * Sums over the children.
+     *
+     * @param want all that they could use
+     * @param need the part of it that is worth stealing for
+     * @param idleNeed the part of that which is for children with a free slot
+     * @param spare what could be asked for now
+     * @param asked what has been asked for, and is expected soon
+     */
+    public record Totals(int want, int need, int idleNeed, int spare, int asked) {}
+
+    /** @param isLate whether a child may have been cut off. Such a one is neither dealt to, asked nor counted. */
+    public Market(long run, Predicate<Link> isLate) {
+        this.run = run;
+        this.isLate = isLate;
+    }
+
+    /** Sends tasks in messages of bounded size. An empty list is sent too. */
+    public static void send(Link link, long run, List<Task> tasks, long patience) {
+        int from = 0;
+        do {
+            int to = from;
+            for (int bytes = 0; to < tasks.size() && to - from < Submit.MAX_TASKS; to++) {
+                bytes += tasks.get(to).arguments().length;
+                if (bytes > Submit.MAX_BYTES && to > from) {
+                    break;
+                }
+            }
+            link.send(new Tasks(run, List.copyOf(tasks.subList(from, to))), patience);
+            from = to;
+        } while (from < tasks.size());
+    }
+
+    public void demand(Link from, Demand demand, long now) {
+        traders.computeIfAbsent(from, StealPeer::new).demand(demand, now);
+    }
+
+    /** Notes that a child sent up this many tasks, and returns whether they were asked for. */
+    public boolean gave(Link from, int count) {
+        StealPeer trader = traders.get(from);
+        return trader != null && trader.gave(count);
+    }
+
+    /** Takes back what a child gave up, less any top-level calls that were not, or are no longer, in its hands. */
+    public List<Task> takeBack(Link from, List<Task> tasks) {
+        List<Task> taken = new ArrayList<>(tasks.size());
+        for (Task task : tasks) {
+            Dealt dealt = tickets.get(task.ticket());
+            if (task.ticket() == null || (dealt != null && dealt.to() == from)) {
+                tickets.remove(task.ticket());
+                taken.add(task);
+            }
+        }
+        return taken;
+    }
+
+    /** Whether this is a top-level call that a child has already. */
+    public boolean isDealt(Task task) {
+        return tickets.containsKey(task.ticket());
+    }
+
+    public void answered(Ticket ticket) {
+        tickets.remove(ticket);
+    }
+
+    /** Forgets a child, and returns the top-level calls that it had not answered. */
+    public List<Task> closed(Link link) {
+        List<Task> orphans = recall(link);
+        traders.remove(link);
+        return orphans;
+    }
+
+    /** Returns the top-level calls that a child has not answered, to be dealt again. It is not told, and may yet answer. */
+    public List<Task> recall(Link link) {
+        List<Task> recalled = new ArrayList<>();
+        if (traders.containsKey(link)) {
+            tickets.values().removeIf(dealt -> dealt.to() == link && recalled.add(dealt.task()));
+        }
+        return recalled;
+    }
+
+    /** Deals each child what it wants, from a supply that is told which child and how many. */
+    public void dealEach(BiFunction<Link, Integer, List<Task>> supply) {
+        for (StealPeer taker : select(trader -> trader.want)) {
+            List<Task> tasks = supply.apply(taker.link, taker.want);
+            if (!tasks.isEmpty()) {
+                hand(taker, tasks);
+            }
+        }
+    }
+
+    /** How many children trade here. */
+    public int size() {
+        return traders.size();
+    }
+
+    /** Deals to idle children only, and returns the rest. */
+    public List<Task> dealToIdle(List<Task> tasks) {
+        return spread(tasks, trader -> trader.idle ? trader.want : 0);
+    }
+
+    /** Deals what is wanted, and returns the rest. Idle children come first, and those with calls to spare last. */
+    public List<Task> deal(List<Task> tasks, @Nullable Link source) {
+        List<Task> rest = spread(tasks, trader -> trader.idle && trader.link != source ? trader.want : 0);
+        rest = spread(rest, trader -> trader.link != source ? trader.need() : 0);
+        return spread(rest, trader -> trader.link != source ? trader.want : 0);
+    }
+
+    /** Deals beyond what is wanted. Returns the tasks if no child is eligible. */
+    public List<Task> force(List<Task> tasks, Predicate<Link> eligible) {
+        return spread(tasks, trader -> eligible.test(trader.link) ? tasks.size() : 0);
+    }
+
+    /**
+     * Asks the children with most to spare for what the others need, beyond what is asked for already.
+     *
+     * @param extra how many more the node above wants
+     */
+    public void steal(int extra, long now) {
+        Totals totals = totals();
+        long missing = (long) totals.need() + extra - totals.asked();
+        long urgent = (long) totals.idleNeed() + extra - totals.asked();
+        if (missing <= 0 || totals.spare() == 0) {
+            return;
+        }
+        List<StealPeer> victims = select(StealPeer::spare);
+        victims.sort(Comparator.comparingInt(trader -> -trader.spare()));
+        for (StealPeer victim : victims) {
+            int half = urgent > 0 ? Math.ceilDiv(victim.spare(), 2) : victim.spare() / 2;
+            int count = (int) Math.min(Math.min(missing, half), Submit.MAX_TASKS);
+            if (count == 0) {
+                return;
+            }
+            victim.ask(run, count, now);
+            missing -= count;
+            urgent -= count;
+        }
+    }
+
+    /** Gives up on children that are slow to answer. Returns when to call it again. */
+    public long tick(long now) {
+        long next = Long.MAX_VALUE;
+        for (StealPeer trader : traders.values()) {
+            next = Math.min(next, trader.tick(now));
+        }
+        return next;
+    }
+
+    public Totals totals() {
+        long want = 0;
+        long need = 0;
+        long idleNeed = 0;
+        long spare = 0;
+        long asked = 0;
+        for (StealPeer trader : traders.values()) {
+            if (isLate.test(trader.link)) {
+                continue;
+            }
+            want += trader.want;
+            need += trader.need();
+            idleNeed += trader.idle ? trader.want : 0;
+            spare += trader.spare();
+            asked += trader.asked();
+        }
+        return new Totals(clamp(want), clamp(need), clamp(idleNeed), clamp(spare), clamp(asked));
+    }
+
+    /**
+     * Gives each child a contiguous run, as even in length as their limits allow. When there are fewer tasks than
+     * children, those served last get them, since they have the run's code loaded.
+     */
+    private List<Task> spread(List<Task> tasks, ToIntFunction<StealPeer> limit) {
+        if (tasks.isEmpty()) {
+            return tasks;
+        }
+        List<StealPeer> takers = select(limit);
+        if (takers.size() > tasks.size()) {
+            takers.sort(LATEST_SERVED);
+            takers = takers.subList(0, tasks.size());
+        }
+        // The smallest limits go first, so that what they leave is shared among the rest.
+        takers.sort(Comparator.comparingInt(limit));
+        int next = 0;
+        for (int i = 0; i < takers.size(); i++) {
+            StealPeer taker = takers.get(i);
+            int share = Math.min(limit.applyAsInt(taker), (tasks.size() - next) / (takers.size() - i));
+            hand(taker, tasks.subList(next, next + share));
+            next += share;
+        }
+        return tasks.subList(next, tasks.size());
+    }
+
+    private void hand(StealPeer taker, List<Task> tasks) {
+        for (Task task : tasks) {
+            if (task.ticket() != null) {
+                tickets.put(task.ticket(), new Dealt(task, taker.link));
+            }
+        }
+        send(taker.link, run, tasks, taker.idle ? 0 : taker.link.patience() / 2);
+        taker.dealt(tasks.size(), ++turn);
+    }
+
+    private List<StealPeer> select(ToIntFunction<StealPeer> amount) {
+        List<StealPeer> selected = new ArrayList<>();
+        for (StealPeer trader : traders.values()) {
+            if (amount.applyAsInt(trader) > 0 && !isLate.test(trader.link)) {
+                selected.add(trader);
+            }
+        }
+        return selected;
+    }
+
+    private static int clamp(long sum) {
+        return (int) Math.min(sum, Integer.MAX_VALUE / 4);
+    }
+}

@@ -1,8 +1,0 @@
-/**
- * What a function can run. Its {@code Reach} follows each method's {@code Facts} and the {@code Arrivals} of objects,
- * and covers more where there is {@code Doubt}.
- */
-@NullMarked
-package dev.knotwork.code.reach;
-
-import org.jspecify.annotations.NullMarked;

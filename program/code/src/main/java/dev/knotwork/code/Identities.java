@@ -1,0 +1,155 @@
+package dev.knotwork.code;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.code.classfile.Digest;
+import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.flow.Origin;
+import dev.knotwork.code.hooks.Scratch;
+import dev.knotwork.code.library.Library;
+import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.reach.IdentityScope;
+import dev.knotwork.code.reach.Reach;
+import dev.knotwork.code.reach.Shapes;
+import dev.knotwork.code.state.Races;
+import dev.knotwork.code.state.SettingGuard;
+import dev.knotwork.code.state.SharedState;
+import dev.knotwork.values.Key;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.MethodModel;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Gives each function of a bundle its identity, or refuses it. docs/reruns.md states the rules. */
+final class Identities {
+    /** Changes with the rules, so that no result is trusted that weaker ones let through. */
+    private static final int VERSION = 8;
+
+    private static final ClassFile WITHOUT_DEBUG_INFORMATION = ClassFile.of(
+            ClassFile.ConstantPoolSharingOption.NEW_POOL,
+            ClassFile.DebugElementsOption.DROP_DEBUG,
+            ClassFile.LineNumbersOption.DROP_LINE_NUMBERS,
+            ClassFile.StackMapsOption.DROP_STACK_MAPS);
+
+    final SettingGuard guard;
+
+    private final Bundle bundle;
+    private final Catalog catalog;
+    private final SharedState state;
+    private final Races races;
+    private final Map<IdentityScope, Key> beyond = new EnumMap<>(IdentityScope.class);
+    private final Map<Symbol, Finding> known = new ConcurrentHashMap<>();
+    private final Map<Symbol, String> refusals = new HashMap<>();
+
+    Identities(Bundle bundle, Catalog catalog) {
+        this.bundle = bundle;
+        this.catalog = catalog;
+        this.state = new SharedState(catalog, !bundle.mainClass().isEmpty());
+        this.races = new Races(catalog);
+        this.guard = new SettingGuard(catalog, bundle.surroundings(), state);
+    }
+
+    Key of(Symbol function) {
+        return findingOf(function).identity();
+    }
+
+    /** A function's first calls arrive together, and must share one analysis. */
+    private Finding findingOf(Symbol function) {
+        Finding finding = known.get(function);
+        if (finding != null) {
+            return finding;
+        }
+        synchronized (this) {
+            return known.computeIfAbsent(function, this::analyse);
+        }
+    }
+
+    /** Does not wait for an analysis that is under way. */
+    byte[] findings() {
+        return Finding.encode(known);
+    }
+
+    synchronized void adopt(byte[] findings) {
+        Finding.decode(findings).forEach(known::putIfAbsent);
+    }
+
+    private Finding analyse(Symbol function) {
+        String refusal = refusals.get(function);
+        if (refusal != null) {
+            throw new KnotworkException(refusal);
+        }
+        MethodModel method = Objects.requireNonNull(catalog.classes.resolve(function));
+        Reach reach = new Reach(catalog, List.of(method));
+        try {
+            state.check(method, reach);
+            Set<Origin.Root> reads = state.readByAuthors(reach);
+            Scratch scratch = races.scratchOf(method, reach);
+            Set<String> seenByLibraries = guard.seenByLibraries(reach);
+            Key identity = new Digest()
+                    .add(VERSION, Runtime.version().feature(), function, Shapes.genericType(method))
+                    .add(catalog.facts(method).digest, reach.digest())
+                    .add(bundle.surroundings().seenBy(function, reads))
+                    .add(bundle.surroundings().settingsSeenBy(function, reads))
+                    .add(seenByLibraries)
+                    .add(beyond.computeIfAbsent(reach.doubt(), this::digestBeyond))
+                    .finish();
+            return new Finding(identity, scratch, !seenByLibraries.isEmpty());
+        } catch (KnotworkException refused) {
+            // A million calls must not each repeat the analysis.
+            refusals.put(function, String.valueOf(refused.getMessage()));
+            throw refused;
+        }
+    }
+
+    /** What {@link Races} says of a function. */
+    Scratch scratchOf(Symbol function) {
+        return findingOf(function).scratch();
+    }
+
+    /** Whether a function's libraries may ask the {@link #guard}. */
+    boolean isGuarded(Symbol function) {
+        return findingOf(function).guarded();
+    }
+
+    /** The authors' functions, in order of class. */
+    synchronized List<Symbol> functions() {
+        return catalog.functions().stream().map(Symbol::of).toList();
+    }
+
+    /** What a function's identity covers, in words. */
+    synchronized String explain(Symbol function) {
+        return new Reach(catalog, List.of(Objects.requireNonNull(catalog.classes.resolve(function)))).explain();
+    }
+
+    private Key digestBeyond(IdentityScope doubt) {
+        Digest digest = new Digest().add(doubt);
+        if (doubt == IdentityScope.EVERYTHING) {
+            bundle.libraries().forEach(library -> digest.add(library.key()));
+        } else if (doubt != IdentityScope.NONE) {
+            for (Library library : bundle.libraries()) {
+                digest.add("library");
+                library.entries().forEach((name, entry) -> {
+                    if (entry.header() == null || doubt == IdentityScope.CODE) {
+                        digest.add(name, Key.ofContent(significant(name, entry)));
+                    }
+                });
+            }
+        }
+        return digest.finish();
+    }
+
+    /** Libraries are not rebuilt with new comments, so their classes are not worth rewriting. */
+    private byte[] significant(String name, Library.Entry entry) {
+        if (entry.header() == null || !catalog.authored.contains(Library.className(name))) {
+            return entry.packed();
+        }
+        return WITHOUT_DEBUG_INFORMATION.transformClass(
+                WITHOUT_DEBUG_INFORMATION.parse(entry.bytes()),
+                ClassTransform.transformingMethodBodies((code, element) -> code.with(element)));
+    }
+}

@@ -1,0 +1,114 @@
+package dev.knotwork.coordinator.shard;
+
+import dev.knotwork.coordinator.member.MemberEndpoint;
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Loop;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.Leading;
+import dev.knotwork.protocol.NodeMessage.Poll;
+import dev.knotwork.protocol.NodeMessage.Polled;
+import dev.knotwork.protocol.NodeMessage.ShardReport;
+import dev.knotwork.protocol.Status;
+import dev.knotwork.replication.Group;
+import dev.knotwork.store.forget.Marks;
+import java.io.UncheckedIOException;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One coordinator's member of one shard. While it leads, it grants claims and saves the first value for each key. */
+public final class Shard extends MemberEndpoint<ShardLeader> {
+    private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
+
+    private final Loop loop;
+    private final int number;
+    private final int count;
+    private final Supplier<Status.Coordinator> host;
+    private final InstantSource calendar;
+    private long hubsChangedAt;
+    private Runnable leadAfresh = () -> {};
+
+    /**
+     * @param count how many shards the cluster has
+     * @param host the state of the coordinator that it is on
+     * @param calendar dates the results
+     */
+    public Shard(Loop loop, int number, int count, Supplier<Status.Coordinator> host, InstantSource calendar) {
+        this.loop = loop;
+        this.number = number;
+        this.count = count;
+        this.host = host;
+        this.calendar = calendar;
+        this.hubsChangedAt = loop.now();
+    }
+
+    /** Starts to lead, with all that was committed applied to {@code results}. Call it on the loop's thread. */
+    public void lead(long term, Group group, Results results) {
+        leadAfresh = () -> lead(term, group, results);
+        begin(term, new ShardLeader(loop, group, results, calendar, new ReclaimGracePeriod(loop.now(), hubsChangedAt)));
+    }
+
+    /** Drops the links of an earlier epoch, and all that is not yet appended. Call it on the loop's thread. */
+    public void shutOutOldHubs() {
+        if (leader() != null) {
+            leadAfresh.run();
+        }
+    }
+
+    @Override
+    protected Leading greeting(ShardLeader leader, long term) {
+        Marks marks = leader.marks();
+        return new Leading(term, marks.epoch(), marks.ticket());
+    }
+
+    @Override
+    protected void hubsChanged() {
+        hubsChangedAt = loop.now();
+    }
+
+    @Override
+    public void received(Link link, Message message) {
+        try {
+            if (message instanceof Poll poll) {
+                link.send(report(), 0);
+                link.send(new Polled(poll.id()), 0);
+            } else if (message instanceof KeyMessage about && about.key().shard(count) != number) {
+                // The hub has the wrong number of shards, until the control leader tells it better.
+                link.close();
+            } else {
+                super.received(link, message);
+            }
+        } catch (UncheckedIOException e) {
+            stepAside(e);
+        }
+    }
+
+    @Override
+    public long tick(long now) {
+        try {
+            return super.tick(now);
+        } catch (UncheckedIOException e) {
+            stepAside(e);
+            return Long.MAX_VALUE;
+        }
+    }
+
+    private void stepAside(UncheckedIOException e) {
+        LOG.warn("Shard {} stops answering, because it cannot read its store: {}", number, e.getMessage());
+        follow();
+    }
+
+    private ShardReport report() {
+        Status.Coordinator coordinator = host.get();
+        ShardLeader leader = leader();
+        if (leader == null) {
+            return new ShardReport(coordinator, new Status.Shard(number, "", 0, 0, 0), List.of());
+        }
+        Status.Shard shard =
+                new Status.Shard(number, coordinator.name(), leader.results(), leader.requests(), leader.size());
+        return new ShardReport(coordinator, shard, leader.hotKeys());
+    }
+}

@@ -1,0 +1,225 @@
+package dev.knotwork.coordinator.shard;
+
+import static dev.knotwork.protocol.relay.Patience.sendDown;
+
+import dev.knotwork.coordinator.member.Appends;
+import dev.knotwork.protocol.Chunks;
+import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.KeyMessage.Commit;
+import dev.knotwork.protocol.KeyMessage.Release;
+import dev.knotwork.protocol.KeyMessage.Saved;
+import dev.knotwork.protocol.KeyMessage.Wait;
+import dev.knotwork.protocol.KeyMessage.Watch;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Loop;
+import dev.knotwork.protocol.Loss;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.Alarm;
+import dev.knotwork.protocol.NodeMessage.Repeated;
+import dev.knotwork.protocol.Suspicion;
+import dev.knotwork.protocol.relay.Claims;
+import dev.knotwork.protocol.relay.Pending;
+import dev.knotwork.protocol.relay.Silences;
+import dev.knotwork.replication.Group;
+import dev.knotwork.store.forget.Marks;
+import dev.knotwork.values.Key;
+import java.time.InstantSource;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A shard for one term of leading. */
+final class ShardLeader extends Claims<Pending> implements Endpoint {
+    /** With this much waiting for the disk, no more is granted, which slows the workers to the disk's speed. */
+    private static final long SLOW_BYTES = 16 << 20;
+
+    private static final long SUSPECT_NANOS = 300_000_000_000L;
+    private static final int MAX_SUSPECTS = 200_000;
+
+    private final Loop loop;
+    private final Results results;
+    private final Linger linger;
+    private final Committer committer;
+    private final ReclaimGracePeriod hearing;
+    private final Silences silences = new Silences(this::reconsider, this::quiet);
+
+    /** Keys that have claimants, and wait for the hearing to end or for the disk to catch up. */
+    private final Set<Pending> ungranted = new LinkedHashSet<>();
+
+    private record Mark(Suspicion suspicion, long until) {}
+
+    /** Those that run out soonest come first. */
+    private final SequencedMap<Key, Mark> suspects = new LinkedHashMap<>();
+
+    private boolean heard;
+
+    ShardLeader(Loop loop, Group group, Results results, InstantSource calendar, ReclaimGracePeriod hearing) {
+        this.loop = loop;
+        this.results = results;
+        this.linger = new Linger(loop.now());
+        this.committer = new Committer(new Appends(loop, group), linger, calendar, results, this::deliverAll);
+        this.hearing = hearing;
+    }
+
+    long results() {
+        return results.count();
+    }
+
+    Marks marks() {
+        return results.marks();
+    }
+
+    @Override
+    public void opened(Link link) {
+        hearing.greeted(link);
+        silences.opened(link);
+    }
+
+    @Override
+    public void expect(List<Key> keys) {
+        results.prefetch(prefetch(keys));
+    }
+
+    @Override
+    public void received(Link link, Message message) {
+        switch (message) {
+            case Commit unused when committer.bytes() > SHARD_FULL_BYTES -> link.close();
+            case Release release
+            when release.suspicion() != Suspicion.NONE -> {
+                markSuspect(release.key(), release.suspicion());
+                received(link, release);
+            }
+            case Watch watch -> watch(link, watch);
+            case KeyMessage key -> received(link, key);
+            case Alarm unused -> silences.beWary();
+            case Repeated unused -> hearing.heard(link);
+            default -> {}
+        }
+    }
+
+    /** A Watch may ask for a chunk's receipt, or read a retired chunk. A Commit of the latter must save it again. */
+    private void watch(Link hub, Watch watch) {
+        Key key = watch.key();
+        if (results.get(Chunks.receiptOf(key)) != null) {
+            sendDown(hub, new Saved(key, new byte[0]));
+            return;
+        }
+        received(hub, watch);
+        // Asking only after the miss leaves no moment in which the chunk could be retired unseen.
+        Pending pending = get(key);
+        byte[] chunk = pending != null && pending.commit == null ? results.content(key) : null;
+        if (chunk != null) {
+            deliver(new Saved(key, chunk));
+        }
+    }
+
+    /** A hub's workers outlive it, and will repeat what they hold through another. */
+    @Override
+    public void closed(Link link, String reason) {
+        hearing.lost(link);
+        if (Silences.isQuiet(link)) {
+            silences.beWary();
+        }
+        silences.closed(link);
+        closed(link, Loss.NO_DEATH, loop.now());
+    }
+
+    @Override
+    public long tick(long now) {
+        long next = Math.min(silences.tick(now), Math.min(super.tick(now), committer.tick(now)));
+        heard = heard || now >= hearing.end();
+        if (mayGrant() && !ungranted.isEmpty()) {
+            List<Pending> waiting = List.copyOf(ungranted);
+            ungranted.clear();
+            waiting.forEach(pending -> settle(pending, 0));
+        }
+        while (!suspects.isEmpty() && suspects.firstEntry().getValue().until() <= now) {
+            suspects.pollFirstEntry();
+        }
+        return heard ? next : Math.min(next, hearing.end());
+    }
+
+    @Override
+    protected Pending create(Key key) {
+        Pending pending = new Pending(key);
+        pending.suspicion = suspicionOf(key);
+        return pending;
+    }
+
+    @Override
+    protected byte @Nullable [] lookUp(Key key) {
+        return results.get(key);
+    }
+
+    @Override
+    protected boolean isLate(Link hub) {
+        return silences.isLate(hub);
+    }
+
+    @Override
+    protected void asked(Pending pending, Link from) {
+        if (pending.commit != null) {
+            linger.hurry(from.patience());
+        }
+        settle(pending, 0);
+        if (pending.holder != from) {
+            sendDown(from, new Wait(pending.key()));
+        }
+    }
+
+    @Override
+    protected void save(Pending pending, Commit commit, Link from) {
+        committer.add(commit, from.patience());
+    }
+
+    @Override
+    protected void settle(Pending pending, long patience) {
+        if (!pending.isVacant() || get(pending.key()) != pending) {
+            return;
+        }
+        if (pending.waiters() == 0) {
+            drop(pending);
+            ungranted.remove(pending);
+        } else if (mayGrant()) {
+            grant(pending);
+        } else {
+            ungranted.add(pending);
+        }
+    }
+
+    private void quiet(Link hub) {
+        if (silences.isWary()) {
+            revoke(hub, Loss.NO_DEATH);
+        }
+    }
+
+    private void deliverAll(List<Saved> values) {
+        prefetch(values.stream().map(Saved::key).toList());
+        values.forEach(this::deliver);
+    }
+
+    private boolean mayGrant() {
+        return heard && committer.bytes() < SLOW_BYTES;
+    }
+
+    private Suspicion suspicionOf(Key key) {
+        Mark mark = suspects.get(key);
+        return mark == null ? Suspicion.NONE : mark.suspicion();
+    }
+
+    private void markSuspect(Key key, Suspicion told) {
+        Suspicion suspicion = suspicionOf(key).max(told);
+        suspects.putLast(key, new Mark(suspicion, loop.now() + SUSPECT_NANOS));
+        if (suspects.size() > MAX_SUSPECTS) {
+            suspects.pollFirstEntry();
+        }
+        Pending pending = get(key);
+        if (pending != null) {
+            pending.suspicion = suspicion;
+        }
+    }
+}

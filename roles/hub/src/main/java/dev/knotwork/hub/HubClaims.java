@@ -1,0 +1,276 @@
+package dev.knotwork.hub;
+
+import static dev.knotwork.protocol.relay.Patience.sendDown;
+
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.KeyMessage.Claim;
+import dev.knotwork.protocol.KeyMessage.Commit;
+import dev.knotwork.protocol.KeyMessage.Fail;
+import dev.knotwork.protocol.KeyMessage.Failed;
+import dev.knotwork.protocol.KeyMessage.Granted;
+import dev.knotwork.protocol.KeyMessage.Hold;
+import dev.knotwork.protocol.KeyMessage.Release;
+import dev.knotwork.protocol.KeyMessage.Saved;
+import dev.knotwork.protocol.KeyMessage.Wait;
+import dev.knotwork.protocol.KeyMessage.Watch;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Suspicion;
+import dev.knotwork.protocol.relay.Claims;
+import dev.knotwork.protocol.relay.Patience;
+import dev.knotwork.protocol.relay.Pending;
+import dev.knotwork.protocol.relay.Stance;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.KeyCache;
+import dev.knotwork.values.Keyed;
+import dev.knotwork.values.Prefetch;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Merges the requests of a hub's workers and clients, so that a key's shard sees the hub as one waiter. */
+final class HubClaims extends Claims<HubClaims.Merged> {
+    /** What a cached value costs beside its bytes. */
+    private static final int ENTRY_BYTES = 64;
+
+    private final Shards shards;
+    private final Predicate<Link> isLate;
+    private final KeyCache<Cached> cache;
+    private final ShardGates gates = new ShardGates(merged -> sendUp(Objects.requireNonNull(merged.commit), 0));
+    private long forwarded;
+    private long unsavedBytes;
+
+    private static final class Cached extends Keyed {
+        final byte[] value;
+
+        Cached(Saved saved) {
+            super(saved.key());
+            value = saved.value();
+        }
+    }
+
+    static final class Merged extends Pending {
+        /** The stance that the shard knows this hub to have. */
+        Stance told = Stance.NONE;
+
+        /** The shard made this hub the holder, so it may pass the key among its own workers. */
+        boolean granted;
+
+        /** The waiter whose request went up, and who has had no answer yet. */
+        @Nullable
+        Link asker;
+
+        /** The size of the commit's value, which is two cache misses away. */
+        int valueBytes;
+
+        Merged(Key key) {
+            super(key);
+        }
+
+        @Override
+        protected long prefetch() {
+            return super.prefetch() + (asker == null ? valueBytes : 0);
+        }
+    }
+
+    HubClaims(Shards shards, Predicate<Link> isLate, long cacheBytes) {
+        this.shards = shards;
+        this.isLate = isLate;
+        this.cache = new KeyCache<>(cacheBytes, cached -> ENTRY_BYTES + cached.value.length);
+    }
+
+    /** Learns how many hubs send values to the shards. */
+    void shareAmong(int hubs) {
+        gates.shareAmong(hubs);
+    }
+
+    /** How many claims and watches have gone up. */
+    long forwarded() {
+        return forwarded;
+    }
+
+    /** The size of the values that wait here to be saved. */
+    long unsavedBytes() {
+        return unsavedBytes;
+    }
+
+    /** Readies the table and the cache for messages about these keys. */
+    void expect(List<Key> keys) {
+        long sum = 0;
+        for (Key key : prefetch(keys)) {
+            sum += cache.get(key) == null ? 0 : 1;
+        }
+        Prefetch.keep(sum);
+    }
+
+    /** Takes a message from a shard's leader. */
+    void fromShard(KeyMessage message) {
+        if (message instanceof Saved saved) {
+            saved(saved);
+            return;
+        }
+        Merged merged = get(message.key());
+        switch (message) {
+            case Granted granted when merged == null -> sendUp(new Release(granted.key(), granted.suspicion()), 0);
+            case Granted granted
+            when merged != null -> {
+                merged.granted = true;
+                merged.suspicion = merged.suspicion.max(granted.suspicion());
+                settle(merged, 0);
+                answerAsker(merged);
+            }
+            case Wait unused when merged != null -> answerAsker(merged);
+            case Failed failed
+            when merged != null -> {
+                if (deliver(merged, failed)) {
+                    sendUp(new Release(failed.key(), Suspicion.NONE), 0);
+                }
+            }
+            default -> {}
+        }
+    }
+
+    /** Tells a shard's new leader all that the old one knew. */
+    void repeat(int shard) {
+        // The coordinators may have started over on empty disks, and a cached value would then pass for a durable one.
+        cache.clear();
+        gates.clear(shard);
+        for (Merged merged : all()) {
+            if (shardOf(merged.key()) == shard) {
+                merged.told = Stance.NONE;
+                merged.granted = false;
+                if (merged.commit != null) {
+                    sendUp(gates.admit(shard, merged) ? merged.commit : new Hold(merged.key()), 0);
+                } else {
+                    settle(merged, 0);
+                }
+                if (merged.told != Stance.CLAIM && merged.told != Stance.WATCH) {
+                    // The new leader has been asked nothing, so no answer is coming from there.
+                    answerAsker(merged);
+                }
+            }
+        }
+    }
+
+    /** Drops every value, saved or not. The links of all waiters must have been closed. */
+    void clear() {
+        cache.clear();
+        List.copyOf(all()).forEach(this::drop);
+        gates.clear();
+        unsavedBytes = 0;
+    }
+
+    @Override
+    protected Merged create(Key key) {
+        return new Merged(key);
+    }
+
+    @Override
+    protected byte @Nullable [] lookUp(Key key) {
+        Cached cached = cache.get(key);
+        return cached == null ? null : cached.value;
+    }
+
+    @Override
+    protected boolean isLate(Link waiter) {
+        return isLate.test(waiter);
+    }
+
+    @Override
+    protected void asked(Merged merged, Link from) {
+        Stance before = merged.told;
+        settle(merged, Patience.upFrom(from));
+        if (merged.told.isAbove(before)) {
+            answerAsker(merged);
+            merged.asker = from;
+        } else if (merged.holder != from) {
+            sendDown(from, new Wait(merged.key()));
+        }
+    }
+
+    @Override
+    protected void save(Merged merged, Commit commit, Link from) {
+        merged.valueBytes = commit.value().length;
+        unsavedBytes += merged.valueBytes;
+        if (gates.admit(shardOf(commit.key()), merged)) {
+            sendUp(commit, Patience.upFrom(from));
+        }
+    }
+
+    @Override
+    protected void failed(Fail fail, Link from) {
+        sendUp(fail, Patience.upFrom(from));
+    }
+
+    /** Brings what the shard knows into line with the waiters here. */
+    @Override
+    protected void settle(Merged merged, long patience) {
+        if (merged.commit != null) {
+            return;
+        }
+        if (!merged.isVacant()) {
+            if (!merged.granted && merged.told != Stance.HOLD) {
+                merged.told = Stance.HOLD;
+                sendUp(new Hold(merged.key()), patience);
+            }
+        } else if (!merged.granted || !grant(merged)) {
+            request(merged, patience);
+        }
+    }
+
+    /** A worker that moved may hold its keys through another hub by now, so only the shard can grant them again. */
+    @Override
+    protected void unreserved(Merged merged) {
+        merged.granted = false;
+        merged.told = Stance.HOLD;
+        settle(merged, 0);
+    }
+
+    private void request(Merged merged, long patience) {
+        Stance wanted = merged.waiters() == 0 ? Stance.NONE : claimant(merged) == null ? Stance.WATCH : Stance.CLAIM;
+        if (merged.granted || merged.told.isAbove(wanted)) {
+            sendUp(new Release(merged.key(), merged.suspicion), patience);
+            merged.told = Stance.NONE;
+            merged.granted = false;
+        }
+        if (wanted == Stance.NONE) {
+            drop(merged);
+        } else if (wanted != merged.told) {
+            merged.told = wanted;
+            forwarded++;
+            sendUp(wanted == Stance.CLAIM ? new Claim(merged.key()) : new Watch(merged.key()), patience);
+        }
+    }
+
+    private void saved(Saved saved) {
+        Merged merged = deliver(saved);
+        if (merged == null) {
+            return;
+        }
+        if (merged.commit != null) {
+            unsavedBytes -= merged.valueBytes;
+            gates.end(shardOf(saved.key()), merged);
+        }
+        // Most results are wanted by their computer alone. A chunk has no holder, so it is always kept.
+        if (merged.holder == null || merged.waiters() > 1) {
+            cache.put(new Cached(saved));
+        }
+    }
+
+    private static void answerAsker(Merged merged) {
+        if (merged.asker != null && merged.asker != merged.holder) {
+            sendDown(merged.asker, new Wait(merged.key()));
+        }
+        merged.asker = null;
+    }
+
+    private int shardOf(Key key) {
+        return key.shard(shards.count());
+    }
+
+    private void sendUp(KeyMessage message, long patience) {
+        if (shards.count() > 0) {
+            shards.get(shardOf(message.key())).send(message, patience);
+        }
+    }
+}

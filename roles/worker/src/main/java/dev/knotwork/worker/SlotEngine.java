@@ -1,0 +1,198 @@
+package dev.knotwork.worker;
+
+import dev.knotwork.protocol.Chunks;
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.Loop;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage;
+import dev.knotwork.protocol.Uplink;
+import dev.knotwork.worker.call.Heap;
+import dev.knotwork.worker.call.Programs;
+import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.core.Engine;
+import dev.knotwork.worker.core.Lane;
+import dev.knotwork.worker.core.Quarantine;
+import dev.knotwork.worker.core.Scheduler;
+import dev.knotwork.worker.restart.Restart;
+import dev.knotwork.worker.slot.Inbox;
+import dev.knotwork.worker.slot.RunLane;
+import dev.knotwork.worker.slot.Slots;
+import dev.knotwork.worker.slot.Strand;
+import dev.knotwork.worker.trial.Distrust;
+import dev.knotwork.worker.trial.Dock;
+import dev.knotwork.worker.trial.Suspects;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs frames as user code on slots, and carries their news back to the scheduler's thread. */
+final class SlotEngine implements Engine, RunLane.Owner, Slots.Witness {
+    private static final long CHORES_NANOS = 100_000_000;
+
+    private final Programs programs;
+    private final Inbox inbox;
+    private final @Nullable Dock dock;
+    private final Distrust distrust;
+
+    private final Loop loop;
+    private final Scheduler scheduler;
+    private final String name;
+    private final Chunks chunks;
+    private final Heap heap = new Heap();
+    private final Slots slots;
+    private final Quarantine quarantine;
+    private final Set<RunLane> lanes = new LinkedHashSet<>();
+    private final AtomicBoolean woken = new AtomicBoolean();
+    private final long incarnation = ThreadLocalRandom.current().nextLong();
+    private long executionsOfClosedRuns;
+    private long choresAt;
+
+    SlotEngine(Loop loop, Uplink uplink, Scheduler scheduler, WorkerConfig config) {
+        this.loop = loop;
+        this.scheduler = scheduler;
+        name = config.name();
+        chunks = new Chunks(loop, uplink);
+        programs = new Programs(chunks);
+        dock = Dock.ofThisProcess(uplink, programs::inherit, this::wakeScheduler);
+        distrust = new Distrust(config.slots() + Slots.RESERVES, Restart.lastWords(), System.nanoTime());
+        if (dock == null) {
+            Restart.whenTheJvmEnds(distrust.lastWords);
+        }
+        Restart.standBy();
+        inbox = new Inbox(config.slots() + Slots.RESERVES, this::wakeScheduler);
+        quarantine = dock != null
+                ? dock
+                : new Suspects(
+                        () -> Dock.command(config.ownCommand(), uplink),
+                        programs::findings,
+                        distrust,
+                        this::finish,
+                        (frame, change) -> ((RunLane) frame.lane()).countBlocked(change));
+        boolean alone = dock != null && dock.oneAtATime;
+        slots = alone
+                ? new Slots(1, 0, this, this::wakeScheduler)
+                : new Slots(config.slots(), Slots.RESERVES, this, this::wakeScheduler);
+    }
+
+    /** Ends a frame from a thread that is no strand. */
+    private void finish(Attempt frame, byte[] outcome) {
+        inbox.post(Inbox.NO_SLOT, new Inbox.Finished(frame, outcome), true);
+    }
+
+    private void wakeScheduler() {
+        if (!woken.get() && woken.compareAndSet(false, true)) {
+            loop.execute(() -> {});
+        }
+    }
+
+    @Override
+    public void catchUp(long now) {
+        slots.beginTurn();
+        woken.set(false);
+        inbox.tellAll(scheduler);
+        if (dock != null) {
+            dock.handOver(scheduler);
+        }
+        slots.watch();
+        if (now >= choresAt) {
+            choresAt = now + CHORES_NANOS;
+            slots.unlistQuiet();
+            chunks.expire(now);
+            heap.look();
+            if (quarantine instanceof Suspects suspects) {
+                suspects.watch();
+            } else if (dock != null) {
+                dock.showSignOfLife();
+            }
+        }
+    }
+
+    @Override
+    public void dispatch() {
+        slots.wakeEnough();
+    }
+
+    @Override
+    public int slots() {
+        return slots.count();
+    }
+
+    @Override
+    public Quarantine quarantine() {
+        return quarantine;
+    }
+
+    @Override
+    public Lane lane(long run) {
+        RunLane lane = new RunLane(run, this, slots, inbox, quarantine);
+        lanes.add(lane);
+        return lane;
+    }
+
+    @Override
+    public Strand strandFor(RunLane lane, Attempt frame) {
+        return programs.strandFor(lane, frame);
+    }
+
+    @Override
+    public void enter(int slot, Attempt frame) {
+        if (dock != null) {
+            dock.note(frame);
+        }
+        distrust.enter(slot, frame);
+    }
+
+    @Override
+    public void leave(int slot) {
+        distrust.leave(slot);
+    }
+
+    @Override
+    public void closed(RunLane lane) {
+        lanes.remove(lane);
+        executionsOfClosedRuns += lane.record.executions();
+    }
+
+    @Override
+    public int idleSlots() {
+        return slots.idle();
+    }
+
+    @Override
+    public boolean isStuck() {
+        return slots.isStuck();
+    }
+
+    @Override
+    public long budget(long usedBytes) {
+        return heap.budget(usedBytes);
+    }
+
+    @Override
+    public void report(boolean everything, int liveCalls, Consumer<Message> hub) {
+        List<NodeMessage.Usage> usage = new ArrayList<>();
+        long executions = executionsOfClosedRuns;
+        for (RunLane lane : lanes) {
+            executions += lane.record.executions();
+            lane.record.report(everything, usage, hub);
+        }
+        int offered = dock == null ? slots.count() : 0;
+        hub.accept(new NodeMessage.Report(
+                name, incarnation, offered, slots.busyNanos(), executions, liveCalls, Heap.used(), usage));
+    }
+
+    @Override
+    public boolean received(KeyMessage message) {
+        return chunks.received(message);
+    }
+
+    @Override
+    public void repeat() {
+        chunks.repeat();
+    }
+}

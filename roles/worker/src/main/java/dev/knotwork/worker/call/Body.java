@@ -1,0 +1,142 @@
+package dev.knotwork.worker.call;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.code.hooks.Scratch;
+import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.values.call.Received;
+import dev.knotwork.values.call.Signature;
+import dev.knotwork.values.content.Envelope;
+import dev.knotwork.values.content.Seal;
+import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.core.Outcome;
+import dev.knotwork.worker.slot.Inbox;
+import dev.knotwork.worker.slot.RunLane;
+import dev.knotwork.worker.slot.Tally;
+import org.jspecify.annotations.Nullable;
+
+/** The strand of a granted call: runs the function's own code, and hands in the outcome without waiting for it. */
+final class Body extends UserStrand {
+    /** How often a body is run before it is blamed for a call that came from some other thread. */
+    private static final int ATTEMPTS = 3;
+
+    private static final byte[] EXHAUSTED =
+            Outcomes.failure("A call ran out of memory or stack, with none left to describe it.");
+
+    /** Unwinds a body, and so frees its locks, to run it again. A pure function cannot tell. */
+    static final class StartOver extends KnotworkException {
+        private static final long serialVersionUID = 1;
+
+        StartOver() {
+            super("A Fork was joined under a lock. Join it before taking the lock.");
+        }
+    }
+
+    @SuppressWarnings("ArrayRecordComponent") // It is only carried.
+    private record Encoded(byte[] outcome) {}
+
+    Body(RunLane lane, Attempt frame) {
+        super(lane, frame);
+    }
+
+    @Override
+    protected boolean isBody() {
+        return true;
+    }
+
+    @Override
+    protected void work() {
+        execute(this, frame);
+    }
+
+    /** Runs a granted call on a strand, which is a lock holder's if it is not the call's own. */
+    static void execute(UserStrand strand, Attempt frame) {
+        byte[] outcome = Outcome.ABANDONED.bytes;
+        try {
+            if (!frame.isClosed()) {
+                Function function = (Function) frame.callee();
+                Tally tally = function.tally(strand.lane.record);
+                tally.add(strand.slotIndex, Tally.Figure.EXECUTIONS, 1);
+                strand.tally = tally;
+                outcome = evaluate(strand, function, frame.arguments());
+                tally.add(strand.slotIndex, Tally.Figure.RESULT_BYTES, Envelope.length(outcome));
+            }
+        } catch (Error exhausted) {
+            strand.tainted(exhausted);
+            outcome = EXHAUSTED;
+        } finally {
+            strand.post(new Inbox.Finished(frame, outcome));
+        }
+    }
+
+    private static @Nullable Object runAlone(UserStrand strand, Function function, Received received) throws Throwable {
+        function.dispatcher.exclusion.enter(strand);
+        // As a lock holder it does not step aside, and runs its callees itself.
+        int locks = function.routine.scratch() == Scratch.KEPT ? 1 : 0;
+        strand.locks += locks;
+        try {
+            // Its result may be a scratch buffer, which the next body will fill again.
+            return new Encoded(received.encodeResult(function.routine.runBody(received.values())));
+        } finally {
+            strand.locks -= locks;
+            function.dispatcher.exclusion.leave();
+        }
+    }
+
+    /**
+     * Runs a routine's code and encodes how it ended.
+     *
+     * <p>A call from a thread that is no strand is refused, but nothing says which body started that thread, and the
+     * body might swallow the refusal. So a body is run again if its program had such a call meanwhile.
+     */
+    static byte[] evaluate(UserStrand strand, Function function, byte[] arguments) {
+        Signature signature = function.routine.signature();
+        UserStrand.useLoader(function.dispatcher.loader);
+        strand.function = function;
+        try {
+            for (int attempt = 1; ; attempt++) {
+                KnotworkException before = function.dispatcher.lastStray;
+                Object result = null;
+                Throwable thrown = null;
+                Received received = signature.receive(arguments);
+                try {
+                    result = function.routine.scratch() != Scratch.NONE
+                            ? runAlone(strand, function, received)
+                            : function.routine.runBody(received.values());
+                } catch (Throwable own) {
+                    thrown = own;
+                }
+                if (strand.taint instanceof StartOver && attempt < ATTEMPTS) {
+                    strand.taint = null;
+                    continue;
+                }
+                if (thrown instanceof KnotworkException || thrown instanceof Error) {
+                    throw thrown;
+                }
+                if (strand.taint == null) {
+                    received.checkUnchanged();
+                }
+                for (Seal seal : strand.frame.seals()) {
+                    seal.checkAfter(function.label());
+                }
+                KnotworkException stray = function.dispatcher.lastStray;
+                if (stray != before && stray != null && strand.taint == null) {
+                    if (attempt < ATTEMPTS) {
+                        continue;
+                    }
+                    throw stray;
+                }
+                if (thrown != null || strand.taint != null) {
+                    throw thrown != null ? thrown : strand.taint;
+                }
+                return result instanceof Encoded early ? early.outcome : received.encodeResult(result);
+            }
+        } catch (Throwable thrown) {
+            if (thrown instanceof OutOfMemoryError && strand.taint == null) {
+                strand.tainted(thrown);
+            }
+            return strand.frame.isClosed()
+                    ? Outcome.ABANDONED.bytes
+                    : function.encodeThrown(thrown, strand.taint, arguments);
+        }
+    }
+}

@@ -1,0 +1,343 @@
+package dev.knotwork.worker.call;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.code.hooks.TailCall;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.Prefetch;
+import dev.knotwork.values.call.Arguments;
+import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.worker.core.MapItems;
+import dev.knotwork.worker.core.Outcome;
+import dev.knotwork.worker.core.Request;
+import dev.knotwork.worker.slot.RunLane;
+import dev.knotwork.worker.slot.Strand;
+import dev.knotwork.worker.slot.Tally;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One {@code map} or {@code fork}: a range of items that strands take from in turns. The parent takes the first turn,
+ * and the scheduler queues more as it has room. An item whose lambda ends in a call needs no thread while it waits.
+ */
+final class Branches extends MapItems {
+    private static final int REQUESTS_PER_TURN = 256;
+    private static final long TURN_NANOS = 500_000;
+    private static final int LOOK_AHEAD = 32;
+
+    /** How an item ended, if not in a call's {@link Outcome}. */
+    private record Returned(@Nullable Object result) {}
+
+    private record Threw(Throwable thrown, @Nullable Throwable taint) {}
+
+    private record Joiner(Thread thread, @Nullable Joiner next) {}
+
+    /** Takes an outcome's place once it is decoded, so that a large map does not hold both. */
+    private static final Returned DELIVERED = new Returned(null);
+
+    private final RunLane lane;
+    private final @Nullable ClassLoader loader = Thread.currentThread().getContextClassLoader();
+    private final @Nullable Tally tally;
+    private final @Nullable Function owner;
+    private final @Nullable Object[] items;
+    private final java.util.function.Function<@Nullable Object, ?> lambda;
+    private final boolean deferring;
+    private final AtomicReferenceArray<@Nullable Object> endings;
+    private final @Nullable Function[] callees;
+    private final AtomicInteger next = new AtomicInteger();
+    private final AtomicInteger unfinished;
+    private final AtomicInteger queuedTurns = new AtomicInteger();
+    private final AtomicReference<@Nullable Joiner> joiners = new AtomicReference<>();
+
+    /** Items from here on do not matter: it is just past the first that is known to have thrown. */
+    private final AtomicInteger limit;
+
+    private volatile boolean anyThrew;
+
+    Branches(
+            UserStrand parent,
+            @Nullable Object[] items,
+            java.util.function.Function<@Nullable Object, ?> lambda,
+            boolean deferring) {
+        super(parent.frame);
+        this.items = items;
+        this.lambda = lambda;
+        this.deferring = deferring;
+        lane = parent.lane;
+        tally = parent.tally;
+        owner = parent.function;
+        endings = new AtomicReferenceArray<>(items.length);
+        callees = new Function[items.length];
+        unfinished = new AtomicInteger(items.length);
+        limit = new AtomicInteger(items.length);
+    }
+
+    boolean isFinished() {
+        return unfinished.get() == 0;
+    }
+
+    /** Lets other strands start on the items. */
+    void announce(UserStrand strand) {
+        offer(strand, List.of());
+    }
+
+    private void offer(UserStrand strand, List<Request> requests) {
+        strand.post(scheduler -> scheduler.offer(this, requests));
+    }
+
+    /** Takes a turn, waits for the rest, and returns the results or throws the first exception in order. */
+    List<@Nullable Object> run(UserStrand parent) {
+        if (parent.turn != null) {
+            parent.turn.beforeWaiting(null);
+        }
+        if (!deferring && items.length > 1) {
+            announce(parent);
+        }
+        new Turn(parent).take();
+        parent.await(new Joining());
+        List<@Nullable Object> results = new ArrayList<>(items.length);
+        try {
+            for (int i = 0; i < items.length; i++) {
+                if (i % LOOK_AHEAD == 0) {
+                    lookAhead(i);
+                }
+                results.add(deliver(i, parent));
+            }
+        } catch (Throwable thrown) {
+            throw Branches.<RuntimeException>unchanged(thrown);
+        }
+        return results;
+    }
+
+    /** Lets the trips to memory for the next few outcomes overlap. */
+    private void lookAhead(int from) {
+        int sum = 0;
+        for (int i = from; i < Math.min(items.length, from + LOOK_AHEAD); i++) {
+            sum += endings.get(i) instanceof Outcome outcome ? outcome.bytes.length : 0;
+        }
+        Prefetch.keep(sum);
+    }
+
+    private @Nullable Object deliver(int index, UserStrand parent) throws Throwable {
+        Object ending = endings.get(index);
+        if (ending instanceof Outcome outcome) {
+            Object result = Objects.requireNonNull(callees[index]).deliver(outcome, parent);
+            if (items.length > 1) {
+                endings.setPlain(index, DELIVERED);
+            }
+            return result;
+        }
+        if (ending instanceof Threw threw) {
+            if (threw.taint() != null) {
+                parent.inherited(threw.taint());
+            }
+            throw threw.thrown();
+        }
+        return ((Returned) Objects.requireNonNull(ending)).result();
+    }
+
+    /** Throws a checked exception as it is, as the lambda would have. */
+    @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
+    static <T extends Throwable> T unchanged(Throwable thrown) throws T {
+        throw (T) thrown;
+    }
+
+    private void end(int index, Object ending) {
+        if (ending instanceof Threw || (ending instanceof Outcome outcome && Outcomes.isThrown(outcome.bytes))) {
+            limit.accumulateAndGet(index + 1, Math::min);
+            anyThrew = true;
+        }
+        endings.setRelease(index, ending);
+        if (unfinished.decrementAndGet() == 0 || anyThrew) {
+            for (Joiner joiner = joiners.get(); joiner != null; joiner = joiner.next()) {
+                LockSupport.unpark(joiner.thread());
+            }
+        }
+    }
+
+    /** The wait for all the items that matter. */
+    private final class Joining implements Strand.Awaited {
+        private int ended;
+
+        Joining() {
+            Thread thread = Thread.currentThread();
+            joiners.updateAndGet(others -> new Joiner(thread, others));
+        }
+
+        @Override
+        public boolean hasHappened() {
+            if (unfinished.get() == 0) {
+                return true;
+            }
+            while (ended < limit.get() && endings.get(ended) != null) {
+                ended++;
+            }
+            return ended >= limit.get();
+        }
+    }
+
+    @Override
+    protected int untouched() {
+        return Math.max(0, limit.get() - next.get());
+    }
+
+    @Override
+    protected int requestsPerTurn() {
+        return deferring ? REQUESTS_PER_TURN : 1;
+    }
+
+    @Override
+    protected int queuedTurns() {
+        return queuedTurns.get();
+    }
+
+    @Override
+    protected void queueTurn() {
+        queuedTurns.incrementAndGet();
+        lane.resume(new UserStrand(lane, frame) {
+            @Override
+            protected void work() {
+                tally = Branches.this.tally;
+                function = owner;
+                useLoader(loader);
+                queuedTurns.decrementAndGet();
+                new Turn(this).take();
+            }
+        });
+    }
+
+    @Override
+    protected void abandon() {
+        int index = next.getAndSet(items.length);
+        if (index < items.length) {
+            Throwable reason = new KnotworkException(Outcomes.describe(Outcome.ABANDONED.bytes));
+            end(index, new Threw(reason, reason));
+        }
+    }
+
+    /** One strand's go at the next few items. */
+    final class Turn {
+        private final UserStrand strand;
+        private List<Request> made = new ArrayList<>();
+        private boolean itemHasWaited;
+
+        private Turn(UserStrand strand) {
+            this.strand = strand;
+        }
+
+        private void take() {
+            Turn outer = strand.turn;
+            Throwable outerTaint = strand.taint;
+            strand.turn = this;
+            try {
+                long endsAt = System.nanoTime() + TURN_NANOS;
+                for (int index; (index = next.getAndIncrement()) < limit.get(); ) {
+                    runItem(index);
+                    if (made.size() >= REQUESTS_PER_TURN || System.nanoTime() > endsAt) {
+                        break;
+                    }
+                }
+                flush();
+            } finally {
+                strand.turn = outer;
+                strand.taint = outerTaint;
+            }
+        }
+
+        private void runItem(int index) {
+            strand.taint = null;
+            itemHasWaited = false;
+            try {
+                Object result = lambda.apply(items[index]);
+                if (strand.taint != null) {
+                    throw strand.taint;
+                }
+                if (result instanceof TailCall call) {
+                    defer(index, call);
+                } else {
+                    end(index, new Returned(result));
+                }
+            } catch (Throwable thrown) {
+                end(index, new Threw(thrown, strand.taint));
+            }
+        }
+
+        private void defer(int index, TailCall call) {
+            try {
+                Function function = Function.of(call.function());
+                Arguments arguments = CallDispatcher.request(strand, function, call.arguments());
+                Key key = function.keyOf(arguments.bytes(), strand);
+                callees[index] = function;
+                Outcome known = function.recall(key);
+                if (known != null) {
+                    end(index, known.answering(arguments));
+                } else {
+                    made.add(new Deferred(function, key, arguments, index));
+                }
+            } catch (RuntimeException | Error failure) {
+                strand.tainted(failure);
+                throw failure;
+            }
+        }
+
+        /**
+         * Hands over what this turn has made, since its strand is about to wait. An item's first call goes with them,
+         * to be queued or lent like any other, but a later one is started work and is not held up.
+         *
+         * @return whether the request was taken
+         */
+        boolean beforeWaiting(@Nullable Request request) {
+            boolean taken = request != null && !itemHasWaited;
+            itemHasWaited = true;
+            if (request != null && taken) {
+                made.add(request);
+            }
+            flush();
+            return taken;
+        }
+
+        private void flush() {
+            if (!made.isEmpty() || untouched() > 0) {
+                offer(strand, made);
+                made = new ArrayList<>();
+            }
+        }
+    }
+
+    /** The call that an item ends with. */
+    private final class Deferred extends Request {
+        private final int index;
+        private final @Nullable Arguments passed;
+
+        Deferred(Function function, Key key, Arguments arguments, int index) {
+            super(Branches.this.frame, function, key, arguments.bytes());
+            this.passed = arguments.mayBeNeeded() ? arguments : null;
+            this.index = index;
+        }
+
+        @Override
+        protected Waiter waiter() {
+            return Waiter.NOBODY;
+        }
+
+        @Override
+        protected long prefetch() {
+            return super.prefetch() + unfinished.getPlain() + (endings.getPlain(index) == null ? 0 : 1);
+        }
+
+        @Override
+        protected boolean isNeeded() {
+            return index < limit.get();
+        }
+
+        @Override
+        protected void answer(Outcome outcome) {
+            end(index, outcome.answering(passed));
+        }
+    }
+}

@@ -1,0 +1,169 @@
+package dev.knotwork.worker.call;
+
+import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.KeyCache;
+import dev.knotwork.values.LoneCounter;
+import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.worker.core.Callee;
+import dev.knotwork.worker.core.Outcome;
+import dev.knotwork.worker.slot.RunRecord;
+import dev.knotwork.worker.slot.Tally;
+import java.lang.ref.Reference;
+import java.lang.ref.SoftReference;
+import org.jspecify.annotations.Nullable;
+
+/** A routine of a loaded program, with what this worker has learnt about it. */
+final class Function implements Callee {
+    /**
+     * A result that callers share. Another program can have the same key, but has classes of its own.
+     *
+     * @param result softly held if it is large, since the cache has weighed only its name
+     */
+    private record Shared(Function owner, Object result) {}
+
+    /** Marks a result that has been downloaded, and that each caller decodes for itself. */
+    private static final Object COPIED = new Object();
+
+    private static final int CREDIT_PER_DUPLICATE = 1024;
+    private static final int MOST_CREDIT = 1 << 16;
+
+    final Routine routine;
+    final CallDispatcher dispatcher;
+    private final KeyCache<Outcome> cache;
+
+    /**
+     * Most functions are never called twice with the same arguments, and would only churn the cache. A stolen call can
+     * look like a duplicate, so each duplicate pays for only so many results.
+     */
+    private volatile boolean worthCaching;
+
+    private final LoneCounter credit = new LoneCounter();
+
+    /** It has been seen to join a fork under a lock that the branch may need, so its forks run where they are made. */
+    volatile boolean joinsUnderLock;
+
+    private volatile @Nullable Tally lastTally;
+
+    Function(Routine routine, CallDispatcher dispatcher, KeyCache<Outcome> cache) {
+        this.routine = routine;
+        this.dispatcher = dispatcher;
+        this.cache = cache;
+    }
+
+    static Function of(Routine routine) {
+        return (Function) routine.attachment();
+    }
+
+    @Override
+    public Key bundle() {
+        return routine.bundle();
+    }
+
+    @Override
+    public String name() {
+        return routine.name();
+    }
+
+    @Override
+    public String label() {
+        return routine.label();
+    }
+
+    @Override
+    public long claimNanos(long now) {
+        Tally tally = lastTally;
+        return tally == null ? Tally.UNKNOWN_NANOS : tally.claimNanos(now);
+    }
+
+    @Override
+    public void sawDuplicate() {
+        if (!worthCaching) {
+            worthCaching = true;
+        }
+        Tally tally = lastTally;
+        if (tally != null) {
+            tally.duplicates.add(1);
+        }
+        credit.add(Math.min(MOST_CREDIT - credit.get(), CREDIT_PER_DUPLICATE));
+    }
+
+    @Override
+    public void remember(Outcome outcome) {
+        if (worthCaching) {
+            cache.put(outcome);
+            if (credit.add(-1) == 0) {
+                worthCaching = false;
+            }
+        }
+    }
+
+    @Override
+    public @Nullable Outcome recall(Key key) {
+        return worthCaching ? cache.get(key) : null;
+    }
+
+    @Override
+    public long prefetch(Key key) {
+        return worthCaching ? cache.prefetch(key) : 0;
+    }
+
+    Key keyOf(byte[] arguments, UserStrand caller) {
+        return caller.keyOf(routine.identity(), arguments);
+    }
+
+    Tally tally(RunRecord run) {
+        Tally tally = lastTally;
+        if (tally == null || tally.run != run) {
+            tally = run.tally(label());
+            lastTally = tally;
+        }
+        return tally;
+    }
+
+    /** Gives a caller its result, or throws it its exception. */
+    @Nullable
+    Object deliver(Outcome outcome, UserStrand caller) throws Throwable {
+        try {
+            if (!Outcomes.isSpilled(outcome.bytes) || outcome.decoded == COPIED) {
+                return decode(outcome);
+            }
+            // One caller downloads a large result while the others wait, holding nothing.
+            synchronized (outcome) {
+                return decode(outcome);
+            }
+        } catch (Throwable thrown) {
+            if (Outcomes.isFailure(outcome.bytes)) {
+                throw caller.inherited(thrown);
+            }
+            throw Outcomes.isThrown(outcome.bytes) && !Outcomes.isCircumstance(thrown)
+                    ? thrown
+                    : caller.tainted(thrown);
+        }
+    }
+
+    private @Nullable Object decode(Outcome outcome) throws Throwable {
+        if (outcome.decoded instanceof Shared shared && shared.owner() == this) {
+            Object result = shared.result() instanceof Reference<?> soft ? soft.get() : shared.result();
+            if (result != null) {
+                return result;
+            }
+        }
+        Object result = routine.signature().decodeOutcome(outcome.bytes, outcome.passed);
+        if (worthCaching && result != null && routine.signature().isShareable(result)) {
+            outcome.decoded =
+                    new Shared(this, Outcomes.isSpilled(outcome.bytes) ? new SoftReference<>(result) : result);
+        } else if (worthCaching && Outcomes.isSpilled(outcome.bytes)) {
+            outcome.decoded = COPIED;
+        }
+        return result;
+    }
+
+    /** The outcome of a call that threw. After a failure of circumstance it is a failure, whatever was thrown. */
+    byte[] encodeThrown(Throwable thrown, @Nullable Throwable taint, byte[] arguments) {
+        Throwable reported = taint == null || Outcomes.isCircumstance(thrown) ? thrown : taint;
+        String call = label() + " with " + routine.signature().describeArguments(arguments);
+        byte[] outcome = routine.signature().encodeThrown(reported, call);
+        return taint == null || Outcomes.isFailure(outcome) ? outcome : Outcomes.failure(taint.toString());
+    }
+}

@@ -1,0 +1,71 @@
+package dev.knotwork.worker.call;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.protocol.Suspicion;
+import dev.knotwork.protocol.Task;
+import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.core.Outcome;
+import dev.knotwork.worker.core.Request;
+import dev.knotwork.worker.slot.Inbox;
+import dev.knotwork.worker.slot.RunLane;
+import dev.knotwork.worker.slot.Tally;
+
+/** Starts a task from the hub: loads its program, and then makes its call or runs its client's lambda. */
+final class TaskStrand extends UserStrand {
+    private final Task task;
+    private final Programs programs;
+
+    TaskStrand(RunLane lane, Attempt frame, Task task, Programs programs) {
+        super(lane, frame);
+        this.task = task;
+        this.programs = programs;
+    }
+
+    @Override
+    protected void work() {
+        try {
+            Function function = programs.functionOf(task);
+            boolean onTrial = lane.quarantine.isHere() && task.ticket() != null;
+            if (!function.routine.isKnot()) {
+                boolean suspect = task.suspicion() == Suspicion.STRONG || lane.quarantine.distrusts(function);
+                if (suspect && !onTrial) {
+                    post(_ -> lane.quarantine.run(frame));
+                } else {
+                    finish(Body.evaluate(this, function, task.arguments()));
+                }
+                return;
+            }
+            if (task.ticket() != null && !onTrial) {
+                function.tally(lane.record).add(slotIndex, Tally.Figure.REQUESTS, 1);
+            }
+            Request request = new Forwarded(this, function, task.arguments());
+            post(onTrial ? scheduler -> scheduler.insist(request) : scheduler -> scheduler.ask(request));
+        } catch (RuntimeException | Error failure) {
+            tainted(failure);
+            String reason = failure instanceof KnotworkException ? failure.getMessage() : null;
+            finish(Outcomes.failure(reason != null ? reason : task.routine() + " cannot run: " + failure));
+        }
+    }
+
+    private void finish(byte[] outcome) {
+        post(new Inbox.Finished(frame, outcome));
+    }
+
+    /** A call whose outcome is the task's, as it stands, so no thread waits to decode it. */
+    private static final class Forwarded extends Request {
+        Forwarded(UserStrand strand, Function function, byte[] arguments) {
+            super(strand.frame, function, function.keyOf(arguments, strand), arguments);
+        }
+
+        @Override
+        protected Waiter waiter() {
+            return Waiter.NOBODY;
+        }
+
+        @Override
+        protected void answer(Outcome outcome) {
+            ((RunLane) frame.lane()).post(Inbox.NO_SLOT, new Inbox.Finished(frame, outcome.bytes));
+        }
+    }
+}

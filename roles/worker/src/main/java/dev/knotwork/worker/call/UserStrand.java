@@ -1,0 +1,63 @@
+package dev.knotwork.worker.call;
+
+import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.restart.Restart;
+import dev.knotwork.worker.slot.RunLane;
+import dev.knotwork.worker.slot.Strand;
+import org.jspecify.annotations.Nullable;
+
+/** A strand that runs user code, and what that code is in the middle of. */
+abstract class UserStrand extends Strand {
+    /** The function, or the client's lambda, whose code it is running. */
+    @Nullable
+    Function function;
+
+    /** The turn of a {@code map} or {@code fork} that it is in the middle of. */
+    Branches.@Nullable Turn turn;
+
+    /** A failure of circumstance that the present body or item has seen. It fails with it, caught or not. */
+    @Nullable
+    Throwable taint;
+
+    /** How many locks it holds, and how many class initializers it is inside. */
+    int locks;
+
+    int initializers;
+
+    UserStrand(RunLane lane, Attempt frame) {
+        super(lane, frame);
+    }
+
+    /** The strand that this thread is, or null for any other thread. */
+    static @Nullable UserStrand current() {
+        return (UserStrand) ofThisThread();
+    }
+
+    /** Sets this thread's context class loader. It often has the right one, and the write is dearer than the look. */
+    static void useLoader(@Nullable ClassLoader loader) {
+        Thread thread = Thread.currentThread();
+        if (thread.getContextClassLoader() != loader) {
+            thread.setContextClassLoader(loader);
+        }
+    }
+
+    /** Notes a failure of circumstance that arose here, and returns it to be thrown. */
+    final <T extends Throwable> T tainted(T failure) {
+        if (failure instanceof OutOfMemoryError && failure != taint) {
+            if (lane.quarantine.isHere()) {
+                // The memory may never come back, and the next call to run here would be blamed for that.
+                Runtime.getRuntime().halt(Restart.EXHAUSTED);
+            }
+            frame.ranOutOfMemory();
+        }
+        return inherited(failure);
+    }
+
+    /** Notes a failure of circumstance that a callee or a branch ended in, and returns it to be thrown. */
+    final <T extends Throwable> T inherited(T failure) {
+        if (taint == null) {
+            taint = failure;
+        }
+        return failure;
+    }
+}

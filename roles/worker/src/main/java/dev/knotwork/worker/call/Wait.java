@@ -1,0 +1,109 @@
+package dev.knotwork.worker.call;
+
+import dev.knotwork.values.Key;
+import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.core.Outcome;
+import dev.knotwork.worker.core.Request;
+import dev.knotwork.worker.core.Scheduler;
+import dev.knotwork.worker.slot.Inbox;
+import dev.knotwork.worker.slot.Strand;
+import dev.knotwork.worker.slot.Tally;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** A request that the calling strand waits for. */
+final class Wait extends Request implements Strand.Awaited, Inbox.News {
+    private final Thread thread = Thread.currentThread();
+    private final UserStrand strand;
+    private final Waiter waiter;
+    private volatile @Nullable Outcome outcome;
+    private volatile @Nullable Attempt toRunHere;
+
+    private Wait(UserStrand strand, Function function, Key key, byte[] arguments) {
+        super(strand.frame, function, key, arguments);
+        this.strand = strand;
+        waiter = strand.locks > 0 ? Waiter.LOCK_HOLDER : strand.turn != null ? Waiter.BRANCH : Waiter.BODY;
+    }
+
+    static Outcome forCall(UserStrand strand, Function function, Key key, byte[] arguments) {
+        Wait wait = new Wait(strand, function, key, arguments);
+        Branches.Turn turn = strand.turn;
+        if (turn == null || !turn.beforeWaiting(wait.waiter == Waiter.BRANCH ? wait : null)) {
+            strand.post(wait);
+        }
+        while (true) {
+            strand.await(wait);
+            Outcome outcome = wait.outcome;
+            Attempt body = wait.toRunHere;
+            if (body != null) {
+                wait.toRunHere = null;
+                runNested(strand, body);
+            } else if (outcome != null) {
+                return outcome;
+            }
+        }
+    }
+
+    private static void runNested(UserStrand strand, Attempt body) {
+        Attempt frame = strand.frame;
+        Tally tally = strand.tally;
+        Function function = strand.function;
+        Branches.Turn turn = strand.turn;
+        Throwable taint = strand.taint;
+        strand.frame = body;
+        strand.turn = null;
+        strand.taint = null;
+        try {
+            Body.execute(strand, body);
+        } finally {
+            strand.frame = frame;
+            strand.tally = tally;
+            strand.function = function;
+            strand.turn = turn;
+            strand.taint = taint;
+        }
+    }
+
+    @Override
+    public void tell(Scheduler scheduler) {
+        scheduler.ask(this);
+    }
+
+    @Override
+    public boolean hasHappened() {
+        return outcome != null || toRunHere != null;
+    }
+
+    @Override
+    public long prefetch(Scheduler scheduler) {
+        return scheduler.prefetchToAsk(this) + waiter.ordinal();
+    }
+
+    @Override
+    protected long prefetch() {
+        return super.prefetch() + strand.prefetchToWake();
+    }
+
+    @Override
+    public long prefetchToResume() {
+        Outcome answer = outcome;
+        return answer == null ? 0 : answer.bytes.length;
+    }
+
+    @Override
+    protected Waiter waiter() {
+        return waiter;
+    }
+
+    @Override
+    protected void answer(Outcome answer) {
+        outcome = answer;
+        LockSupport.unpark(thread);
+    }
+
+    @Override
+    protected void runHere(Attempt body) {
+        toRunHere = body;
+        LockSupport.unpark(thread);
+    }
+}

@@ -1,0 +1,201 @@
+package dev.knotwork.worker.core;
+
+import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.Ticket;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Seal;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt at a granted call's body, or at a task from the hub. The engine ends it with {@link Scheduler#finish}. */
+public final class Attempt {
+    /** A guess at the memory of a frame with its parked thread. */
+    static final int BYTES = 2500;
+
+    private static final VarHandle CLOSED;
+
+    static {
+        try {
+            CLOSED = MethodHandles.lookup().findVarHandle(Attempt.class, "closed", boolean.class);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("Attempt has no such field", e);
+        }
+    }
+
+    final Run run;
+    final int depth;
+    final @Nullable Call call;
+    private final @Nullable Task task;
+
+    /** The call's, kept here too so that a slot never reads the call, which the scheduler keeps changing. */
+    private final @Nullable Callee callee;
+
+    private final byte[] arguments;
+
+    /** The first of its open requests. */
+    @Nullable
+    Request requests;
+
+    /** Its groups that are in the backlog. */
+    Set<MapItems> groups = Set.of();
+
+    /** When it last opened a request or had one answered. */
+    long activeAt;
+
+    /** It has ended, or nobody wants it any more, so it is to make no more requests. */
+    volatile boolean closed;
+
+    /** One of its calls went too deep or round a cycle. Its later ones get the same failure, or a body that catches it
+     * would meet it again on every path through the graph. */
+    @Nullable
+    Outcome endless;
+
+    private volatile boolean outOfMemory;
+
+    private volatile @Nullable Set<Seal> seals;
+
+    /** It takes the place of one that ran out of memory. */
+    private boolean retry;
+
+    Attempt(Run run, int depth, @Nullable Call call, @Nullable Task task) {
+        this.run = run;
+        this.depth = depth;
+        this.call = call;
+        this.task = task;
+        callee = call == null ? null : call.callee;
+        arguments = call == null ? Objects.requireNonNull(task).arguments() : call.arguments;
+    }
+
+    /** Its body, or a branch of it, has read this content of a {@code Ref}. Any thread may call it. */
+    public void watch(Seal seal) {
+        Set<Seal> known = seals;
+        if (known == null) {
+            synchronized (this) {
+                seals = known = Objects.requireNonNullElseGet(seals, ConcurrentHashMap::newKeySet);
+            }
+        }
+        if (!known.contains(seal)) {
+            known.add(seal);
+        }
+    }
+
+    public Set<Seal> seals() {
+        return Objects.requireNonNullElse(seals, Collections.emptySet());
+    }
+
+    public Lane lane() {
+        return run.lane;
+    }
+
+    /** How many calls are on the chain that led here, this one included. */
+    public int depth() {
+        return depth;
+    }
+
+    public boolean isClosed() {
+        return closed;
+    }
+
+    /** The task, or null if this is a call's body, which the methods below describe. */
+    public @Nullable Task task() {
+        return task;
+    }
+
+    public Callee callee() {
+        return Objects.requireNonNull(callee);
+    }
+
+    public Key key() {
+        return Objects.requireNonNull(call).key();
+    }
+
+    public byte[] arguments() {
+        return arguments;
+    }
+
+    /** Reads what beginning it will need, and returns any number made from that. */
+    public long prefetchToBegin() {
+        return arguments.length == 0 ? 0 : arguments[arguments.length - 1];
+    }
+
+    /** The same for ending it. */
+    public long prefetchToEnd() {
+        return call == null ? depth : call.prefetchWhole();
+    }
+
+    /** Other threads take it as a hint, so the scheduler does not wait for them to see it. */
+    void markClosed() {
+        CLOSED.setRelease(this, true);
+    }
+
+    /** Notes that it ran out of memory beside other calls. If it fails, it is tried again in {@link Quarantine}. */
+    public void ranOutOfMemory() {
+        outOfMemory = true;
+    }
+
+    /** Whether the attempt before this one ran out of memory. */
+    public boolean hasRunOutOfMemory() {
+        return retry;
+    }
+
+    /** Whether a failure is to be followed by another attempt, in {@link Quarantine}. */
+    boolean deservesTrial() {
+        return outOfMemory && !closed;
+    }
+
+    boolean hasWaited() {
+        return activeAt != 0;
+    }
+
+    Attempt retrying() {
+        retry = true;
+        return this;
+    }
+
+    public long runId() {
+        return run.id;
+    }
+
+    /** Its work, for another process to do. */
+    public Task asTask(Ticket ticket) {
+        return task != null
+                ? new Task(task.bundle(), task.routine(), task.arguments(), depth, ticket)
+                : new Task(callee().bundle(), callee().name(), arguments(), depth - 1, ticket);
+    }
+
+    void add(MapItems group) {
+        if (groups.isEmpty()) {
+            groups = new LinkedHashSet<>(2);
+        }
+        groups.add(group);
+    }
+
+    void add(Request request) {
+        request.nextOfFrame = requests;
+        if (requests != null) {
+            requests.previousOfFrame = request;
+        }
+        requests = request;
+    }
+
+    void remove(Request request) {
+        Request previous = request.previousOfFrame;
+        Request next = request.nextOfFrame;
+        if (previous == null) {
+            requests = next;
+        } else {
+            previous.nextOfFrame = next;
+        }
+        if (next != null) {
+            next.previousOfFrame = previous;
+        }
+        request.previousOfFrame = null;
+        request.nextOfFrame = null;
+    }
+}

@@ -1,0 +1,112 @@
+package dev.knotwork.worker.core;
+
+import dev.knotwork.protocol.Suspicion;
+import dev.knotwork.values.KeyTable;
+import org.jspecify.annotations.Nullable;
+
+/** A key in flight on this worker, with the requests that wait for it. */
+final class Call extends KeyTable.Entry {
+    enum State {
+        /** Claimed. The hub acts next, with Saved, Granted or Wait. */
+        ASKED,
+        /** Held elsewhere. Its holder acts next, or the hub if that holder is lost. */
+        WAITING,
+        /** Given away and watched. A thief acts next, or this worker claims it back in time. */
+        LENT,
+        /** Ours. Its frame acts next. */
+        HELD,
+        /** Computed and sent. The shard acts next, with Saved. */
+        COMMITTING,
+        /** No longer in the table. */
+        GONE
+    }
+
+    final Callee callee;
+    final byte[] arguments;
+
+    /** The run that it is counted against. */
+    Run run;
+
+    State state = State.GONE;
+    Suspicion suspicion = Suspicion.NONE;
+
+    long lentAt;
+
+    @Nullable
+    Attempt frame;
+
+    byte @Nullable [] result;
+
+    /** By the time that the result is saved, reading its length would be a trip to memory. */
+    int resultBytes;
+
+    /** The first of the requests that wait for it. */
+    @Nullable
+    Request waiters;
+
+    Call(Request first) {
+        super(first.key);
+        callee = first.callee;
+        arguments = first.arguments;
+        run = first.frame.run;
+    }
+
+    @Override
+    protected long prefetch() {
+        if (waiters == null) {
+            return 0;
+        }
+        // A claim is mostly answered with a grant, which needs little.
+        long sum = state == State.ASKED ? waiters.frame.depth : waiters.prefetch() + callee.prefetch(key());
+        return waiters.nextOfCall == null ? sum : sum + waiters.nextOfCall.prefetch();
+    }
+
+    /** Reads both its ends, which may be on two cache lines. */
+    long prefetchWhole() {
+        return key().high() + (waiters == null ? 0 : 1);
+    }
+
+    /** Changes state, and keeps its run's counts true. */
+    void become(State next, Run owner) {
+        count(-1);
+        state = next;
+        run = owner;
+        count(1);
+    }
+
+    private void count(int change) {
+        if (state == State.ASKED) {
+            run.asking += change;
+        } else if (state == State.HELD) {
+            run.held += change;
+        } else if (state == State.COMMITTING) {
+            run.committing += change;
+            run.use((long) change * resultBytes);
+        }
+    }
+
+    void add(Request request) {
+        request.call = this;
+        request.nextOfCall = waiters;
+        if (waiters != null) {
+            waiters.previousOfCall = request;
+        }
+        waiters = request;
+    }
+
+    void remove(Request request) {
+        Request previous = request.previousOfCall;
+        Request next = request.nextOfCall;
+        if (previous == null) {
+            waiters = next;
+        } else {
+            previous.nextOfCall = next;
+        }
+        if (next != null) {
+            next.previousOfCall = previous;
+        }
+        request.call = null;
+        request.previousOfCall = null;
+        request.nextOfCall = null;
+    }
+}

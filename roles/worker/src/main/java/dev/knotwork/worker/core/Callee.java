@@ -1,0 +1,32 @@
+package dev.knotwork.worker.core;
+
+import dev.knotwork.values.Key;
+import org.jspecify.annotations.Nullable;
+
+/** What the scheduler needs to know of a function. */
+public interface Callee {
+    Key bundle();
+
+    /** Finds it again in its bundle. */
+    String name();
+
+    /** Its name for people. */
+    String label();
+
+    /** About how much of a slot's time each claim for it brings. Until one of its calls has ended, it guesses high. */
+    long claimNanos(long now);
+
+    /** Notes that some call of it was asked for twice, so that its results are worth caching. */
+    void sawDuplicate();
+
+    /** Offers a saved outcome to the worker's cache. */
+    void remember(Outcome outcome);
+
+    @Nullable
+    Outcome recall(Key key);
+
+    /** Reads what remembering or recalling a key will need, and returns any number made from that. */
+    default long prefetch(Key key) {
+        return 0;
+    }
+}

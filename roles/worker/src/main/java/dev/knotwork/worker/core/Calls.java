@@ -1,0 +1,335 @@
+package dev.knotwork.worker.core;
+
+import dev.knotwork.protocol.CommitGate;
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.Suspicion;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.KeyTable;
+import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.worker.core.Call.State;
+import dev.knotwork.worker.core.Request.Waiter;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The calls in flight on a worker: merges requests for one key, and takes each key from its claim to its value. */
+final class Calls {
+    private static final long ABSTAIN_NANOS = 120_000_000_000L;
+
+    private final KeyTable<Call> table = new KeyTable<>();
+    private final ArrayDeque<Attempt> closing = new ArrayDeque<>();
+    private final Outbox outbox;
+    private final Quarantine quarantine;
+    private final CommitGate gate;
+
+    Calls(Outbox outbox, Quarantine quarantine) {
+        this.outbox = outbox;
+        this.quarantine = quarantine;
+        this.gate = new CommitGate(commit -> outbox.send(commit, outbox.lastPatience));
+    }
+
+    void prefetch(List<Key> keys) {
+        table.prefetch(keys);
+    }
+
+    /** Reads what opening a request will need, and returns any number made from that. */
+    long prefetch(Request request) {
+        return table.prefetch(request.key)
+                + request.callee.prefetch(request.key)
+                + request.frame.activeAt
+                + request.bytes;
+    }
+
+    int size() {
+        return table.size();
+    }
+
+    Collection<Call> all() {
+        return table.values();
+    }
+
+    @Nullable
+    Call find(Key key) {
+        return table.get(key);
+    }
+
+    /** Attaches a request to its call, and claims the call if it is new. */
+    void open(Request request) {
+        Call call = attach(request);
+        if (call == null && request.frame.task() != null) {
+            call = returnedLoan(request.call);
+        }
+        if (call != null) {
+            call.become(State.ASKED, call.run);
+            outbox.claim(call);
+        }
+    }
+
+    /** The call, if this worker lent it. It has now come back as a task, so no thief has it. */
+    private static @Nullable Call returnedLoan(@Nullable Call call) {
+        return call != null && call.state == State.LENT ? call : null;
+    }
+
+    /** Returns the request's call if this made it, and null if there is nothing more to do. */
+    @Nullable
+    Call attach(Request request) {
+        Attempt frame = request.frame;
+        Outcome known = frame.closed || !request.isNeeded() ? Outcome.ABANDONED : request.callee.recall(request.key);
+        known = known == null ? frame.endless : known;
+        if (known != null) {
+            answer(request, known);
+            return null;
+        }
+        Call existing = table.get(request.key);
+        frame.add(request);
+        frame.activeAt = outbox.now;
+        if (existing != null) {
+            existing.callee.sawDuplicate();
+            existing.add(request);
+            return null;
+        }
+        Call made = new Call(request);
+        table.add(made);
+        made.add(request);
+        return made;
+    }
+
+    /** Returns whether the message was about a call in flight. */
+    boolean received(KeyMessage message) {
+        Call call = table.get(message.key());
+        if (call == null) {
+            return false;
+        }
+        boolean asked = call.state == State.ASKED;
+        boolean ours = call.state == State.HELD || call.state == State.COMMITTING;
+        if (asked) {
+            outbox.answered(call);
+            if (!(message instanceof KeyMessage.Granted)) {
+                call.callee.sawDuplicate();
+                call.run.window.askedInVain();
+            }
+        }
+        switch (message) {
+            case KeyMessage.Saved saved -> {
+                Outcome outcome = new Outcome(saved.key(), saved.value());
+                call.callee.remember(outcome);
+                call.run.window.valueCame(saved.value().length);
+                gate.end(call.key());
+                end(call, outcome);
+            }
+            case KeyMessage.Granted granted
+            when !ours -> {
+                call.suspicion = granted.suspicion();
+                start(call);
+            }
+            case KeyMessage.Wait _ when asked -> call.become(State.WAITING, call.run);
+            case KeyMessage.Failed failed when !ours -> release(call, new Outcome(call.key(), failed.failure()));
+            default -> {}
+        }
+        return true;
+    }
+
+    private void start(Call call) {
+        Request chosen = Objects.requireNonNull(call.waiters);
+        for (Request other = chosen.nextOfCall; other != null; other = other.nextOfCall) {
+            if (other.waiter() == Waiter.LOCK_HOLDER) {
+                chosen = other;
+            }
+        }
+        if (quarantine.distrusts(call.callee)) {
+            call.suspicion = Suspicion.STRONG;
+        }
+        byte[] verdict = quarantine.verdict(call.key());
+        if (verdict != null) {
+            fail(call, verdict);
+        } else if (call.suspicion == Suspicion.STRONG && !quarantine.isHere()) {
+            quarantine.run(hold(call, chosen.frame.run, chosen.frame.depth + 1));
+        } else {
+            start(call, chosen);
+        }
+    }
+
+    private void fail(Call call, byte[] failure) {
+        outbox.send(new KeyMessage.Fail(call.key(), failure), call.run);
+        end(call, new Outcome(call.key(), failure));
+    }
+
+    private Attempt hold(Call call, Run run, int depth) {
+        Attempt frame = new Attempt(run, depth, call, null);
+        run.use(Attempt.BYTES);
+        call.frame = frame;
+        call.become(State.HELD, run);
+        return frame;
+    }
+
+    private void start(Call call, Request request) {
+        Attempt frame = hold(call, request.frame.run, request.frame.depth + 1);
+        if (request.waiter() == Waiter.LOCK_HOLDER) {
+            request.nested = frame;
+            request.runHere(frame);
+        } else {
+            frame.run.lane.start(frame, request.waiter() == Waiter.BODY || call.waiters != request);
+        }
+    }
+
+    /** Runs the call that a request waits for, whoever else is running it. The first commit wins. */
+    void takeOver(Call call, Request request) {
+        Attempt rival = call.frame;
+        outbox.send(new KeyMessage.Hold(call.key()), call.run);
+        start(call, request);
+        if (rival != null) {
+            close(rival);
+        }
+    }
+
+    /** A call's body has ended. */
+    void finish(Attempt frame, byte[] outcome) {
+        Call call = Objects.requireNonNull(frame.call);
+        boolean abandoned = frame.closed;
+        frame.run.use(-Attempt.BYTES);
+        boolean current = call.frame == frame;
+        if (current) {
+            call.frame = null;
+            frame.run.window.callEnded();
+            frame.run.callEndedAt = outbox.now;
+            if (frame.hasWaited()) {
+                frame.run.surge.parentEnded();
+            }
+            if (!Outcomes.isFailure(outcome)) {
+                call.result = outcome;
+                call.resultBytes = outcome.length;
+                call.become(State.COMMITTING, call.run);
+                KeyMessage.Commit commit = new KeyMessage.Commit(call.key(), outcome);
+                if (gate.admit(commit)) {
+                    outbox.send(commit, call.run);
+                }
+            } else if (frame.deservesTrial()) {
+                call.suspicion = Suspicion.STRONG;
+                quarantine.run(hold(call, frame.run, frame.depth).retrying());
+            } else if (!abandoned) {
+                fail(call, outcome);
+            } else if (call.waiters != null) {
+                start(call);
+            } else {
+                release(call, Outcome.ABANDONED);
+            }
+        }
+        close(frame);
+    }
+
+    /** Stops a frame, and with it every call that nothing else on this worker waits for. */
+    void close(Attempt frame) {
+        frame.markClosed();
+        for (Attempt next = frame; next != null; next = closing.poll()) {
+            for (Request request; (request = next.requests) != null; ) {
+                withdraw(request, Outcome.ABANDONED);
+            }
+            if (!next.groups.isEmpty()) {
+                next.groups.forEach(next.run::abandon);
+            }
+        }
+    }
+
+    /** Answers one request early, and leaves its call to the others. */
+    void refuse(Request request, Outcome outcome) {
+        withdraw(request, outcome);
+        Attempt orphan = closing.poll();
+        if (orphan != null) {
+            close(orphan);
+        }
+    }
+
+    private void withdraw(Request request, Outcome outcome) {
+        Call call = Objects.requireNonNull(request.call);
+        detach(call, request, outcome);
+        // A thread that is inside the callee cannot take its answer until that has unwound, to start again elsewhere.
+        boolean inside = request.nested != null && request.nested == call.frame;
+        if ((call.waiters != null && !inside) || call.state == State.COMMITTING || call.state == State.GONE) {
+            return;
+        }
+        if (call.frame == null) {
+            release(call, Outcome.ABANDONED);
+        } else {
+            call.frame.markClosed();
+            closing.add(call.frame);
+        }
+    }
+
+    private void release(Call call, Outcome outcome) {
+        outbox.send(new KeyMessage.Release(call.key(), Suspicion.NONE), call.run);
+        end(call, outcome);
+    }
+
+    private void end(Call call, Outcome outcome) {
+        table.remove(call);
+        call.become(State.GONE, call.run);
+        boolean tooDeep = call.waiters != null && outcome.isTooDeep();
+        boolean hopeless = tooDeep || (call.waiters != null && outcome.isGuilty());
+        for (Request request; (request = call.waiters) != null; ) {
+            detach(call, request, outcome);
+            if (tooDeep) {
+                request.frame.run.abstain(ABSTAIN_NANOS);
+            }
+            if (hopeless) {
+                giveUp(request.frame, outcome);
+            }
+        }
+        Attempt overtaken = call.frame;
+        if (overtaken != null) {
+            call.frame = null;
+            close(overtaken);
+        }
+    }
+
+    /** Waiting for its other branches to reach the depth limit too, or to end a child process each, would take for ever. */
+    private void giveUp(Attempt frame, Outcome failure) {
+        frame.endless = failure;
+        for (Request request; (request = frame.requests) != null; ) {
+            refuse(request, failure);
+        }
+    }
+
+    private void detach(Call call, Request request, Outcome outcome) {
+        call.remove(request);
+        request.frame.remove(request);
+        request.frame.activeAt = outbox.now;
+        if (outcome.isCycle && request.isNeeded()) {
+            request.frame.endless = outcome;
+        }
+        answer(request, outcome);
+    }
+
+    private static void answer(Request request, Outcome outcome) {
+        request.frame.run.use(-request.bytes);
+        request.answer(outcome);
+    }
+
+    /** Stops all the frames of a run. A call that another run waits for starts again under that run. */
+    void closeAll(Run run) {
+        for (Call call : table.values()) {
+            if (call.frame != null && call.frame.run == run) {
+                close(call.frame);
+            }
+        }
+    }
+
+    /** Tells a new hub all that this worker holds and wants. */
+    void repeat() {
+        gate.clear();
+        for (Call call : table.values()) {
+            outbox.send(
+                    switch (call.state) {
+                        case HELD -> new KeyMessage.Hold(call.key());
+                        case COMMITTING -> {
+                            var commit = new KeyMessage.Commit(call.key(), Objects.requireNonNull(call.result));
+                            yield gate.admit(commit) ? commit : new KeyMessage.Hold(call.key());
+                        }
+                        case LENT -> new KeyMessage.Watch(call.key());
+                        case ASKED, WAITING, GONE -> new KeyMessage.Claim(call.key());
+                    },
+                    call.run);
+        }
+    }
+}

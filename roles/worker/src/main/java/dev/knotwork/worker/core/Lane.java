@@ -1,0 +1,36 @@
+package dev.knotwork.worker.core;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run's work that needs only a slot. Slots share their time equally between lanes. A <em>step</em> is one stay on a
+ * slot, from a start or a wake-up to the next wait.
+ */
+public interface Lane {
+    /** @param awaited a thread waits for this frame alone, so it goes before the others */
+    void start(Attempt frame, boolean awaited);
+
+    /** Takes back the frame of a call whose body has not begun, if there is one. */
+    @Nullable
+    Attempt takeBack();
+
+    /** What the lane is doing now, and its totals. */
+    Load load();
+
+    /**
+     * @param ready steps that wait for a slot
+     * @param unstarted those of them that {@link #takeBack} could return
+     * @param running steps on a slot
+     * @param blocked threads that wait for something other than a call, such as a lock or a download
+     */
+    record Load(int ready, int unstarted, int running, int blocked, long steps, long nanos) {}
+
+    /**
+     * Says how much delay it may trade for cheaper hand-offs. With no patience, the scheduler wants a turn as soon as a
+     * frame has something to tell.
+     */
+    void pace(long patience, long stepNanos, int ready);
+
+    /** The run is over. Its frames still drain. */
+    void close();
+}

@@ -1,0 +1,72 @@
+package dev.knotwork.worker.core;
+
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.Task;
+import dev.knotwork.worker.core.Call.State;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that a worker has given to others. It watches their keys, and claims those that no thief ends in time. */
+final class Loans {
+    /** Long enough for a thief to have claimed a lent call. Claiming it too is harmless, only wasteful. */
+    private static final long LOAN_NANOS = 1_500_000_000;
+
+    private static final long IDLE_LOAN_NANOS = 60_000_000;
+
+    private final ArrayDeque<Call> loans = new ArrayDeque<>();
+    private final Calls calls;
+    private final Outbox outbox;
+
+    Loans(Calls calls, Outbox outbox) {
+        this.calls = calls;
+        this.outbox = outbox;
+    }
+
+    /** Attaches a request to its call, and returns the call as a task for another worker if it is new. */
+    @Nullable
+    Task lend(Request request) {
+        Call call = calls.attach(request);
+        return call == null ? null : lend(call, request.frame.depth);
+    }
+
+    /** Gives up the claim of a frame that has not begun, and returns its call as a task if it is still wanted. */
+    @Nullable
+    Task lend(Attempt frame) {
+        if (frame.closed) {
+            calls.finish(frame, Outcome.ABANDONED.bytes);
+            return null;
+        }
+        Call call = Objects.requireNonNull(frame.call);
+        frame.run.use(-Attempt.BYTES);
+        call.frame = null;
+        outbox.send(new KeyMessage.Release(call.key(), call.suspicion), call.run);
+        return lend(call, frame.depth - 1);
+    }
+
+    private Task lend(Call call, int depth) {
+        call.become(State.LENT, call.run);
+        call.lentAt = outbox.now;
+        loans.add(call);
+        outbox.send(new KeyMessage.Watch(call.key()), call.run);
+        return new Task(call.callee.bundle(), call.callee.name(), call.arguments, depth, null);
+    }
+
+    /**
+     * Claims the lent calls that are overdue. If a thief holds one, this worker just becomes its stand-in.
+     *
+     * @param idleSlots these have nothing else to do, so each may as well run what a thief has not started, or never got
+     */
+    void reclaim(int idleSlots) {
+        for (Call call; (call = loans.peek()) != null; loans.remove()) {
+            if (call.state == State.LENT) {
+                boolean early = idleSlots-- > 0 && !call.run.isSurging();
+                if (outbox.now < call.lentAt + (early ? IDLE_LOAN_NANOS : LOAN_NANOS)) {
+                    return;
+                }
+                call.become(State.WAITING, call.run);
+                outbox.send(new KeyMessage.Claim(call.key()), call.run);
+            }
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package dev.knotwork.worker.core;
+
+import dev.knotwork.values.Key;
+import org.jspecify.annotations.Nullable;
+
+/** One frame's wish for the outcome of one call. It is answered exactly once. */
+public abstract class Request {
+    public final Attempt frame;
+    final Callee callee;
+    public final Key key;
+    public final byte[] arguments;
+
+    /** The call that it waits for, while it is open. */
+    @Nullable
+    Call call;
+
+    @Nullable
+    Request previousOfCall;
+
+    @Nullable
+    Request nextOfCall;
+
+    @Nullable
+    Request previousOfFrame;
+
+    @Nullable
+    Request nextOfFrame;
+
+    /** A guess at the memory that it keeps in use. */
+    int bytes;
+
+    /** When it may next be reported as stalled. */
+    long reportAt;
+
+    /** The call's frame, if its own thread has been told to run that. */
+    @Nullable
+    Attempt nested;
+
+    protected Request(Attempt frame, Callee callee, Key key, byte[] arguments) {
+        this.frame = frame;
+        this.callee = callee;
+        this.key = key;
+        this.arguments = arguments;
+    }
+
+    /** Who waits for a request. */
+    public enum Waiter {
+        /** No thread: the outcome goes into a list. */
+        NOBODY,
+        /** The frame's own thread. */
+        BODY,
+        /** A thread of its own, inside the lambda of a {@code map} or {@code fork}. */
+        BRANCH,
+        /** A thread that holds a lock. The callee may need that lock, so it runs on this thread. */
+        LOCK_HOLDER
+    }
+
+    protected abstract Waiter waiter();
+
+    /** Called on the scheduler's thread, so it must be quick. */
+    protected abstract void answer(Outcome outcome);
+
+    /** Tells a {@link Waiter#LOCK_HOLDER} to run the call itself. It is answered afterwards, as usual. */
+    protected void runHere(Attempt body) {
+        throw new IllegalStateException("Only a lock holder runs its callee");
+    }
+
+    /** Whether its outcome can still matter. It cannot once an earlier item of the same {@code map} has thrown. */
+    protected boolean isNeeded() {
+        return true;
+    }
+
+    /** Reads what answering it will need, for {@code KeyTable.prefetch}. */
+    protected long prefetch() {
+        Request previous = previousOfFrame;
+        Request next = nextOfFrame;
+        return frame.activeAt + (previous == null ? 0 : previous.bytes) + (next == null ? 0 : next.bytes);
+    }
+
+    /** Counts it against its run's memory, until it is answered. */
+    void charge() {
+        bytes = 250 + arguments.length + (waiter() == Waiter.BRANCH ? Attempt.BYTES : 0);
+        frame.run.use(bytes);
+    }
+}

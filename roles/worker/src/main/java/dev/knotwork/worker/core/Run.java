@@ -1,0 +1,339 @@
+package dev.knotwork.worker.core;
+
+import dev.knotwork.protocol.RunMessage.Submit;
+import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.values.Prefetch;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's share of one run: decides what to start next, depth first and within the budget, and what to lend. */
+final class Run {
+    private static final int MOST_BYTES_GIVEN = 512 * 1024;
+
+    /** Down to this depth, chains are too short to matter to the budget. */
+    private static final int SHALLOW = 16;
+
+    /** With more than this ready to run, a worker is not racing ahead of its slots. */
+    private static final long LITTLE_WORK_NANOS = 5_000_000;
+
+    /** While calls are dealt, at least this many parents for each slot may park at once, even in a new, narrow window. */
+    private static final int DEALT_PARENTS = 64;
+
+    private static final int CLAIM_BURST = 4;
+    private static final int LOOK_AHEAD = 32;
+
+    final long id;
+    final Lane lane;
+    final Window window;
+    final ParkedParentDetector surge;
+    final Backlog backlog = new Backlog();
+    final ArrayDeque<Task> tasks = new ArrayDeque<>();
+    final Set<Attempt> taskFrames = new LinkedHashSet<>();
+    private final Engine engine;
+    private final Calls calls;
+    private final Loans loans;
+    private final Outbox outbox;
+    private final Budget budget;
+
+    /** The calls that this turn spreads over all the workers, or null if it claims them itself. */
+    private @Nullable Gift scattered;
+
+    /** How many of its calls are in these three states. */
+    int asking;
+
+    int held;
+    int committing;
+
+    /** The lane's load at the start of this turn. */
+    Lane.Load load;
+
+    /** Steps that are ready, or expected from what this turn has queued. */
+    private int expected;
+
+    /** The control leader has top-level calls to deal, so asking for more takes nothing from another worker. */
+    boolean dealing;
+
+    /**
+     * After endless recursion or a cycle it steals nothing for a while. A stolen call outlives its victim's wish for it,
+     * and such failures are never saved, so thieves would keep the recursion going among themselves.
+     */
+    long abstainUntil;
+
+    /** When one of its calls last ended here. */
+    long callEndedAt;
+
+    /** More work could be opened if the window were wider. */
+    boolean plenty;
+
+    private long usedBytes;
+
+    /** A task takes some round trips to turn into work, so only so many may start in one. */
+    private int recentTasks;
+
+    private long recentUntil;
+
+    Run(long id, Engine engine, Calls calls, Loans loans, Outbox outbox, Budget budget) {
+        this.id = id;
+        this.engine = engine;
+        this.calls = calls;
+        this.loans = loans;
+        this.outbox = outbox;
+        this.budget = budget;
+        lane = engine.lane(id);
+        load = lane.load();
+        window = new Window(engine.slots());
+        surge = new ParkedParentDetector(engine.slots());
+        window.update(load, outbox, true, false);
+    }
+
+    void use(long bytes) {
+        usedBytes += bytes;
+        budget.used += bytes;
+    }
+
+    /** Whether it has nothing at all to do here. */
+    boolean isEmpty() {
+        return usedBytes == 0 && tasks.isEmpty() && backlog.isEmpty() && load.ready() + load.running() == 0;
+    }
+
+    /** Whether it has been taking on work too fast. While calls are dealt, it works in bursts of a window. */
+    boolean isSurging() {
+        return held > 0 && surge.isHigh(dealing ? Math.max(2 * window.size, DEALT_PARENTS * engine.slots()) : 0);
+    }
+
+    void abstain(long nanos) {
+        abstainUntil = Math.max(abstainUntil, outbox.now + nanos);
+    }
+
+    boolean hasMemory() {
+        return budget.free(usedBytes) > 0;
+    }
+
+    void measure() {
+        load = lane.load();
+        window.update(load, outbox, load.ready() < engine.idleSlots(), plenty);
+        lane.pace(window.patience, Math.max(1, window.nanosFor(engine.slots())), load.ready());
+    }
+
+    /** Opens requests, and then tasks, until the window is full. */
+    void fill() {
+        expected = load.ready() + load.blocked();
+        surge.update(Math.max(0, held - load.ready() - load.running()), window.callNanos(), outbox.now);
+        if (!backlog.isEmpty()) {
+            scattered = shouldScatter() ? new Gift(Submit.MAX_TASKS) : null;
+            backlog.deepestFirst(this::fillFrom);
+            if (scattered != null && !scattered.tasks.isEmpty()) {
+                outbox.send(new WorkMessage.Scatter(id, scattered.tasks), 0);
+            }
+        }
+        if (outbox.now >= recentUntil) {
+            recentUntil = outbox.now + 2 * outbox.roundTrip;
+            recentTasks = 0;
+        }
+        while (!tasks.isEmpty() && room(1) > 0 && recentTasks < window.sizeInTasks()) {
+            start(tasks.remove());
+        }
+        plenty = (dealing || backlog.queued > 0) && width(backlog.deepest()) >= window.size;
+        if (load.ready() + load.running() + asking + committing == 0 && expected == load.blocked()) {
+            backlog.deepestFirst(this::unblock);
+        }
+    }
+
+    /** How long it can do without a turn, if no news comes. */
+    long pause() {
+        long pause = window.patience > 0 ? window.patience : Scheduler.LEISURE_NANOS;
+        boolean paced = !tasks.isEmpty() && recentTasks >= window.sizeInTasks();
+        return paced ? Math.min(pause, recentUntil - outbox.now) : pause;
+    }
+
+    /** Scattered calls lose their depth-first order, so it is done only while memory is ample. */
+    private boolean shouldScatter() {
+        return isSurging()
+                && !dealing
+                && window.nanosFor(load.ready()) < LITTLE_WORK_NANOS
+                && budget.used < budget.limit / 4
+                && !engine.quarantine().isHere();
+    }
+
+    /** How many more steps may be opened at a depth. */
+    private int room(int depth) {
+        return (int) Math.min(window.size, width(depth)) - asking - expected;
+    }
+
+    /**
+     * How wide a window the budget allows at a depth. A request may be the top of a chain as long again, so the window
+     * narrows as memory runs out, and what is left goes to the deepest.
+     */
+    private long width(int depth) {
+        long free = budget.free(usedBytes);
+        return free <= 0 ? 0 : 1 + free / (2L * Attempt.BYTES * Math.max(1, depth - SHALLOW));
+    }
+
+    private boolean fillFrom(MapItems group) {
+        int depth = group.frame.depth;
+        for (int taken = 0; !group.queued.isEmpty() && room(depth) > 0; taken++) {
+            if (taken % LOOK_AHEAD == 0) {
+                lookAhead(group, Math.min(LOOK_AHEAD, room(depth)));
+            }
+            if (scattered != null && scattered.hasRoom()) {
+                scattered.add(loans.lend(backlog.takeFirst(group)));
+                expected++;
+            } else if (mayClaim(group.queued.element().callee)) {
+                calls.open(backlog.takeFirst(group));
+            } else {
+                return false;
+            }
+        }
+        int room = room(depth);
+        if (room > 0) {
+            queueTurns(group, room);
+        }
+        return room(depth) > 0;
+    }
+
+    /** Lets the trips to memory for a group's next few requests overlap. */
+    private void lookAhead(MapItems group, int count) {
+        Iterator<Request> queued = group.queued.iterator();
+        long sum = 0;
+        for (int i = 0; i < count && queued.hasNext(); i++) {
+            sum += calls.prefetch(queued.next());
+        }
+        Prefetch.keep(sum);
+    }
+
+    /**
+     * The window goes by the run's usual step, and one function may take far longer. If it waits before it works, all
+     * the calls of it that a worker begins are that worker's for good, so they are claimed a few round trips' worth at
+     * a time. That gives {@link ParkedParentDetector} time to notice.
+     */
+    private boolean mayClaim(Callee callee) {
+        long burst = (long) CLAIM_BURST * engine.slots();
+        return asking < burst || asking < burst + burst * outbox.roundTrip / Math.max(1, callee.claimNanos(outbox.now));
+    }
+
+    /** Queues enough turns of a group's lambda to make about this many requests, or to use the idle slots. */
+    private void queueTurns(MapItems group, int requests) {
+        int each = group.requestsPerTurn();
+        int untouched = group.untouched();
+        int turns = Math.min(untouched, Math.max(Math.ceilDiv(requests, each), engine.idleSlots()));
+        for (int queued = group.queuedTurns(); queued < turns; queued++) {
+            group.queueTurn();
+        }
+        expected += Math.min(untouched, turns * each);
+    }
+
+    /**
+     * Keeps a full window or budget from stopping the run for good: when nothing here is moving, the deepest frame
+     * with no open request may open one. Every frame then waits for some call, so all end unless there is a cycle.
+     */
+    private boolean unblock(MapItems group) {
+        while (group.frame.requests == null && !group.queued.isEmpty()) {
+            calls.open(backlog.takeFirst(group));
+        }
+        if (group.frame.requests == null && group.untouched() > 0) {
+            group.queueTurn();
+            return false;
+        }
+        return asking == 0;
+    }
+
+    Attempt frameFor(Task task) {
+        Attempt frame = new Attempt(this, task.depth(), null, task);
+        use(Attempt.BYTES);
+        taskFrames.add(frame);
+        return frame;
+    }
+
+    void start(Task task) {
+        lane.start(frameFor(task), false);
+        window.taskStarted();
+        recentTasks++;
+        expected++;
+    }
+
+    /** Answers all that a closed frame has not opened yet, so that its threads unwind. */
+    void abandon(MapItems group) {
+        group.abandon();
+        while (!group.queued.isEmpty()) {
+            calls.open(backlog.takeFirst(group));
+        }
+        backlog.recount(group);
+    }
+
+    /** How many unstarted calls it could give away, counting those that lambdas have yet to make or not. */
+    long unstarted(boolean withUntouched) {
+        return tasks.size() + backlog.queued + (withUntouched ? backlog.untouched : 0) + load.unstarted();
+    }
+
+    /**
+     * How many of those it keeps for itself. A trial process holds on to its claims, since no thief could
+     * have those that its parent holds.
+     */
+    long withheld() {
+        return lendsClaims() ? 0 : (long) tasks.size() + load.unstarted();
+    }
+
+    private boolean lendsClaims() {
+        return !engine.quarantine().isHere();
+    }
+
+    /** Gives away up to so many calls: first those with the most work beneath them, and last those it has claimed. */
+    List<Task> give(int count) {
+        Gift gift = new Gift(count);
+        while (lendsClaims() && gift.hasRoom() && !tasks.isEmpty()) {
+            gift.add(tasks.removeLast());
+        }
+        backlog.shallowestFirst(group -> {
+            while (gift.hasRoom() && !group.queued.isEmpty()) {
+                gift.add(loans.lend(backlog.takeLast(group)));
+            }
+            if (hasMemory() && group.queued.size() < count && gift.promised < count) {
+                gift.promised += group.untouched();
+                queueTurns(group, count);
+            }
+            return gift.hasRoom();
+        });
+        for (Attempt frame; lendsClaims() && gift.hasRoom() && (frame = lane.takeBack()) != null; ) {
+            gift.add(loans.lend(frame));
+        }
+        return gift.tasks;
+    }
+
+    private static final class Gift {
+        final List<Task> tasks = new ArrayList<>();
+        final int most;
+        long bytes;
+
+        /** Items that are being turned into requests for the next thief. */
+        long promised;
+
+        Gift(int most) {
+            this.most = most;
+        }
+
+        boolean hasRoom() {
+            return tasks.size() < most && bytes < MOST_BYTES_GIVEN;
+        }
+
+        void add(@Nullable Task task) {
+            if (task != null) {
+                tasks.add(task);
+                bytes += task.arguments().length + 32;
+            }
+        }
+    }
+
+    /** Drops everything. Threads that are under way unwind by themselves. */
+    void close() {
+        tasks.clear();
+        List.copyOf(taskFrames).forEach(calls::close);
+        calls.closeAll(this);
+        lane.close();
+    }
+}

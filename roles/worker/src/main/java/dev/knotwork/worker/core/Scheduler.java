@@ -1,0 +1,273 @@
+package dev.knotwork.worker.core;
+
+import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Loop;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage;
+import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.Uplink;
+import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.call.Outcomes;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's logic. The hub speaks to it as an {@link Endpoint}, and frames through the first four methods. */
+public final class Scheduler implements Endpoint {
+    /** Longer than it takes to find a run's next cycle, so that stealing pauses until the last is broken. */
+    private static final long AFTER_CYCLE_NANOS = 5_000_000_000L;
+
+    /** The patience of what nobody is waiting for, and the longest pause between turns while there is work. */
+    static final long LEISURE_NANOS = 20_000_000;
+
+    private static final long REPORT_NANOS = 500_000_000;
+
+    private final Loop loop;
+    private final Uplink uplink;
+    private final Engine engine;
+    private final Outbox outbox;
+    private final Calls calls;
+    private final Loans loans;
+    private final Stalls stalls;
+    private final Budget budget = new Budget();
+    private Map<Long, StealClient> runs = new LinkedHashMap<>();
+    private long reportAt;
+    private @Nullable Drain drain;
+    private boolean left;
+
+    /** Whether {@link Outbox#now} has been read in this turn. */
+    private boolean inTurn;
+
+    public Scheduler(Loop loop, Uplink uplink, int batching, Function<Scheduler, Engine> engine) {
+        this.loop = loop;
+        this.uplink = uplink;
+        outbox = new Outbox(uplink, batching);
+        this.engine = engine.apply(this);
+        calls = new Calls(outbox, this.engine.quarantine());
+        loans = new Loans(calls, outbox);
+        stalls = new Stalls(calls, outbox);
+    }
+
+    /** A frame needs this call now. */
+    public void ask(Request request) {
+        request.charge();
+        calls.open(request);
+        if (request.waiter() == Request.Waiter.LOCK_HOLDER) {
+            stalls.watchLockHolder(request);
+        }
+    }
+
+    /** Reads what {@link #ask} will need, and returns any number made from that. */
+    public long prefetchToAsk(Request request) {
+        return calls.prefetch(request);
+    }
+
+    /** A group exists, and its latest turn made these requests, to be opened when there is room or else lent. */
+    public void offer(MapItems group, List<? extends Request> requests) {
+        if (group.frame.closed) {
+            group.abandon();
+            requests.forEach(this::ask);
+            return;
+        }
+        requests.forEach(Request::charge);
+        group.frame.run.backlog.add(group, requests);
+    }
+
+    /** A frame has ended. */
+    public void finish(Attempt frame, byte[] outcome) {
+        Task task = frame.task();
+        if (task == null) {
+            calls.finish(frame, outcome);
+            return;
+        }
+        if (task.ticket() != null && !frame.closed) {
+            WorkMessage.Answer answer = new WorkMessage.Answer(frame.run.id, task.ticket(), outcome);
+            if (frame.deservesTrial() && Outcomes.isFailure(outcome)) {
+                engine.quarantine().run(frame.run.frameFor(task).retrying());
+            } else if (engine.quarantine().isHere()) {
+                engine.quarantine().answer(answer);
+            } else {
+                outbox.send(answer, frame.run);
+            }
+        }
+        frame.run.taskFrames.remove(frame);
+        frame.run.use(-Attempt.BYTES);
+        calls.close(frame);
+    }
+
+    /** In {@link Quarantine}: starts tasks at once, so that no thief gets them. Returns whether their run is open. */
+    public boolean adopt(WorkMessage.Tasks tasks) {
+        return ifOpen(tasks.run(), trader -> tasks.tasks().forEach(trader.run::start));
+    }
+
+    /** In {@link Quarantine}: runs the call of an adopted task, whose claim is with the worker that sent it. */
+    public void insist(Request request) {
+        ask(request);
+        Call call = request.call;
+        if (call != null && call.frame == null && call.state != Call.State.COMMITTING) {
+            calls.takeOver(call, request);
+        }
+    }
+
+    /**
+     * Takes no more work, gives up what it has not started, and leaves once the rest is saved or the time is up. It
+     * then runs an action, and is of no further use.
+     */
+    public void drain(long limitNanos, Runnable then) {
+        drain = new Drain(loop.now(), limitNanos, then);
+        report(false, 0);
+    }
+
+    @Override
+    public void opened(Link link) {
+        uplink.opened();
+        calls.repeat();
+        engine.repeat();
+        report(true, 0);
+    }
+
+    @Override
+    public void closed(Link link, String reason) {
+        uplink.closed();
+        runs.values().forEach(StealClient::linkClosed);
+    }
+
+    @Override
+    public void expect(List<Key> keys) {
+        calls.prefetch(keys);
+    }
+
+    @Override
+    public void received(Link link, Message message) {
+        if (!inTurn) {
+            inTurn = true;
+            outbox.now = loop.now();
+        }
+        switch (message) {
+            case KeyMessage about -> {
+                if (!calls.received(about) && !engine.received(about) && about instanceof KeyMessage.Granted granted) {
+                    outbox.send(new KeyMessage.Release(granted.key(), granted.suspicion()), 0);
+                }
+            }
+            case WorkMessage.Tasks tasks -> ifOpen(tasks.run(), trader -> trader.take(tasks.tasks()));
+            case WorkMessage.Scatter scatter ->
+                ifOpen(scatter.run(), trader -> trader.run.tasks.addAll(scatter.tasks()));
+            case WorkMessage.Give give -> ifOpen(give.run(), trader -> trader.give(give.count()));
+            case WorkMessage.Runs open -> changeRuns(open.runs());
+            case WorkMessage.Abstain order -> ifOpen(order.run(), trader -> trader.run.abstain(AFTER_CYCLE_NANOS));
+            case WorkMessage.Break order -> stalls.breakCycle(order);
+            case NodeMessage.Poll poll -> {
+                report(true, 0);
+                outbox.send(new NodeMessage.Polled(poll.id()), 0);
+            }
+            case NodeMessage other -> uplink.received(link, other);
+            default -> throw new IllegalArgumentException("A worker has no use for " + message.getClass());
+        }
+    }
+
+    /** A message can outlive its run. Returns whether this one is open. */
+    private boolean ifOpen(long run, Consumer<StealClient> action) {
+        StealClient trader = runs.get(run);
+        if (trader != null) {
+            action.accept(trader);
+        }
+        return trader != null;
+    }
+
+    private void changeRuns(List<WorkMessage.OpenRun> open) {
+        Map<Long, StealClient> ended = runs;
+        runs = new LinkedHashMap<>();
+        for (WorkMessage.OpenRun each : open) {
+            StealClient trader = ended.remove(each.run());
+            if (trader == null) {
+                trader = new StealClient(new Run(each.run(), engine, calls, loans, outbox, budget), engine, outbox);
+            }
+            trader.run.dealing = each.backlog();
+            runs.put(each.run(), trader);
+        }
+        ended.values().forEach(trader -> trader.run.close());
+    }
+
+    @Override
+    public long tick(long now) {
+        outbox.now = now;
+        inTurn = false;
+        boolean plenty = false;
+        for (StealClient trader : runs.values()) {
+            if (!trader.run.isEmpty()) {
+                trader.run.measure();
+                plenty |= trader.run.plenty;
+            }
+        }
+        outbox.busy = plenty && engine.idleSlots() == 0;
+        engine.catchUp(now);
+        budget.limit = engine.budget(budget.used);
+        loans.reclaim(engine.idleSlots());
+        if (now >= reportAt) {
+            reportAt = now + REPORT_NANOS;
+            stalls.report(runs.values().stream().map(trader -> trader.run));
+            report(false, LEISURE_NANOS);
+        }
+        long pause = reportAt - now;
+        boolean anyBlocked = false;
+        for (StealClient trader : runs.values()) {
+            if (drain != null) {
+                trader.withdraw();
+            }
+            pause = Math.min(pause, advance(trader));
+            anyBlocked |= trader.run.load.blocked() > 0;
+        }
+        stalls.rescueLockHolders(anyBlocked);
+        engine.dispatch();
+        if (drain != null && !left) {
+            pause = Math.min(pause, LEISURE_NANOS);
+            leaveIfDone(drain, now);
+        }
+        return Math.min(now + pause, uplink.tick(now));
+    }
+
+    private void leaveIfDone(Drain drain, long now) {
+        boolean empty = runs.values().stream().allMatch(trader -> trader.run.isEmpty());
+        if (drain.isOver(now, uplink.isOpen(), empty)) {
+            left = true;
+            report(true, 0);
+            outbox.send(new NodeMessage.Leaving(), 0);
+            drain.then.run();
+        }
+    }
+
+    /** Gives one run its turn. Returns how long it can do without another. */
+    private long advance(StealClient trader) {
+        Run run = trader.run;
+        boolean empty = run.isEmpty();
+        if (!empty) {
+            run.measure();
+            run.fill();
+        }
+        boolean newsHeldBack = uplink.isOpen() && trader.update();
+        if (!empty && run.window.patience == 0 && outbox.lastPatience > 0 && engine.idleSlots() > 0) {
+            // The hub still thinks that this worker has time, and may be sitting on its answers.
+            trader.tell(0);
+        }
+        if (newsHeldBack) {
+            return StealClient.IDLE_NEWS_NANOS;
+        }
+        return empty ? Long.MAX_VALUE : run.pause();
+    }
+
+    private void report(boolean everything, long patience) {
+        if (uplink.isOpen()) {
+            engine.report(everything, calls.size(), message -> {
+                uplink.send(
+                        drain != null && message instanceof NodeMessage.Report report ? report.withoutSlots() : message,
+                        patience);
+            });
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package dev.knotwork.worker.core;
+
+import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.WorkMessage;
+import java.util.List;
+
+/** A worker's place in one run's market: how much it asks for, how much it offers, and when to say so. */
+final class StealClient {
+    /** Slots go idle and busy all the time, so a change in that alone is told no more often than this. */
+    static final long IDLE_NEWS_NANOS = 10_000_000;
+
+    private static final int MOST_WANTED = 4096;
+
+    /** How long a batch of tasks is taken as a sign that as many again are to be had. */
+    private static final long SUPPLY_NANOS = 100_000_000;
+
+    /** Others may be idle, so a worker that comes to have calls to spare says so this many times sooner. */
+    private static final int OFFER_HASTE = 8;
+
+    final Run run;
+    private final Engine engine;
+    private final Outbox outbox;
+
+    private long receivedOnLink;
+    private long receivedEver;
+
+    /** The largest recent batch. A steal takes at most half, so its victim had as many left. */
+    private int supply;
+
+    private long supplyUntil;
+
+    /** What the hub believes. */
+    private int toldWant;
+
+    private int toldSpare;
+    private boolean toldIdle;
+    private long toldAt;
+
+    /** The last thief got nothing, so lambdas that have not been run may make no calls at all. */
+    private boolean barren;
+
+    /** The worker is draining, so it wants nothing and keeps nothing. */
+    private boolean withdrawn;
+
+    StealClient(Run run, Engine engine, Outbox outbox) {
+        this.run = run;
+        this.engine = engine;
+        this.outbox = outbox;
+    }
+
+    /** The hub is new. Whoever dealt the unstarted tasks deals them again. */
+    void linkClosed() {
+        run.tasks.clear();
+        receivedOnLink = 0;
+        toldWant = 0;
+        toldSpare = 0;
+    }
+
+    void take(List<Task> tasks) {
+        run.tasks.addAll(tasks);
+        receivedOnLink += tasks.size();
+        receivedEver += tasks.size();
+        if (2 * tasks.size() >= supply()) {
+            supply = Math.max(supply(), tasks.size());
+            supplyUntil = outbox.now + SUPPLY_NANOS;
+        }
+        toldWant = Math.max(0, toldWant - tasks.size());
+        toldIdle = false;
+    }
+
+    void give(int count) {
+        run.measure();
+        int spare = spare(true);
+        List<Task> tasks = run.give(Math.min(count, engine.isStuck() ? spare : Math.ceilDiv(spare, 2)));
+        barren = tasks.isEmpty();
+        outbox.send(new WorkMessage.Tasks(run.id, tasks), 0);
+        run.measure();
+        tell(0);
+    }
+
+    /** Leaves the market as a taker, and hands back the tasks that have not started. */
+    void withdraw() {
+        withdrawn = true;
+        if (!run.tasks.isEmpty()) {
+            tell(0);
+            outbox.send(new WorkMessage.Tasks(run.id, run.give(Math.min(run.tasks.size(), MOST_WANTED))), 0);
+        }
+    }
+
+    /** Tells the hub of any change that matters. Returns whether one is being held back. */
+    boolean update() {
+        barren &= run.backlog.queued == 0;
+        int want = want();
+        if (toldWant > 0 && inHand() < supply()) {
+            // If the next batch does not come in a round trip there is none, and others may need part of this one.
+            supplyUntil = Math.min(supplyUntil, outbox.now + run.window.patience + outbox.roundTrip);
+        }
+        boolean idleChanged = want > 0 && isIdle() != toldIdle;
+        if (want > 2 * toldWant
+                || (want == 0 && toldWant > 0)
+                || (!run.dealing && magnitude(spare(!barren)) != magnitude(toldSpare))
+                || (idleChanged && outbox.now >= toldAt + IDLE_NEWS_NANOS)) {
+            boolean firstOffer = !run.dealing && toldSpare == 0 && spare(!barren) > 0;
+            tell(run.window.patience / (firstOffer ? OFFER_HASTE : 1));
+            return false;
+        }
+        return idleChanged;
+    }
+
+    void tell(long patience) {
+        toldWant = want();
+        toldSpare = spare(!barren);
+        toldIdle = isIdle();
+        toldAt = outbox.now;
+        outbox.send(new WorkMessage.Demand(run.id, toldWant, toldSpare, toldIdle, receivedOnLink), patience);
+    }
+
+    private boolean isIdle() {
+        return !withdrawn && inHand() < engine.idleSlots();
+    }
+
+    private long inHand() {
+        Lane.Load load = run.load;
+        return run.asking + load.ready() - load.unstarted() + load.blocked() + run.unstarted(true);
+    }
+
+    private int want() {
+        boolean stuckHere = engine.isStuck() && run.load.running() > 0;
+        if (!run.dealing && outbox.now < run.abstainUntil) {
+            return 0;
+        }
+        boolean isShort = run.dealing
+                ? run.backlog.queued + run.backlog.untouched < run.window.size
+                : inHand() <= Math.max(run.window.keep / 2, supply() - 1) && (keep() > 1 || run.load.running() == 0);
+        if (engine.quarantine().isHere()
+                || withdrawn
+                || !run.hasMemory()
+                || stuckHere
+                || run.isSurging()
+                || !(isShort || isIdle())) {
+            return 0;
+        }
+        // Start small and double, so that the first worker to ask does not take a whole small run.
+        long most = Math.min(MOST_WANTED, engine.slots() + receivedEver);
+        return (int) Math.max(0, Math.min(most, run.window.sizeInTasks()) - run.tasks.size());
+    }
+
+    private int spare(boolean withUntouched) {
+        long keep = withdrawn || engine.isStuck() ? 0 : keep() + engine.idleSlots();
+        return Math.clamp(run.unstarted(withUntouched) - Math.max(keep, run.withheld()), 0, Integer.MAX_VALUE / 4096);
+    }
+
+    /** While tasks come in large batches it stays a batch ahead, and does not pass them on as soon as they arrive. */
+    private int keep() {
+        return Math.max(run.window.keep, supply() - 1);
+    }
+
+    private int supply() {
+        return outbox.now < supplyUntil ? supply : 0;
+    }
+
+    private static int magnitude(int count) {
+        return Integer.numberOfLeadingZeros(count);
+    }
+}

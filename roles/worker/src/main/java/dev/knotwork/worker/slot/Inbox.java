@@ -1,0 +1,99 @@
+package dev.knotwork.worker.slot;
+
+import dev.knotwork.values.Prefetch;
+import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.core.Scheduler;
+import dev.knotwork.worker.restart.Restart;
+import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.Stream;
+import org.jctools.queues.MpscUnboundedArrayQueue;
+import org.jctools.queues.SpscUnboundedArrayQueue;
+
+/**
+ * What other threads have to tell the scheduler. Each slot has a queue of its own, since one that all shared would pass
+ * between their caches for every call. So news from two slots may arrive in either order. The window bounds the queues.
+ */
+public final class Inbox {
+    public interface News {
+        void tell(Scheduler scheduler);
+
+        /** Reads what telling it will need, and returns any number made from that. */
+        default long prefetch(Scheduler scheduler) {
+            return 0;
+        }
+    }
+
+    public record Finished(Attempt frame, byte[] outcome) implements News {
+        @Override
+        public void tell(Scheduler scheduler) {
+            scheduler.finish(frame, outcome);
+        }
+
+        @Override
+        public long prefetch(Scheduler scheduler) {
+            return frame.prefetchToEnd() + outcome.length;
+        }
+    }
+
+    /** Stands for the slot of a thread that has none. */
+    public static final int NO_SLOT = -1;
+
+    private static final int QUEUE_CHUNK = 1024;
+    private static final int LOOK_AHEAD = 32;
+
+    private final List<Queue<News>> queues;
+    private final Runnable wakeScheduler;
+    private final List<News> ahead = new ArrayList<>(LOOK_AHEAD);
+
+    public Inbox(int slots, Runnable wakeScheduler) {
+        this.wakeScheduler = wakeScheduler;
+        queues = Stream.<Queue<News>>iterate(
+                        new MpscUnboundedArrayQueue<>(QUEUE_CHUNK), _ -> new SpscUnboundedArrayQueue<>(QUEUE_CHUNK))
+                .limit(slots + 1L)
+                .toList();
+    }
+
+    /** Waking the scheduler costs more than a short call, so news waits for its next turn unless it is urgent. */
+    @SuppressWarnings("StaticAssignmentOfThrowable") // There may be no stack left for a call.
+    public void post(int slot, News news, boolean urgent) {
+        try {
+            queues.get(slot - NO_SLOT).add(news);
+            if (urgent) {
+                // A scheduler that is seen to have been woken already must find the news.
+                VarHandle.fullFence();
+                wakeScheduler.run();
+            }
+        } catch (Error halfDone) {
+            Restart.cause = halfDone;
+            throw halfDone;
+        }
+    }
+
+    /** The queue of the threads without a slot is last, because telling the others' news can add to it. */
+    public void tellAll(Scheduler scheduler) {
+        for (Queue<News> queue : queues.reversed()) {
+            while (lookAhead(queue, scheduler)) {
+                for (News news : ahead) {
+                    news.tell(scheduler);
+                }
+            }
+        }
+    }
+
+    /** Takes some news, and lets the trips to memory for it overlap. Returns whether there was any. */
+    private boolean lookAhead(Queue<News> queue, Scheduler scheduler) {
+        ahead.clear();
+        long sum = 0;
+        for (News news; ahead.size() < LOOK_AHEAD && (news = queue.poll()) != null; ) {
+            ahead.add(news);
+        }
+        for (News news : ahead) {
+            sum += news.prefetch(scheduler);
+        }
+        Prefetch.keep(sum);
+        return !ahead.isEmpty();
+    }
+}

@@ -1,0 +1,197 @@
+package dev.knotwork.worker.slot;
+
+import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.core.Lane;
+import dev.knotwork.worker.core.Quarantine;
+import dev.knotwork.worker.restart.Restart;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jctools.queues.MpmcUnboundedXaddArrayQueue;
+import org.jspecify.annotations.Nullable;
+
+/** One run's strands that need only a slot. Started work goes before new work. The window bounds the queues. */
+public final class RunLane implements Lane, FairShare.Contender {
+    private static final int QUEUE_CHUNK = 256;
+
+    /** A step may wait behind others on one slot for one such share of its run's patience. */
+    private static final int PATIENCE_SHARES = 16;
+
+    private static final int RUNNING = 0;
+    private static final int STEPS = 1;
+    private static final int NANOS = 2;
+    private static final int SHARE = 3;
+
+    public final Quarantine quarantine;
+    public final RunRecord record;
+    private final Owner owner;
+    private final Inbox inbox;
+    private final AtomicInteger blocked = new AtomicInteger();
+    volatile boolean listed;
+
+    private final Slots slots;
+    private final Queue<Strand> started = new MpmcUnboundedXaddArrayQueue<>(QUEUE_CHUNK);
+    private final Queue<Strand> awaited = new MpmcUnboundedXaddArrayQueue<>(QUEUE_CHUNK);
+    private final Queue<Strand> others = new MpmcUnboundedXaddArrayQueue<>(QUEUE_CHUNK);
+    private final SlotCounters counters;
+    private volatile boolean urgent = true;
+
+    /** How many steps a slot takes at once. */
+    private volatile int handful = 1;
+
+    /** How many ready steps make it worth waking a slot. */
+    private int stepsToWakeFor = 1;
+
+    private long stepsSeen = -1;
+
+    /** Whoever opened a lane. */
+    public interface Owner {
+        Strand strandFor(RunLane lane, Attempt frame);
+
+        void closed(RunLane lane);
+    }
+
+    public RunLane(long run, Owner owner, Slots slots, Inbox inbox, Quarantine quarantine) {
+        this.owner = owner;
+        this.inbox = inbox;
+        this.quarantine = quarantine;
+        this.slots = slots;
+        record = new RunRecord(run, slots.countWithReserves());
+        counters = new SlotCounters(slots.countWithReserves());
+    }
+
+    @Override
+    public void start(Attempt frame, boolean isAwaited) {
+        if (frame.task() != null) {
+            resume(owner.strandFor(this, frame));
+        } else if (!quarantine.holdsBack(frame)) {
+            queue(isAwaited ? awaited : others, owner.strandFor(this, frame));
+        }
+    }
+
+    /** Changes how many of its threads wait for something other than a call. */
+    public void countBlocked(int change) {
+        blocked.addAndGet(change);
+    }
+
+    /** Queues a strand that carries on work already begun. */
+    public void resume(Strand strand) {
+        queue(started, strand);
+    }
+
+    @SuppressWarnings("StaticAssignmentOfThrowable") // There may be no stack left for a call.
+    private void queue(Queue<Strand> queue, Strand strand) {
+        try {
+            queue.add(strand);
+            if (!listed) {
+                slots.list(this);
+            }
+            slots.queued();
+        } catch (Error halfDone) {
+            Restart.cause = halfDone;
+            throw halfDone;
+        }
+    }
+
+    /**
+     * Moves the next few steps to the start of an array, and returns how many. Half may be new work, which the threads
+     * of the other half can go on with.
+     */
+    int take(@Nullable Strand[] hand) {
+        int most = handful;
+        int half = Math.ceilDiv(most, 2);
+        int resumed = take(started, hand, 0, half);
+        int count = take(others, hand, take(awaited, hand, resumed, most), most);
+        return resumed < half ? count : take(started, hand, count, most);
+    }
+
+    private static int take(Queue<Strand> queue, @Nullable Strand[] hand, int from, int most) {
+        int count = from;
+        for (Strand strand; count < most && (strand = queue.poll()) != null; ) {
+            hand[count++] = strand;
+        }
+        return count;
+    }
+
+    /** Queues again what a slot took and has not run. */
+    void putBack(Strand strand) {
+        queue(strand.isBody() && !strand.hasBegun() ? awaited : started, strand);
+    }
+
+    @Override
+    public @Nullable Attempt takeBack() {
+        Strand other = others.poll();
+        Strand strand = other != null ? other : awaited.poll();
+        return strand == null ? null : strand.frame;
+    }
+
+    /** How many more slots it could use, given that some are in short steps and will soon come for more. */
+    int slotsWanted(int moving) {
+        int ready = started.size() + awaited.size() + others.size();
+        return stepsToWakeFor == 1 ? ready : Math.max(0, Math.ceilDiv(ready, stepsToWakeFor) - moving);
+    }
+
+    boolean hasWork() {
+        return !others.isEmpty() || !started.isEmpty() || !awaited.isEmpty();
+    }
+
+    boolean needsReserve(boolean evenIfRunning) {
+        return (evenIfRunning && !started.isEmpty()) || (hasWork() && counters.total(RUNNING) == 0);
+    }
+
+    boolean wasQuiet() {
+        long before = stepsSeen;
+        stepsSeen = counters.total(STEPS);
+        return stepsSeen == before;
+    }
+
+    @Override
+    public long share(int slot, long floor) {
+        long share = counters.add(slot, SHARE, 0);
+        return share >= floor ? share : counters.add(slot, SHARE, floor - share);
+    }
+
+    void running(int slot, int change) {
+        counters.add(slot, RUNNING, change);
+    }
+
+    void stepEnded(int slot, long nanos) {
+        counters.add(slot, STEPS, 1);
+        counters.add(slot, NANOS, nanos);
+        counters.add(slot, SHARE, nanos);
+    }
+
+    @Override
+    public Load load() {
+        int unstarted = awaited.size() + others.size();
+        int ready = unstarted + started.size();
+        return new Load(
+                ready,
+                unstarted,
+                (int) counters.total(RUNNING),
+                blocked.get(),
+                counters.total(STEPS),
+                counters.total(NANOS));
+    }
+
+    @Override
+    public void pace(long patience, long stepNanos, int ready) {
+        if (urgent != (patience == 0)) {
+            urgent = patience == 0;
+        }
+        stepsToWakeFor = Math.clamp(patience / PATIENCE_SHARES / stepNanos, 1, Integer.MAX_VALUE);
+        int now = Math.clamp(Math.min(stepsToWakeFor, ready / 2 / slots.count()), 1, SlotBatch.MOST_STEPS);
+        if (handful != now) {
+            handful = now;
+        }
+    }
+
+    /** Tells the scheduler something, from the strand that a slot is carrying. */
+    public void post(int slot, Inbox.News news) {
+        inbox.post(slot, news, urgent);
+    }
+
+    @Override
+    public void close() {
+        owner.closed(this);
+    }
+}

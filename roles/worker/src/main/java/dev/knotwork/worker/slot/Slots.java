@@ -1,0 +1,333 @@
+package dev.knotwork.worker.slot;
+
+import dev.knotwork.values.Sha256;
+import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.restart.Restart;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The platform threads that carry strands, and share their time equally between lanes.
+ *
+ * <p>While every slot is stuck in something long, a reserve slot keeps the rest moving: parents whose children are
+ * done, lambdas that a thief is waiting for, and runs that have no slot at all. A parent can go on for long
+ * too, so only the first reserves take those, and one run of long calls cannot shut out another run.
+ */
+public final class Slots {
+    private static final long STUCK_NANOS = 30_000_000;
+
+    /** After this long in one step, a slot is not counted on for any other. */
+    private static final long LONG_NANOS = 1_000_000;
+
+    /** A virtual thread's stack can grow as large as its carrier's. Only what is used takes memory. */
+    private static final long STACK_BYTES = 64L << 20;
+
+    /** How many reserves a worker has, and how many of them serve a run that is on some slot already. */
+    public static final int RESERVES = 6;
+
+    private static final int OPEN_RESERVES = 2;
+
+    private final Slot[] slots;
+    private final int regular;
+    private final Witness witness;
+    private final Runnable onIdle;
+    private final AtomicInteger idle = new AtomicInteger();
+
+    /** The lanes that have had work of late. */
+    private volatile RunLane[] lanes = {};
+
+    /** How many slots, counting from the first, are all stuck. */
+    private volatile int stuck;
+
+    /** How many slots the watchdog last found in short steps. */
+    private int moving;
+
+    private @Nullable Thread schedulerThread;
+    private boolean queuedInTurn;
+
+    /** Is told whose code each slot runs, in case that ends the JVM. */
+    public interface Witness {
+        void enter(int slot, Attempt frame);
+
+        void leave(int slot);
+    }
+
+    public Slots(int count, int reserves, Witness witness, Runnable onIdle) {
+        this.witness = witness;
+        this.onIdle = onIdle;
+        regular = count;
+        slots = new Slot[count + reserves];
+        Arrays.setAll(slots, Slot::new);
+        Stream.of(slots).forEach(slot -> slot.thread.start());
+    }
+
+    public int count() {
+        return regular;
+    }
+
+    int countWithReserves() {
+        return slots.length;
+    }
+
+    public int idle() {
+        return idle.get();
+    }
+
+    public boolean isStuck() {
+        return stuck >= regular;
+    }
+
+    /** The time that the regular slots have spent carrying strands. */
+    public long busyNanos() {
+        long now = System.nanoTime();
+        return Stream.of(slots)
+                .limit(regular)
+                .mapToLong(slot -> slot.busyNanos(now))
+                .sum();
+    }
+
+    /** The watchdog: notes whether the slots are stuck, and calls on a reserve if so. */
+    public void watch() {
+        long now = System.nanoTime();
+        moving = 0;
+        for (Slot slot : slots) {
+            long inStep = slot.nanosInStep(now);
+            if (inStep > LONG_NANOS) {
+                slot.hand.putBack();
+            } else if (inStep > 0) {
+                moving++;
+            }
+        }
+        int count = 0;
+        while (count < slots.length && slots[count].nanosInStep(now) > STUCK_NANOS) {
+            count++;
+        }
+        if (count != stuck) {
+            stuck = count;
+            wakeOne();
+        }
+    }
+
+    synchronized void list(RunLane lane) {
+        if (!lane.listed) {
+            lanes = Stream.concat(Stream.of(lanes), Stream.of(lane)).toArray(RunLane[]::new);
+            lane.listed = true;
+        }
+    }
+
+    /** Stops looking at the lanes that have done nothing since the last call. */
+    public synchronized void unlistQuiet() {
+        for (RunLane lane : lanes) {
+            if (lane.wasQuiet()) {
+                lane.listed = false;
+                lane.listed = lane.hasWork();
+            }
+        }
+        lanes = Stream.of(lanes).filter(lane -> lane.listed).toArray(RunLane[]::new);
+    }
+
+    /** The scheduler calls this first in each turn. */
+    public void beginTurn() {
+        schedulerThread = Thread.currentThread();
+    }
+
+    /** A strand was queued. A slot woken at once would drain the queue and sleep again for each strand of a turn. */
+    void queued() {
+        if (Thread.currentThread() != schedulerThread) {
+            wakeOne();
+        } else if (!queuedInTurn) {
+            // Each write takes this object's other fields out of the slots' caches.
+            queuedInTurn = true;
+        }
+    }
+
+    /**
+     * Wakes as many slots as the lanes can keep busy for long enough to be worth it. Call it after {@link #watch}.
+     */
+    public void wakeEnough() {
+        if (idle.get() > 0) {
+            int wanted = 0;
+            for (RunLane lane : lanes) {
+                wanted += lane.slotsWanted(moving);
+            }
+            while (wanted > 0 && wakeOne()) {
+                wanted--;
+            }
+        } else if (queuedInTurn) {
+            // A reserve has declined what was queued before, and would again.
+            wakeOne();
+        }
+        queuedInTurn = false;
+    }
+
+    /** Called after queueing a strand. Returns whether there was a slot to wake. */
+    private boolean wakeOne() {
+        if (idle.get() > 0) {
+            for (int i = 0; i < regular; i++) {
+                if (slots[i].wake()) {
+                    return true;
+                }
+            }
+        }
+        int reserve = stuck;
+        return reserve >= regular && reserve < slots.length && slots[reserve].wake();
+    }
+
+    final class Slot {
+        final int index;
+        final Thread thread;
+        final AtomicBoolean asleep = new AtomicBoolean();
+        final SlotBatch hand = new SlotBatch();
+
+        /** Its strands share this, since none can wait in the middle of a hash. */
+        Sha256 hasher = new Sha256();
+
+        /** When its present step began, or 0 between steps. */
+        private final AtomicLong since = new AtomicLong();
+
+        private final AtomicLong busyNanos = new AtomicLong();
+
+        private final FairShare fairShare;
+        private @Nullable Strand carried;
+
+        /** When its last step ended, or it woke. */
+        private long now;
+
+        Slot(int index) {
+            this.index = index;
+            fairShare = new FairShare(index);
+            thread = Restart.essential("slot-" + index).stackSize(STACK_BYTES).unstarted(this::run);
+        }
+
+        long nanosInStep(long now) {
+            long began = since.get();
+            return began == 0 ? 0 : Math.max(1, now - began);
+        }
+
+        long busyNanos(long now) {
+            long done = busyNanos.get();
+            long began = since.get();
+            return began == 0 ? done : done + now - began;
+        }
+
+        boolean wake() {
+            boolean woken = rouse();
+            if (woken) {
+                LockSupport.unpark(thread);
+            }
+            return woken;
+        }
+
+        private boolean rouse() {
+            boolean roused = asleep.get() && asleep.compareAndSet(true, false);
+            if (roused && index < regular) {
+                idle.decrementAndGet();
+            }
+            return roused;
+        }
+
+        private void run() {
+            now = System.nanoTime();
+            while (true) {
+                Strand strand = next();
+                if (strand == null) {
+                    strand = sleep();
+                    now = System.nanoTime();
+                }
+                RunLane lane = strand.lane;
+                // One that has ever run in the interpreter keeps a table, which it clears for every key.
+                hasher = new Sha256();
+                lane.running(index, 1);
+                for (; strand != null; strand = hand.next()) {
+                    beginStep(strand);
+                    StrandThread.step(strand, this);
+                    endStep();
+                }
+                lane.running(index, -1);
+            }
+        }
+
+        /** For a thread that it carries, whose strand has ended: begins another in its place, if one is in hand. */
+        @Nullable
+        Strand turnToUnbegun() {
+            Strand strand = hand.nextUnbegun();
+            if (strand != null) {
+                endStep();
+                beginStep(strand);
+            }
+            return strand;
+        }
+
+        private void beginStep(Strand strand) {
+            carried = strand;
+            strand.slotIndex = index;
+            since.setRelease(now);
+            witness.enter(index, strand.frame);
+        }
+
+        private void endStep() {
+            witness.leave(index);
+            Strand strand = Objects.requireNonNull(carried);
+            carried = null;
+            long began = now;
+            now = System.nanoTime();
+            strand.lane.stepEnded(index, now - began);
+            Tally tally = strand.tally;
+            if (tally != null) {
+                tally.add(index, Tally.Figure.NANOS, now - began);
+            }
+            busyNanos.setRelease(busyNanos.getPlain() + now - began);
+        }
+
+        private Strand sleep() {
+            since.set(0);
+            while (true) {
+                if (index < regular) {
+                    idle.incrementAndGet();
+                }
+                asleep.set(true);
+                Strand strand = next();
+                if (strand != null) {
+                    if (!rouse()) {
+                        // It was woken for another strand, which still needs a slot.
+                        wakeOne();
+                    }
+                    return strand;
+                }
+                onIdle.run();
+                while (asleep.get()) {
+                    LockSupport.park();
+                }
+                strand = next();
+                if (strand != null) {
+                    return strand;
+                }
+            }
+        }
+
+        private @Nullable Strand next() {
+            boolean reserve = index >= regular;
+            if (reserve && stuck < index) {
+                return null;
+            }
+            while (true) {
+                RunLane[] listed = lanes;
+                // A lane that is alone is simply tried, since asking whether it has work costs as much.
+                boolean alone = listed.length == 1 && !reserve;
+                RunLane chosen = fairShare.choose(
+                        listed,
+                        lane -> reserve ? lane.needsReserve(index < regular + OPEN_RESERVES) : alone || lane.hasWork());
+                Strand strand = chosen == null ? null : hand.fillFrom(chosen);
+                if (strand != null || chosen == null || alone) {
+                    return strand;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package dev.knotwork.worker.slot;
+
+import dev.knotwork.KnotworkException;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.invoke.VarHandle;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Virtual threads with a scheduler of our own, which JDK 25 can make but does not export. */
+final class VirtualThreads {
+    /** {@code Thread.NO_INHERIT_THREAD_LOCALS}. */
+    private static final int INHERIT_NOTHING = 1 << 2;
+
+    private static final String NAME = "knot";
+
+    private static final MethodHandle CREATE;
+    private static final VarHandle SCHEDULER;
+    private static final VarHandle CONTINUATION;
+    private static final VarHandle LOCALS;
+    private static final VarHandle INHERITABLE_LOCALS;
+    private static final VarHandle HANDLER;
+
+    static {
+        try {
+            Class<?> type = Class.forName("java.lang.VirtualThread");
+            MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
+            MethodType shape =
+                    MethodType.methodType(void.class, Executor.class, String.class, int.class, Runnable.class);
+            CREATE = lookup.findConstructor(type, shape).asType(shape.changeReturnType(Thread.class));
+            SCHEDULER = lookup.findVarHandle(type, "scheduler", Executor.class);
+            CONTINUATION = lookup.findVarHandle(type, "cont", Class.forName("jdk.internal.vm.Continuation"));
+            Class<?> map = Class.forName("java.lang.ThreadLocal$ThreadLocalMap");
+            MethodHandles.Lookup inThread = MethodHandles.privateLookupIn(Thread.class, MethodHandles.lookup());
+            LOCALS = inThread.findVarHandle(Thread.class, "threadLocals", map);
+            INHERITABLE_LOCALS = inThread.findVarHandle(Thread.class, "inheritableThreadLocals", map);
+            HANDLER = inThread.findVarHandle(
+                    Thread.class, "uncaughtExceptionHandler", Thread.UncaughtExceptionHandler.class);
+        } catch (ReflectiveOperationException e) {
+            throw new KnotworkException("A worker needs JDK 25, with --add-opens java.base/java.lang=ALL-UNNAMED", e);
+        }
+    }
+
+    private VirtualThreads() {}
+
+    /** Makes a thread that, whenever it can run, hands the scheduler a task that runs it until it next parks. */
+    static Thread create(Executor scheduler, Runnable body) {
+        try {
+            return (Thread) CREATE.invokeExact(scheduler, NAME, INHERIT_NOTHING, body);
+        } catch (RuntimeException | Error e) {
+            throw e;
+        } catch (Throwable e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    /** Whether the calling thread has no thread-local, interrupt, name or handler that other code could find. */
+    static boolean isAsNew(Thread current) {
+        return LOCALS.get(current) == null
+                && INHERITABLE_LOCALS.get(current) == null
+                && HANDLER.get(current) == null
+                && !current.isInterrupted()
+                && NAME.equals(current.getName());
+    }
+
+    /** Reads the object that a thread is resumed from, and returns any number made from that. */
+    static int prefetch(Thread thread) {
+        return CONTINUATION.get(thread) instanceof Runnable ? 1 : 0;
+    }
+
+    static @Nullable Executor schedulerOf(Thread thread) {
+        return thread.isVirtual() ? (Executor) SCHEDULER.get(thread) : null;
+    }
+}

@@ -1,0 +1,105 @@
+package dev.knotwork.replication.folder;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.stream.Collectors.toCollection;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.replication.link.Membership;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Properties;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** A coordinator's folder, locked, and checked to be its own and of this format. */
+public final class DataFolder implements Closeable {
+    private static final String FORMAT = "1";
+
+    private final FileChannel lock;
+
+    public DataFolder(Path dir, Membership seats, Collection<String> groups) throws IOException {
+        Files.createDirectories(dir);
+        Disk.sync(dir.resolve(".."));
+        lock = FileChannel.open(dir.resolve("lock"), CREATE, WRITE);
+        try {
+            if (!tryLock()) {
+                throw new KnotworkException(
+                        "Another coordinator is using " + dir + ". Stop it, or choose another folder.");
+            }
+            check(dir, "coordinator " + (seats.own() + 1) + " of " + seats.count(), groups);
+        } catch (IOException | RuntimeException e) {
+            lock.close();
+            throw e;
+        }
+    }
+
+    private boolean tryLock() throws IOException {
+        try {
+            return lock.tryLock() != null;
+        } catch (OverlappingFileLockException e) {
+            return false;
+        }
+    }
+
+    private static void check(Path dir, String owner, Collection<String> groups) throws IOException {
+        Path file = dir.resolve("coordinator");
+        Map<String, Object> ours = Map.of("format", FORMAT, "owner", owner, "groups", groups.toString());
+        Set<String> joined = joinedGroups(dir);
+        if (!Files.exists(file)) {
+            if (!joined.isEmpty() && !joined.equals(Set.copyOf(groups))) {
+                throw otherGroups(dir, joined.toString(), groups);
+            }
+            Disk.writeFields(file, ours);
+        }
+        Properties fields;
+        try {
+            fields = Disk.readFields(file);
+        } catch (IOException e) {
+            throw new KnotworkException(
+                    "Cannot read " + file + " (" + e
+                            + "). If this is the right folder, remove that file and start again.",
+                    e);
+        }
+        if (!FORMAT.equals(fields.getProperty("format"))) {
+            throw new KnotworkException(dir + " is in format " + fields.getProperty("format")
+                    + ", and this version reads only format " + FORMAT + ". Run the version that wrote it.");
+        }
+        if (!owner.equals(fields.getProperty("owner"))) {
+            throw new KnotworkException(dir + " belongs to " + fields.getProperty("owner") + ", but this is " + owner
+                    + ". List the coordinators in the same order as before, or choose an empty folder.");
+        }
+        if (!groups.toString().equals(fields.getProperty("groups"))) {
+            if (!joined.isEmpty()) {
+                throw otherGroups(dir, fields.getProperty("groups"), groups);
+            }
+            // It was started with the wrong groups, and so its peers never let it in.
+            Disk.writeFields(file, ours);
+        }
+    }
+
+    private static Set<String> joinedGroups(Path dir) throws IOException {
+        try (Stream<Path> folders = Files.list(dir)) {
+            return folders.filter(MemberFolder::hasJoined)
+                    .map(folder -> folder.getFileName().toString().replaceFirst("\\..*", ""))
+                    .collect(toCollection(TreeSet::new));
+        }
+    }
+
+    private static KnotworkException otherGroups(Path dir, String held, Collection<String> groups) {
+        return new KnotworkException(dir + " holds the groups " + held + ", but this coordinator would run " + groups
+                + ". A cluster's number of shards cannot change, so give the --shards that it began with.");
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
+    }
+}

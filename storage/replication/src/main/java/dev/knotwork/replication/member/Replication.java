@@ -1,0 +1,139 @@
+package dev.knotwork.replication.member;
+
+import dev.knotwork.net.Credentials;
+import dev.knotwork.protocol.Address;
+import dev.knotwork.replication.Group;
+import dev.knotwork.replication.Replica;
+import dev.knotwork.replication.admission.PeerQuery;
+import dev.knotwork.replication.admission.Report;
+import dev.knotwork.replication.folder.DataFolder;
+import dev.knotwork.replication.link.Connection;
+import dev.knotwork.replication.link.Connection.Op;
+import dev.knotwork.replication.link.Membership;
+import dev.knotwork.replication.link.Transport;
+import dev.knotwork.replication.raft.Settings;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
+
+/** One coordinator's members of all the Raft groups. An error that nothing expected halts the process. */
+public final class Replication implements Closeable {
+    private final DataFolder folder;
+    private final Transport transport;
+    private final Map<String, Member> members = new LinkedHashMap<>();
+    private final List<Thread> running;
+
+    /** What all the members of one coordinator use. */
+    record Shared(
+            Membership seats,
+            Settings settings,
+            Transport transport,
+            PeerQuery census,
+            ThreadGroup threads,
+            Semaphore copying) {}
+
+    /**
+     * Locks the folder, listens, and returns. The groups open their replicas and join their peers in the background.
+     * Raft uses the port after the one in each address.
+     *
+     * @param advertised this coordinator's entry in {@code coordinators}
+     * @param coordinators the same list, in the same order, on every coordinator
+     * @param groups by name, the same on every coordinator. Group n is led by coordinator n, counting round the list,
+     *     whenever that one is fit.
+     */
+    public static Replication start(
+            Address listen,
+            Address advertised,
+            List<Address> coordinators,
+            Path dir,
+            Credentials credentials,
+            SequencedMap<String, Replica.Factory> groups)
+            throws IOException {
+        return new Replication(
+                listen, Membership.of(coordinators, advertised), dir, credentials, groups, Settings.DEFAULT);
+    }
+
+    Replication(
+            Address listen,
+            Membership seats,
+            Path dir,
+            Credentials credentials,
+            SequencedMap<String, Replica.Factory> groups,
+            Settings settings)
+            throws IOException {
+        ThreadGroup threads = new ThreadGroup("replication") {
+            @Override
+            public void uncaughtException(Thread thread, Throwable error) {
+                settings.fatal().uncaughtException(thread, error);
+            }
+        };
+        ThreadFactory linkThreads = Thread.ofPlatform()
+                .group(threads)
+                .name("raft-link-", 0)
+                .daemon()
+                .factory();
+        Path root = dir.toAbsolutePath().normalize();
+        folder = new DataFolder(root, seats, groups.keySet());
+        try {
+            transport = new Transport(listen, seats, List.copyOf(groups.keySet()), credentials, linkThreads);
+        } catch (IOException | RuntimeException e) {
+            folder.close();
+            throw e;
+        }
+        PeerQuery census = new PeerQuery(seats, transport, linkThreads);
+        Shared shared = new Shared(seats, settings, transport, census, threads, new Semaphore(1, true));
+        groups.forEach((name, factory) ->
+                members.put(name, new Member(name, members.size() % seats.count(), factory, root, shared)));
+        transport.serve(new Dispatch());
+        running = members.values().stream().map(Member::start).toList();
+    }
+
+    public Group group(String name) {
+        return Objects.requireNonNull(members.get(name), name);
+    }
+
+    /** Takes a last checkpoint of each replica, and closes it. */
+    @Override
+    public void close() throws IOException {
+        members.values().forEach(Member::stop);
+        try (folder) {
+            transport.close();
+            for (Thread thread : running) {
+                thread.join();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        }
+    }
+
+    private final class Dispatch implements Transport.Service {
+        @Override
+        public void serve(Connection link, int from, Op op, String group, long cluster) throws IOException {
+            Member member = members.get(group);
+            if (op == Op.REPORT) {
+                Map<String, Report> reports = new HashMap<>();
+                members.forEach((name, each) -> each.report().ifPresent(report -> reports.put(name, report)));
+                PeerQuery.answer(link, reports);
+            } else if (member != null) {
+                member.serve(link, from, op, cluster);
+            } else {
+                throw new IOException("There is no group " + group);
+            }
+        }
+
+        @Override
+        public void closed(Connection link) {
+            members.values().forEach(member -> member.closed(link));
+        }
+    }
+}

@@ -1,0 +1,326 @@
+package dev.knotwork.store;
+
+import dev.knotwork.store.base.CorruptStoreException;
+import dev.knotwork.store.base.Disk;
+import dev.knotwork.store.base.Folder;
+import dev.knotwork.store.base.Guard;
+import dev.knotwork.store.base.Hashes;
+import dev.knotwork.store.base.Limits;
+import dev.knotwork.store.base.Throttle;
+import dev.knotwork.store.forget.Forget;
+import dev.knotwork.store.forget.Forgetting;
+import dev.knotwork.store.forget.Marks;
+import dev.knotwork.store.forget.Retirement;
+import dev.knotwork.store.index.FirstWinsFilter;
+import dev.knotwork.store.index.Index;
+import dev.knotwork.store.index.Merger;
+import dev.knotwork.store.log.Batch;
+import dev.knotwork.store.log.Frame;
+import dev.knotwork.store.log.Log;
+import dev.knotwork.store.log.LogReader;
+import dev.knotwork.store.log.SegmentInfo;
+import dev.knotwork.values.Key;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's write-once map from keys to values, on one coordinator. Replicas that apply the same entries give the
+ * same answers. It is durable only as of a {@link #checkpoint}, since the Raft log has whatever came later.
+ *
+ * <p>{@link #apply} and {@link #checkpoint} take turns. Any thread may call the rest meanwhile. Damage is
+ * reported as a {@link CorruptStoreException}, never as a value or as absence. After a failed write, all later writes
+ * fail. After {@link #close}, calls throw {@link java.nio.channels.ClosedChannelException}. Interrupt a thread in here
+ * only in {@link #verify}, or to close: elsewhere it closes files that all threads share.
+ */
+public final class ResultStore implements Closeable {
+    /** The first bytes of a file in the folder. They do not change while the file exists. */
+    public record Part(Path file, long length) {}
+
+    private final Guard guard = new Guard();
+    private final Folder folder;
+    private final Checkpoints checkpoints;
+    private final Log log;
+    private final Index index;
+    private final FirstWinsFilter sieve;
+    private final Retirement retirement;
+    private final Merger merger;
+    private final Background merging;
+    private final Background syncing;
+    private final long openedAt;
+    private long applied;
+    private long syncRequestedAt;
+    private volatile boolean forgotten;
+    private volatile @Nullable Throwable failure;
+
+    private ResultStore(Folder folder, Checkpoints checkpoints, Limits limits, Manifest manifest) {
+        this.folder = folder;
+        this.checkpoints = checkpoints;
+        log = new Log(folder, guard, limits, manifest.end(), manifest.clock());
+        index = new Index(guard, limits, log, manifest.indexedTo());
+        sieve = new FirstWinsFilter(index);
+        retirement = new Retirement(
+                guard, log, index, this::save, manifest.marks(), manifest.retiredTo(), manifest.traceTo());
+        merger = new Merger(folder, guard, log, index, manifest.nextRunId());
+        merging = new Background("store-merge", this::merge, this::fail);
+        syncing = new Background("store-sync", log::sync, this::fail);
+        openedAt = manifest.index();
+        applied = openedAt;
+    }
+
+    /**
+     * Opens the folder's last checkpoint, or a new store if it has none.
+     *
+     * @param memoryBytes the most memory for recent results, at least 1 MiB. It lies outside the heap, and is taken as
+     *     needed. Older results add 1.7 bytes each.
+     */
+    public static ResultStore open(Path dir, long memoryBytes) throws IOException {
+        return open(dir, Limits.forMemory(memoryBytes));
+    }
+
+    static ResultStore open(Path dir, Limits limits) throws IOException {
+        Folder folder = new Folder(dir);
+        Checkpoints checkpoints = new Checkpoints(folder);
+        Manifest manifest = checkpoints.recover();
+        ResultStore store = new ResultStore(folder, checkpoints, limits, manifest);
+        try {
+            store.write(() -> store.load(manifest));
+            return store;
+        } catch (IOException | RuntimeException e) {
+            store.close();
+            throw e;
+        }
+    }
+
+    private List<Key> load(Manifest manifest) throws IOException {
+        log.load(manifest.segments());
+        index.load(folder, manifest.runs());
+        try (LogReader reader = log.reader(manifest.indexedTo())) {
+            for (Frame batch = reader.next(); batch != null; batch = reader.next()) {
+                long position = reader.position() - batch.size();
+                makeRoom(batch, position);
+                index.add(batch, position);
+            }
+        }
+        if (!manifest.runs().isEmpty()) {
+            merging.request();
+        }
+        return List.of();
+    }
+
+    /** The index of the last entry that the store held when it was opened, or -1. */
+    public long openedAt() {
+        return openedAt;
+    }
+
+    /** The key's value, or null if it has none or that is retired. */
+    public byte @Nullable [] get(Key key) throws IOException {
+        guard.beginRead();
+        try {
+            index.prefetch(new long[] {Hashes.of(key)});
+            return index.find(key, retirement.end());
+        } finally {
+            guard.endRead();
+        }
+    }
+
+    /** The chunk of content with this key, retired or not, or null if there is none. */
+    public byte @Nullable [] content(Key key) throws IOException {
+        guard.beginRead();
+        try {
+            byte[] value = index.find(key, log.floor());
+            return value != null && key.equals(Key.ofContent(value)) ? value : null;
+        } finally {
+            guard.endRead();
+        }
+    }
+
+    public Marks marks() {
+        return retirement.marks();
+    }
+
+    /** Makes a {@link #get} of each of a few dozen keys cheaper, by letting their cache misses overlap. */
+    public void prefetch(List<Key> keys) throws IOException {
+        long[] hashes = new long[keys.size()];
+        Arrays.setAll(hashes, i -> Hashes.of(keys.get(i)));
+        guard.beginRead();
+        try {
+            index.prefetch(hashes);
+        } finally {
+            guard.endRead();
+        }
+    }
+
+    /**
+     * Applies an entry from {@link Batch} or {@link Forget}. The buffer is neither changed nor kept.
+     *
+     * @param entryIndex greater than that of any entry or checkpoint before
+     * @return the key of each record that lost to an earlier value, which {@link #get} gives
+     */
+    public List<Key> apply(long entryIndex, ByteBuffer entry) throws IOException {
+        requireAtLeast(entryIndex, applied + 1);
+        return write(() -> {
+            Frame frame = Frame.read(entry.slice(), Frame.IN_ENTRY);
+            applied = entryIndex;
+            return switch (frame.kind()) {
+                case RESULTS, NAMING_RESULTS -> save(frame);
+                case RETIRE, FENCE, KEEP, CUT -> follow(frame);
+            };
+        });
+    }
+
+    private List<Key> follow(Frame directive) throws IOException {
+        retirement.apply(directive);
+        if (directive.kind() == Frame.Kind.CUT) {
+            forgotten = true;
+            merging.request();
+            syncing.request();
+        }
+        return List.of();
+    }
+
+    private List<Key> save(Frame batch) throws IOException {
+        long position = log.end();
+        makeRoom(batch, position);
+        FirstWinsFilter.Sifted sifted = sieve.sift(batch, position, retirement.end());
+        if (sifted.winners().count() > 0) {
+            log.append(sifted.winners());
+        }
+        if (position - syncRequestedAt >= Disk.SYNC_BYTES) {
+            syncRequestedAt = position;
+            syncing.request();
+        }
+        return sifted.lost();
+    }
+
+    private void makeRoom(Frame batch, long position) throws IOException {
+        if (index.isFull(batch.count(), position)) {
+            guard.await(() -> !index.isSpilling() || failure != null);
+            requireSound();
+            index.startSpill(position);
+            merging.request();
+        }
+        index.reserve(batch.count());
+    }
+
+    /**
+     * Makes all that is applied durable, as of this index. Most of the data was synced in the background already.
+     *
+     * @return what another member must copy into an empty folder to open the same state. The files stay until the
+     *     next checkpoint.
+     */
+    public List<Part> checkpoint(long entryIndex) throws IOException {
+        requireAtLeast(entryIndex, applied);
+        return write(() -> {
+            applied = entryIndex;
+            log.sync();
+            List<Part> parts = checkpoints.commit(new Manifest(
+                    entryIndex,
+                    log.end(),
+                    log.clock(),
+                    index.indexedTo(),
+                    merger.nextRunId(),
+                    retirement.end(),
+                    retirement.traceTo(),
+                    marks(),
+                    log.infos(),
+                    index.infos()));
+            forgotten = false;
+            merging.request();
+            return parts;
+        });
+    }
+
+    /**
+     * What carries out the orders of a {@link Forgetting}, while this replica leads.
+     *
+     * @param stepBytes about how much of the log one order reads
+     */
+    public Forget forget(Forget.Leader leader, InstantSource calendar, long stepBytes) {
+        return new Forget(retirement, log, leader, calendar, stepBytes);
+    }
+
+    Log log() {
+        return log;
+    }
+
+    /** Whether files of forgotten results wait for a checkpoint to free them. */
+    public boolean wantsCheckpoint() {
+        return forgotten;
+    }
+
+    /** Reads and checks everything on disk, no faster than this. It takes long, so give it a thread of its own. */
+    public void verify(long bytesPerSecond) throws IOException {
+        Throttle throttle = new Throttle(bytesPerSecond);
+        index.verify(throttle);
+        log.verify(throttle);
+        checkpoints.readManifest();
+    }
+
+    /** How many results it holds. Those that are retired count until they are cut. */
+    public long count() {
+        return log.infos().stream().mapToLong(SegmentInfo::count).sum();
+    }
+
+    private void merge() throws IOException {
+        requireSound();
+        merger.run();
+    }
+
+    private interface Change<T> {
+        T make() throws IOException;
+    }
+
+    private <T> T write(Change<T> change) throws IOException {
+        guard.beginWrite();
+        try {
+            requireSound();
+            return change.make();
+        } catch (IOException | RuntimeException | Error e) {
+            fail(e);
+            throw e;
+        } finally {
+            guard.endWrite();
+        }
+    }
+
+    private static void requireAtLeast(long entryIndex, long least) {
+        if (entryIndex < least) {
+            throw new IllegalArgumentException("Index " + entryIndex + " is out of order: the least is " + least);
+        }
+    }
+
+    private void fail(Throwable cause) {
+        if (failure == null) {
+            failure = cause;
+        }
+        guard.wakeWriter();
+    }
+
+    private void requireSound() throws IOException {
+        Throwable cause = failure;
+        if (cause instanceof IOException known) {
+            throw known;
+        } else if (cause != null) {
+            throw new IOException("The store has failed", cause);
+        }
+    }
+
+    /** Closes it without a checkpoint. */
+    @Override
+    public void close() throws IOException {
+        if (guard.close()) {
+            try (log;
+                    index;
+                    merger) {
+                merging.close();
+                syncing.close();
+            }
+        }
+    }
+}

@@ -1,0 +1,264 @@
+package dev.knotwork.store.index;
+
+import dev.knotwork.store.base.CorruptStoreException;
+import dev.knotwork.store.base.Folder;
+import dev.knotwork.store.base.Guard;
+import dev.knotwork.store.base.Hashes;
+import dev.knotwork.store.base.Limits;
+import dev.knotwork.store.base.Throttle;
+import dev.knotwork.store.log.Frame;
+import dev.knotwork.store.log.Log;
+import dev.knotwork.store.log.Records;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.Prefetch;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds keys in the log. The newest are in a table that is filling, the next in one that is spilling, and the rest in
+ * runs. Callers hold the {@link Guard} as a writer or a reader, and only a writer changes anything.
+ */
+public final class Index implements Closeable {
+    /** How many searches to prefetch before making them. */
+    static final int WINDOW = 64;
+
+    private static final int FIRST_CAPACITY = 4096;
+
+    private final Guard guard;
+    private final Limits limits;
+    private final Log log;
+    private final BloomBatchProbe screen = new BloomBatchProbe();
+
+    private RecentTable filling;
+    private @Nullable RecentTable spilling;
+    private @Nullable RecentTable spare;
+
+    /** Each partition's runs, oldest first. */
+    private final IndexRun[][] runs = new IndexRun[Hashes.PARTITIONS][0];
+
+    public Index(Guard guard, Limits limits, Log log, long indexedTo) {
+        this.guard = guard;
+        this.limits = limits;
+        this.log = log;
+        filling = new RecentTable(Math.min(FIRST_CAPACITY, limits.recentKeys()), indexedTo);
+    }
+
+    /** Opens the runs. If it fails, {@link #close} releases those that it did open. */
+    public void load(Folder folder, List<RunInfo> infos) throws IOException {
+        for (RunInfo info : infos) {
+            add(IndexRun.open(folder.run(info.id()), info));
+        }
+    }
+
+    /** The key's value, if it has a record at or after a log position. */
+    public byte @Nullable [] find(Key key, long from) throws IOException {
+        return find(key, from, Long.MAX_VALUE);
+    }
+
+    /** The same, for a record that is also before another position. */
+    public byte @Nullable [] find(Key key, long from, long before) throws IOException {
+        // A batch is indexed just before it is appended.
+        long to = Math.min(before, log.end());
+        long hash = Hashes.of(key);
+        byte[] value = read(filling.positions(hash), key, from, to);
+        if (value == null && spilling != null) {
+            value = read(spilling.positions(hash), key, from, to);
+        }
+        IndexRun[] candidates = runs[Hashes.partition(hash)];
+        for (int i = candidates.length - 1; value == null && i >= 0; i--) {
+            if (candidates[i].summary().mayHold(hash)) {
+                value = read(candidates[i].positions(hash), key, from, to);
+            }
+        }
+        return value;
+    }
+
+    /** Starts the cache misses of some searches together. The loops are tight so that the processor sees far ahead. */
+    public void prefetch(long[] hashes) {
+        prefetchRecent(hashes, 0, hashes.length);
+        long sum = 0;
+        for (long hash : hashes) {
+            for (IndexRun run : runs[Hashes.partition(hash)]) {
+                sum += run.summary().prefetch(hash);
+            }
+        }
+        Prefetch.keep(sum);
+    }
+
+    /** The same, for the tables alone. */
+    void prefetchRecent(long[] hashes, int from, int to) {
+        Prefetch.keep(
+                filling.prefetch(hashes, from, to) + (spilling == null ? 0 : spilling.prefetch(hashes, from, to)));
+    }
+
+    /** See {@link BloomBatchProbe#test}. For the writer. */
+    boolean[] screen(long[] hashes, int count) {
+        return screen.test(hashes, count, runs);
+    }
+
+    private byte @Nullable [] read(long[] positions, Key key, long from, long to) throws IOException {
+        for (long position : positions) {
+            byte[] value = position < from || position >= to ? null : log.value(position, key);
+            if (value != null) {
+                return value;
+            }
+        }
+        return null;
+    }
+
+    /** Whether the table must start to spill before it takes the batch at this log position. */
+    public boolean isFull(int count, long position) {
+        return filling.count() > 0
+                && (filling.count() + count > limits.recentKeys()
+                        || position - filling.start() > limits.recentLogBytes());
+    }
+
+    /**
+     * Starts a new table at this log position. The last one must have finished spilling. The new one starts small, and
+     * as a rule grows into the old one's memory, which is much cheaper than having the system fault in as much again.
+     */
+    public void startSpill(long position) {
+        RecentTable fresh =
+                spare == null ? new RecentTable(filling.capacity() / 8, position) : spare.reusedFrom(position);
+        spare = null;
+        guard.swap(() -> {
+            spilling = filling;
+            filling = fresh;
+        });
+    }
+
+    public boolean isSpilling() {
+        return spilling != null;
+    }
+
+    @Nullable
+    RecentTable spilling() {
+        return spilling;
+    }
+
+    /** Puts runs in the place of the spilling table. */
+    void finishSpill(List<IndexRun> spilled) {
+        guard.swap(() -> {
+            spilled.forEach(this::add);
+            spare = spilling;
+            spilling = null;
+        });
+    }
+
+    /** Indexes a batch that is in the log already, at this position. */
+    public void add(Frame batch, long position) {
+        ByteBuffer body = batch.body();
+        for (int at = 0; at < body.limit(); at += Records.size(body, at)) {
+            add(Records.hash(body, at), position + Frame.HEADER_BYTES + at);
+        }
+    }
+
+    void add(long hash, long position) {
+        filling.add(hash, position);
+    }
+
+    /** Adds the entry unless one of the tables has its hash. */
+    boolean addUnlessRecent(long hash, long position) {
+        return (spilling == null || spilling.positions(hash).length == 0) && filling.addIfUnknown(hash, position);
+    }
+
+    /** Where the filling table has this hash, be that in the log or beyond its end. */
+    long[] newestPositions(long hash) {
+        return filling.positions(hash);
+    }
+
+    /** Makes room for so many entries to be added. */
+    public void reserve(int count) {
+        RecentTable old = filling;
+        int needed = old.count() + count;
+        if (needed <= old.capacity()) {
+            return;
+        }
+        RecentTable grown;
+        if (spare != null && spare.capacity() >= needed) {
+            grown = spare.reusedFrom(old.start());
+            spare = null;
+        } else {
+            int capacity = Math.max(needed, Math.min(4 * old.capacity(), limits.recentKeys()));
+            // During a spill it goes to the full size at once, since malloc would keep the memory of each step.
+            grown = new RecentTable(spilling == null ? capacity : Math.max(capacity, spilling.capacity()), old.start());
+        }
+        grown.addAll(old);
+        guard.swap(() -> filling = grown);
+        old.close();
+    }
+
+    /** Adds its partition's newest run. There must be no reader. */
+    private void add(IndexRun run) {
+        IndexRun[] old = runs[run.info().partition()];
+        IndexRun[] more = Arrays.copyOf(old, old.length + 1);
+        more[old.length] = run;
+        runs[run.info().partition()] = more;
+    }
+
+    /** Puts at most one run in the place of some neighbours, which the caller then closes. */
+    void replace(List<IndexRun> old, List<IndexRun> merged) {
+        int partition = old.getFirst().info().partition();
+        List<IndexRun> changed = new ArrayList<>(runs(partition));
+        changed.addAll(changed.indexOf(old.getFirst()), merged);
+        changed.removeAll(old);
+        guard.swap(() -> runs[partition] = changed.toArray(IndexRun[]::new));
+    }
+
+    List<IndexRun> runs(int partition) {
+        return List.of(runs[partition]);
+    }
+
+    private List<IndexRun> runs() {
+        return Arrays.stream(runs).flatMap(Arrays::stream).toList();
+    }
+
+    public List<RunInfo> infos() {
+        return runs().stream().map(IndexRun::info).toList();
+    }
+
+    /** Reads and checks every run. It takes the {@link Guard} for itself, and only briefly. */
+    public void verify(Throttle throttle) throws IOException {
+        for (IndexRun run : currentRuns()) {
+            try {
+                run.verify(throttle);
+            } catch (CorruptStoreException e) {
+                // A run that was merged meanwhile may be gone, and the merge has checked it.
+                if (currentRuns().contains(run)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private List<IndexRun> currentRuns() throws IOException {
+        guard.beginRead();
+        try {
+            return runs();
+        } finally {
+            guard.endRead();
+        }
+    }
+
+    /** The runs cover the log up to this position. */
+    public long indexedTo() {
+        return (spilling == null ? filling : spilling).start();
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (RecentTable table : Arrays.asList(filling, spilling, spare)) {
+            if (table != null) {
+                table.close();
+            }
+        }
+        for (IndexRun run : runs()) {
+            run.close();
+        }
+    }
+}

@@ -1,0 +1,256 @@
+package dev.knotwork.sim.cluster;
+
+import static dev.knotwork.sim.net.Clock.MILLIS;
+import static dev.knotwork.sim.net.Clock.SECONDS;
+
+import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage;
+import dev.knotwork.protocol.Ticket;
+import dev.knotwork.protocol.Uplink;
+import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.sim.net.Machine;
+import dev.knotwork.sim.net.Node;
+import dev.knotwork.sim.net.SimLoop;
+import dev.knotwork.sim.program.Program;
+import dev.knotwork.values.Key;
+import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.core.Callee;
+import dev.knotwork.worker.core.Engine;
+import dev.knotwork.worker.core.Lane;
+import dev.knotwork.worker.core.Outcome;
+import dev.knotwork.worker.core.Quarantine;
+import dev.knotwork.worker.core.Scheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A worker process: the real {@link Scheduler}, over an engine that runs scripts in simulated time. */
+public final class ScriptedWorker implements Engine, Callee, Quarantine {
+    private static final long CHILD_START_NANOS = 700 * MILLIS;
+    private static final long CHILD_RETIRE_NANOS = 10 * SECONDS;
+
+    final World world;
+    public final Node node;
+    final Scheduler scheduler;
+    public final Slots slots;
+
+    /** The frames that it has been handed, and has not finished or given back. */
+    public final Set<Attempt> frames = new LinkedHashSet<>();
+
+    /** How many requests for each key have been made and not answered. */
+    public final Map<Key, Integer> awaited = new HashMap<>();
+
+    public long executions;
+    long stepNanos;
+
+    private final SimLoop loop;
+    public final boolean isChild;
+    private final long incarnation;
+    private final ArrayDeque<Runnable> news = new ArrayDeque<>();
+    private final SequencedMap<Key, Outcome> cache = new LinkedHashMap<>();
+    private final List<WorkMessage.Tasks> toTry = new ArrayList<>();
+    private final Map<Long, Attempt> onTrial = new LinkedHashMap<>();
+    private @Nullable ScriptedWorker parent;
+    private @Nullable ScriptedWorker child;
+    private long trials;
+    private boolean woken;
+    private long usedBytes;
+    private int liveCalls;
+    private long busyAt;
+
+    /** @param isChild it is the process in which the machine's worker tries suspect calls */
+    ScriptedWorker(World world, Machine machine, boolean isChild) {
+        this.world = world;
+        this.isChild = isChild;
+        node = new Node(world.network, machine, machine.name + (isChild ? "-trial" : ""));
+        incarnation = world.clock.random.nextLong();
+        busyAt = world.clock.now();
+        slots = new Slots(node, world.shape.slots(), this::wake);
+        Hello hello = new Hello(Hello.Role.WORKER, node.name, Hello.HUB);
+        scheduler = node.start(
+                Hello.HUB,
+                made -> new Scheduler(made, new Uplink(made, hello, world.seeds(), incarnation), 1, _ -> this));
+        loop = Objects.requireNonNull(node.loops.get(Hello.HUB));
+        world.workers.put(node, this);
+    }
+
+    /** Leaves something for the scheduler's next turn. */
+    void post(Runnable told, boolean urgent) {
+        news.add(told);
+        if (urgent) {
+            wake();
+        }
+    }
+
+    private void wake() {
+        if (!woken) {
+            woken = true;
+            loop.execute(() -> {});
+        }
+    }
+
+    void drain(long limitNanos) {
+        loop.execute(() -> scheduler.drain(limitNanos, () -> node.after(MILLIS, node.machine::kill)));
+    }
+
+    public long usedBytes() {
+        return usedBytes;
+    }
+
+    /** What it still holds, or nothing. */
+    Optional<String> leftovers() {
+        return frames.isEmpty() && awaited.isEmpty() && usedBytes == 0 && liveCalls == 0
+                ? Optional.empty()
+                : Optional.of("%s has %d frames, %d awaited keys, %d calls and %d bytes of its budget"
+                        .formatted(node, frames.size(), awaited.size(), liveCalls, usedBytes));
+    }
+
+    @Override
+    public int slots() {
+        return world.shape.slots();
+    }
+
+    @Override
+    public Quarantine quarantine() {
+        return this;
+    }
+
+    @Override
+    public Lane lane(long run) {
+        return new ScriptedLane(this);
+    }
+
+    @Override
+    public void catchUp(long now) {
+        woken = false;
+        while (!news.isEmpty()) {
+            news.remove().run();
+        }
+        toTry.removeIf(scheduler::adopt);
+    }
+
+    @Override
+    public void dispatch() {
+        slots.dispatch();
+    }
+
+    @Override
+    public int idleSlots() {
+        return slots.idle();
+    }
+
+    @Override
+    public boolean isStuck() {
+        return slots.isStuck();
+    }
+
+    @Override
+    public long budget(long used) {
+        usedBytes = used;
+        return world.shape.budgetBytes();
+    }
+
+    @Override
+    public void report(boolean everything, int calls, Consumer<Message> hub) {
+        liveCalls = calls;
+        onTrial.entrySet().stream()
+                .filter(trial -> trial.getValue().isClosed())
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(number -> endTrial(number, Outcome.ABANDONED.bytes));
+        busyAt = onTrial.isEmpty() ? busyAt : loop.now();
+        if (child != null && loop.now() - busyAt > CHILD_RETIRE_NANOS) {
+            node.after(0, child.node::kill);
+            child = null;
+        }
+        int offered = isChild ? 0 : slots();
+        hub.accept(new NodeMessage.Report(node.name, incarnation, offered, 0, executions, calls, 0, List.of()));
+    }
+
+    @Override
+    public boolean received(KeyMessage message) {
+        return false;
+    }
+
+    @Override
+    public void repeat() {}
+
+    @Override
+    public boolean isHere() {
+        return isChild;
+    }
+
+    @Override
+    public void run(Attempt frame) {
+        if (child == null || !child.node.isAlive()) {
+            child = new ScriptedWorker(world, node.machine, true);
+            child.parent = this;
+            child.node.pause();
+            world.clock.after(CHILD_START_NANOS, child.node::resume);
+        }
+        onTrial.put(++trials, frame);
+        busyAt = loop.now();
+        child.toTry.add(new WorkMessage.Tasks(frame.runId(), List.of(frame.asTask(new Ticket(trials, 0)))));
+        child.wake();
+    }
+
+    @Override
+    public void answer(WorkMessage.Answer answer) {
+        Objects.requireNonNull(parent).endTrial(answer.ticket().job(), answer.outcome());
+    }
+
+    private void endTrial(long number, byte[] outcome) {
+        Attempt frame = onTrial.remove(number);
+        if (frame != null) {
+            post(() -> scheduler.finish(frame, outcome), true);
+        }
+    }
+
+    @Override
+    public Key bundle() {
+        return Program.FUNCTION;
+    }
+
+    @Override
+    public String name() {
+        return "f";
+    }
+
+    @Override
+    public String label() {
+        return name();
+    }
+
+    @Override
+    public long claimNanos(long now) {
+        return stepNanos / Math.max(1, executions);
+    }
+
+    @Override
+    public void sawDuplicate() {}
+
+    @Override
+    public void remember(Outcome outcome) {
+        cache.put(outcome.key(), outcome);
+        if (cache.size() > world.shape.cachedResults()) {
+            cache.pollFirstEntry();
+        }
+    }
+
+    @Override
+    public @Nullable Outcome recall(Key key) {
+        return cache.get(key);
+    }
+}
