@@ -74,7 +74,7 @@ final class Checkpoints {
         Path draft = dir.resolve("draft");
         try (FileChannel channel = FileChannel.open(draft, CREATE, TRUNCATE_EXISTING, WRITE)) {
             Disk.write(channel, ByteBuffer.wrap(manifest.encode()));
-            channel.force(false);
+            Disk.sync(draft, channel);
         }
         if (!folder.hasPinned(files(dataParts(manifest)))) {
             Disk.syncDirectory(dir);

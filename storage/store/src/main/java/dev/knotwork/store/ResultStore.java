@@ -1,5 +1,6 @@
 package dev.knotwork.store;
 
+import dev.knotwork.store.base.FailedSyncException;
 import dev.knotwork.store.base.CorruptStoreException;
 import dev.knotwork.store.base.Disk;
 import dev.knotwork.store.base.Folder;
@@ -111,6 +112,14 @@ public final class ResultStore implements Closeable {
             merging.request();
         }
         return List.of();
+    }
+
+    /**
+     * Whether an error of the store shows that this copy has lost data, by proven damage or by a failed sync. After any
+     * other error, such as a full disk, too many open files or another release's format, its files are sound.
+     */
+    public static boolean isLoss(Throwable error) {
+        return error instanceof CorruptStoreException || error instanceof FailedSyncException;
     }
 
     /** The index of the last entry that the store held when it was opened, or -1. */
@@ -296,7 +305,8 @@ public final class ResultStore implements Closeable {
     }
 
     private void fail(Throwable cause) {
-        if (failure == null) {
+        // Lost data must not hide behind an earlier, milder error such as a full disk.
+        if (failure == null || (isLoss(cause) && !isLoss(failure))) {
             failure = cause;
         }
         guard.wakeWriter();

@@ -1,5 +1,6 @@
 package dev.knotwork.store.base;
 
+import java.nio.channels.ClosedChannelException;
 import static java.nio.file.StandardOpenOption.READ;
 
 import java.io.IOException;
@@ -49,7 +50,22 @@ public final class Disk {
 
     public static void syncDirectory(Path dir) throws IOException {
         try (FileChannel channel = FileChannel.open(dir, READ)) {
-            channel.force(true);
+            sync(dir, channel, true);
+        }
+    }
+
+    /** Makes a file's contents durable. */
+    public static void sync(Path file, FileChannel channel) throws IOException {
+        sync(file, channel, false);
+    }
+
+    private static void sync(Path file, FileChannel channel, boolean metadata) throws IOException {
+        try {
+            channel.force(metadata);
+        } catch (ClosedChannelException e) {
+            throw e;
+        } catch (IOException e) {
+            throw new FailedSyncException(file, e);
         }
     }
 

@@ -53,7 +53,7 @@ final class RunWriter implements Closeable {
             Disk.write(channel, blocks.duplicate());
             block = 0;
             if (number % (Disk.SYNC_BYTES / Blocks.BYTES) == 0) {
-                channel.force(false);
+                Disk.sync(file, channel);
             }
         }
     }
@@ -66,7 +66,7 @@ final class RunWriter implements Closeable {
         }
         Disk.write(channel, blocks.slice(0, block));
         summary.write(channel, id);
-        channel.force(false);
+        Disk.sync(file, channel);
         finished = true;
         RunInfo info = new RunInfo(id, Hashes.partition(summary.firstHash(0)), count, oldest);
         return new IndexRun(info, file, channel, summary);

@@ -70,7 +70,7 @@ final class Segment implements Closeable {
         long length = info.length();
         if (syncFailure == null && syncedLength < length && !closed) {
             try {
-                channel.force(false);
+                Disk.sync(file, channel);
                 syncedLength = length;
             } catch (IOException e) {
                 syncFailure = e;
