@@ -1,8 +1,8 @@
 package dev.knotwork.store;
 
-import dev.knotwork.store.base.FailedSyncException;
 import dev.knotwork.store.base.CorruptStoreException;
 import dev.knotwork.store.base.Disk;
+import dev.knotwork.store.base.FailedSyncException;
 import dev.knotwork.store.base.Folder;
 import dev.knotwork.store.base.Guard;
 import dev.knotwork.store.base.Hashes;

@@ -32,12 +32,21 @@ public final class Content {
 
     /** Makes the rest of the stream durable, and does not close it. What is already stored is not sent again. */
     public static Key write(ChunkStore store, InputStream bytes) {
-        return copy(bytes, new ContentWriter(store));
+        return write(store, bytes, List.of());
+    }
+
+    /** The same for content that refers to other, stored content, which then stays for as long as this does. */
+    public static Key write(ChunkStore store, InputStream bytes, List<Key> named) {
+        return copy(bytes, new ContentWriter(store), named);
     }
 
     /** The key that {@link #write} would return. */
     public static Key keyOf(InputStream bytes) {
-        return copy(bytes, new ContentWriter(null));
+        return keyOf(bytes, List.of());
+    }
+
+    public static Key keyOf(InputStream bytes, List<Key> named) {
+        return copy(bytes, new ContentWriter(null), named);
     }
 
     /** Streams stored content, checking each chunk against its key. */
@@ -76,14 +85,14 @@ public final class Content {
         }
     }
 
-    private static Key copy(InputStream bytes, ContentWriter writer) {
+    private static Key copy(InputStream bytes, ContentWriter writer, List<Key> named) {
         try {
             byte[] chunk = bytes.readNBytes(ChunkStore.MAX_BYTES);
             while (chunk.length == ChunkStore.MAX_BYTES) {
                 writer.add(chunk);
                 chunk = bytes.readNBytes(ChunkStore.MAX_BYTES);
             }
-            return writer.finish(chunk, List.of());
+            return writer.finish(chunk, named);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -74,11 +74,17 @@ public final class Envelope {
         ByteBuffer out = ByteBuffer.allocate(length + names.size() * Key.BYTES + 1);
         out.put(encoded, 0, length).put(0, (byte) (encoded[0] | NAMES));
         names.forEach(key -> out.putLong(key.high()).putLong(key.low()));
-        return out.put((byte) names.size()).array();
+        byte[] named = out.put((byte) names.size()).array();
+        HeldNames.holdNamesIn(named);
+        return named;
+    }
+
+    static boolean hasNames(byte[] encoded) {
+        return encoded.length > 0 && (encoded[0] & (VERSION_BITS | NAMES)) == (VERSION | NAMES);
     }
 
     public static List<Key> names(byte[] encoded) {
-        if (encoded.length == 0 || (encoded[0] & (VERSION_BITS | NAMES)) != (VERSION | NAMES)) {
+        if (!hasNames(encoded)) {
             return List.of();
         }
         int count = encoded[encoded.length - 1];

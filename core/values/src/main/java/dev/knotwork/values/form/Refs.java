@@ -8,6 +8,7 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Content;
 import dev.knotwork.values.content.Envelope;
+import dev.knotwork.values.content.HeldNames;
 import dev.knotwork.values.content.Refusal;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -56,10 +57,17 @@ final class Refs {
 
     private final Values values;
     private final Cache<Key, Ref<?>> decoded =
+            Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
+
+    /** Keeps them between calls. It is emptied when the cluster asks which content is in use. */
+    private final Cache<Key, Ref<?>> recent =
             Caffeine.newBuilder().softValues().executor(Runnable::run).build();
+
+    private final Runnable release = recent::invalidateAll;
 
     Refs(Values values) {
         this.values = values;
+        HeldNames.onRelease(release);
     }
 
     void write(Encoder out, Ref<?> ref) {
@@ -71,13 +79,18 @@ final class Refs {
     }
 
     Ref<?> read(Decoder in) {
-        Ref<?> known = decoded.get(in.readName(), key -> {
-            Fetched fetched = new Fetched(key);
-            Ref<?> ref = RawObjects.reflect(() -> (Ref<?>) NEW_REF.newInstance(fetched));
-            RECEIPT.setVolatile(
-                    ref, new Receipt(values.store, null, CompletableFuture.completedFuture(key), fetched::unwatched));
-            return ref;
-        });
+        Ref<?> known = recent.get(
+                in.readName(),
+                name -> decoded.get(name, key -> {
+                    HeldNames.hold(key);
+                    Fetched fetched = new Fetched(key);
+                    Ref<?> ref = RawObjects.reflect(() -> (Ref<?>) NEW_REF.newInstance(fetched));
+                    RECEIPT.setVolatile(
+                            ref,
+                            new Receipt(
+                                    values.store, null, CompletableFuture.completedFuture(key), fetched::unwatched));
+                    return ref;
+                }));
         if (RECEIPT.getVolatile(known) instanceof Receipt receipt) {
             receipt.check();
         }
