@@ -10,6 +10,7 @@
   <modules>
     <module>knotwork-api</module>
     <module>core/values</module>
+    <module>program/guard</module>
     <module>program/code</module>
     <module>core/protocol</module>
     <module>core/net</module>

@@ -71,6 +71,10 @@
                   <pattern>com.github.benmanes</pattern>
                   <shadedPattern>dev.knotwork.shaded.com.github.benmanes</shadedPattern>
                 </relocation>
+                <relocation>
+                  <pattern>org.objectweb.asm</pattern>
+                  <shadedPattern>dev.knotwork.shaded.org.objectweb.asm</shadedPattern>
+                </relocation>
               </relocations>
               <transformers>
                 <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>

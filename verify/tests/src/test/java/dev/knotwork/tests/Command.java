@@ -63,7 +63,10 @@ public final class Command implements AutoCloseable {
 
     /** Starts {@code knotwork}, from the classes under test. */
     public static Command knotwork(Map<String, String> environment, Object... arguments) throws IOException {
-        return start(environment, Jvm.command(), arguments);
+        List<String> words = flatten(arguments).toList();
+        return words.isEmpty()
+                ? start(environment, Jvm.command())
+                : start(environment, Jvm.commandNamed(words.getFirst()), words.subList(1, words.size()));
     }
 
     /** Starts plain {@code java}, with no flags but those given. */

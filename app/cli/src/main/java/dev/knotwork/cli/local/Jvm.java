@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import dev.knotwork.guard.jdk.PatchedJdk;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,7 +23,14 @@ public final class Jvm {
 
     /** What {@code bin/knotwork} runs for a command other than a node, up to the arguments. */
     public static List<String> command() {
-        return command(flagsIn("common"), MAIN);
+        return command(false, flagsIn("common"), MAIN);
+    }
+
+    /** The same with a command's name at the end, and on the patched JDK if that command runs a program's code. */
+    public static List<String> commandNamed(String name) {
+        List<String> command = command(name.equals("run") || name.equals("worker"), flagsIn("common"), MAIN);
+        command.add(name);
+        return command;
     }
 
     /** What {@code bin/knotwork} runs for a node, up to the arguments. */
@@ -36,12 +44,11 @@ public final class Jvm {
         flags.addAll(flagsIn("node"));
         flags.addAll(flagsIn(role.toString()));
         flags.addAll(moreFlags);
-        return command(flags, main);
+        return command(role == Role.WORKER, flags, main);
     }
 
-    private static List<String> command(List<String> flags, String main) {
-        List<String> command = new ArrayList<>();
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    private static List<String> command(boolean guarded, List<String> flags, String main) {
+        List<String> command = new ArrayList<>(guarded ? PatchedJdk.launcher() : List.of(PatchedJdk.plainJava()));
         command.addAll(flags);
         for (String own : ManagementFactory.getRuntimeMXBean().getInputArguments()) {
             if (own.startsWith("-XX:AOTCache=")) {

@@ -66,8 +66,8 @@ public final class Nodes implements AutoCloseable {
 
     /** Starts a {@code knotwork} command as an operator would, with its errors among its output. */
     Process command(String... arguments) throws IOException {
-        List<String> command = new ArrayList<>(Jvm.command());
-        command.addAll(List.of(arguments));
+        List<String> command = new ArrayList<>(Jvm.commandNamed(arguments[0]));
+        command.addAll(List.of(arguments).subList(1, arguments.length));
         command.add("--cluster=" + cluster.address());
         ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
         builder.environment()

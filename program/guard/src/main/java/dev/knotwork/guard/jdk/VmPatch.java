@@ -1,0 +1,90 @@
+package dev.knotwork.guard.jdk;
+
+import static java.lang.classfile.ClassFile.ACC_PUBLIC;
+import static java.lang.classfile.ClassFile.ACC_SYNTHETIC;
+
+import dev.knotwork.guard.runtime.Jit;
+import dev.knotwork.guard.runtime.Scope;
+import java.lang.classfile.Annotation;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.attribute.RuntimeInvisibleAnnotationsAttribute;
+import java.lang.classfile.attribute.RuntimeVisibleAnnotationsAttribute;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Gives {@code guard.runtime} what the Java compiler would not let it name: Unsafe, the JIT's hints and a field in Thread. */
+final class VmPatch implements JdkPatch {
+    private static final ClassDesc THREAD = ClassDesc.of(Thread.class.getName());
+    private static final ClassDesc SCOPE = ClassDesc.of(Scope.class.getName());
+    private static final ClassDesc UNSAFE = ClassDesc.of("jdk.internal.misc.Unsafe");
+    private static final String FIELD = "knotworkScope";
+
+    @Override
+    public @Nullable ClassTransform transformOf(String className) {
+        if (className.equals("java/lang/Thread")) {
+            return ClassTransform.endHandler(out -> out.withField(FIELD, SCOPE, ACC_PUBLIC | ACC_SYNTHETIC));
+        }
+        if (className.equals(PatchedJdk.RUNTIME + "Vm")) {
+            return (out, element) -> {
+                if (element instanceof MethodModel method
+                        && !method.methodName().equalsString("<init>")) {
+                    out.withMethod(
+                            method.methodName(),
+                            method.methodType(),
+                            method.flags().flagsMask(),
+                            to -> to.with(RuntimeVisibleAnnotationsAttribute.of(hint("ForceInline")))
+                                    .withCode(code ->
+                                            body(code, method.methodName().stringValue(), method.methodTypeSymbol())));
+                } else {
+                    out.with(element);
+                }
+            };
+        }
+        if (className.startsWith(PatchedJdk.RUNTIME)) {
+            return ClassTransform.transformingMethods((out, element) -> out.with(
+                            element instanceof RuntimeInvisibleAnnotationsAttribute own ? hints(own) : element))
+                    .andThen(ClassTransform.transformingFields((out, element) -> out.with(
+                            element instanceof RuntimeInvisibleAnnotationsAttribute own ? hints(own) : element)));
+        }
+        return null;
+    }
+
+    private static RuntimeVisibleAnnotationsAttribute hints(RuntimeInvisibleAnnotationsAttribute annotations) {
+        String prefix = Jit.class.getSimpleName() + "$";
+        List<Annotation> hints = annotations.annotations().stream()
+                .map(annotation -> annotation.classSymbol().displayName())
+                .filter(name -> name.startsWith(prefix))
+                .map(name -> hint(name.substring(prefix.length())))
+                .toList();
+        return RuntimeVisibleAnnotationsAttribute.of(hints);
+    }
+
+    private static Annotation hint(String name) {
+        return Annotation.of(ClassDesc.of("jdk.internal.vm.annotation", name));
+    }
+
+    private static void body(CodeBuilder code, String name, MethodTypeDesc type) {
+        switch (name) {
+            case "isPatched" -> code.iconst_1();
+            case "scope" -> currentThread(code).getfield(THREAD, FIELD, SCOPE);
+            case "setScope" -> currentThread(code).aload(0).putfield(THREAD, FIELD, SCOPE);
+            default -> {
+                code.invokestatic(UNSAFE, "getUnsafe", MethodTypeDesc.of(UNSAFE));
+                for (int i = 0; i < type.parameterCount(); i++) {
+                    code.loadLocal(TypeKind.from(type.parameterType(i)), code.parameterSlot(i));
+                }
+                code.invokevirtual(UNSAFE, name, type);
+            }
+        }
+        code.return_(TypeKind.from(type.returnType()));
+    }
+
+    private static CodeBuilder currentThread(CodeBuilder code) {
+        return code.invokestatic(THREAD, "currentThread", MethodTypeDesc.of(THREAD));
+    }
+}

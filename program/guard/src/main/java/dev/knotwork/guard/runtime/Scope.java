@@ -1,0 +1,93 @@
+package dev.knotwork.guard.runtime;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a thread is in the middle of, which decides what it may do. Scopes nest, and each virtual thread has its own. A
+ * scope is entered by one thread at a time.
+ */
+public class Scope {
+    /** The kinds of code that run under different rules. */
+    public enum Kind {
+        /** The body of a function, or a lambda that runs in its proper turn within one. */
+        FUNCTION,
+        /** A lambda that is tried ahead of its turn. It must stop before it changes anything that it did not make. */
+        TRIAL,
+        /** The initializer of a class of a program or of its libraries. */
+        INITIALIZER,
+        /** Knotwork's own work in the middle of one of the others. Nothing is refused. */
+        RUNTIME
+    }
+
+    private final Kind kind;
+    private final String label;
+    private @Nullable Scope outer;
+    private @Nullable Refusal refusal;
+
+    /** @param label what errors call it, such as {@code Pricing.value} */
+    public Scope(Kind kind, String label) {
+        this.kind = kind;
+        this.label = label;
+    }
+
+    /** The innermost scope of this thread. It is null in {@code main}, and on a thread that user code has started. */
+    public static @Nullable Scope current() {
+        return Vm.scope();
+    }
+
+    /**
+     * Makes a refusal that sticks to the current scope, and returns it to be thrown. An initializer passes it on to the
+     * scope that set it off, and leaves its class unusable.
+     */
+    public static Refusal refuse(String message) {
+        Refusal refusal = new Refusal(message);
+        for (Scope scope = current(); scope != null; scope = scope.outer) {
+            if (scope.refusal == null) {
+                scope.refusal = refusal;
+            }
+            if (scope.kind != Kind.INITIALIZER) {
+                break;
+            }
+        }
+        return refusal;
+    }
+
+    /** Makes this the current scope until {@link #exit}, which belongs in a {@code finally}. */
+    public final Scope enter() {
+        outer = current();
+        Vm.setScope(this);
+        return this;
+    }
+
+    public final void exit() {
+        Vm.setScope(outer);
+    }
+
+    public final Kind kind() {
+        return kind;
+    }
+
+    public final String label() {
+        return label;
+    }
+
+    /** The scope that was current when this one was entered. */
+    public final @Nullable Scope outer() {
+        return outer;
+    }
+
+    /** The first refusal in this scope, whether or not it was caught. */
+    public final @Nullable Refusal refusal() {
+        return refusal;
+    }
+
+    /**
+     * Called before code in this scope changes an object that is part of a {@link Loan}. The write goes ahead if this
+     * returns, so an override may wait for the loan to end. By default a trial is refused and others go ahead.
+     */
+    protected void beforeWriteToLent(Object target) {
+        if (kind == Kind.TRIAL) {
+            throw refuse(label + " changes a " + target.getClass().getTypeName() + " that it captured.");
+        }
+    }
+}
