@@ -33,6 +33,9 @@ public record Health(Level level, List<String> problems) {
                 problems.add(who + " is short of disk, so new calls are refused.");
             }
         }
+        status.workers().stream()
+                .filter(worker -> worker.gcShare() > 0.5)
+                .forEach(worker -> problems.add(worker.name() + " spends most of its time collecting garbage."));
         if (status.workers().isEmpty()) {
             problems.add("No worker is connected, so calls wait.");
         }

@@ -61,7 +61,9 @@ final class MadeUpCluster implements Source {
                     (long) (seconds * load * 1e9),
                     (long) (seconds * load * 660),
                     200 + random.nextInt(900),
-                    GB / 2 + random.nextLong(GB)));
+                    GB / 2 + random.nextLong(GB),
+                    0.01,
+                    null));
         }
         List<Status.HotKey> hot = IntStream.rangeClosed(1, 20)
                 .mapToObj(n -> new Status.HotKey(key(random), 20_000 / n, 10))

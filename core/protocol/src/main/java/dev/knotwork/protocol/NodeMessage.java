@@ -60,13 +60,23 @@ public sealed interface NodeMessage extends Message {
             long busyNanos,
             long executions,
             int liveCalls,
-            long heapBytes,
+            Vitals vitals,
             List<Usage> usage)
             implements NodeMessage {
         /** The same from a worker that takes no more work. */
         public Report withoutSlots() {
-            return new Report(worker, incarnation, 0, busyNanos, executions, liveCalls, heapBytes, usage);
+            return new Report(worker, incarnation, 0, busyNanos, executions, liveCalls, vitals, usage);
         }
+    }
+
+    /** @param gcPercent how much of the last few seconds the worker spent collecting garbage */
+    record Vitals(long heapBytes, int gcPercent, LongestCall longest) {
+        public static final Vitals NONE = new Vitals(0, 0, LongestCall.NONE);
+    }
+
+    /** Of the calls on a worker's slots, the one that has computed for longest without waiting for another. */
+    record LongestCall(String function, long run, long nanos) {
+        public static final LongestCall NONE = new LongestCall("", 0, 0);
     }
 
     /** One worker's totals for one function in one run. */

@@ -1,6 +1,7 @@
 package dev.knotwork.protocol;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster as its control leader sees it: the reply to the query {@code status}, as JSON. The leader polls every
@@ -56,6 +57,8 @@ public record Status(
      * Totals are since the worker started.
      *
      * @param load the share of its slots' time that went to calls in the last second or so, from 0 to 1
+     * @param gcShare the share of the last few seconds that it spent collecting garbage
+     * @param longestCall the longest of the calls on its slots, or null if they are idle
      */
     public record Worker(
             String name,
@@ -65,7 +68,12 @@ public record Status(
             long busyNanos,
             long executions,
             int liveCalls,
-            long heapBytes) {}
+            long heapBytes,
+            double gcShare,
+            @Nullable LongestCall longestCall) {}
+
+    /** A call that has computed for so long without waiting for another. */
+    public record LongestCall(String function, String run, double seconds) {}
 
     /**
      * Counts are of top-level calls.

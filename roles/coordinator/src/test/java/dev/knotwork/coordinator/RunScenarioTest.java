@@ -11,6 +11,7 @@ import dev.knotwork.protocol.NodeMessage.Query;
 import dev.knotwork.protocol.NodeMessage.Reply;
 import dev.knotwork.protocol.NodeMessage.Report;
 import dev.knotwork.protocol.NodeMessage.Usage;
+import dev.knotwork.protocol.NodeMessage.Vitals;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.RunMessage.Accepted;
 import dev.knotwork.protocol.RunMessage.Allowance;
@@ -395,7 +396,7 @@ class RunScenarioTest extends Scenario {
         List<Probe> trials = List.of(worker(0), worker(0), worker(0));
         Usage usage = new Usage(RUN, "f", 1, 1, 0, 0);
         for (int i = 0; i < trials.size(); i++) {
-            trials.get(i).send(new Report("trial", i, 0, 0, 1, 0, 0, List.of(usage)));
+            trials.get(i).send(new Report("trial", i, 0, 0, 1, 0, Vitals.NONE, List.of(usage)));
         }
         network.run(2000);
         assertThat(trials).allMatch(trial -> trial.take(Move.class).isEmpty());
@@ -422,7 +423,7 @@ class RunScenarioTest extends Scenario {
 
     private static Report report(long incarnation, long executions) {
         Usage usage = new Usage(RUN, "f", executions, executions, 0, 0);
-        return new Report("w", incarnation, 1, 0, executions, 0, 0, List.of(usage));
+        return new Report("w", incarnation, 1, 0, executions, 0, Vitals.NONE, List.of(usage));
     }
 
     private static List<Integer> indexes(Probe worker) {

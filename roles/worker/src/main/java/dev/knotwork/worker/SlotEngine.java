@@ -1,5 +1,6 @@
 package dev.knotwork.worker;
 
+import dev.knotwork.code.hooks.StopCheck;
 import dev.knotwork.protocol.Chunks;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Loop;
@@ -8,16 +9,19 @@ import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.Uplink;
 import dev.knotwork.worker.call.Heap;
 import dev.knotwork.worker.call.Programs;
+import dev.knotwork.worker.call.Stopped;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.Engine;
 import dev.knotwork.worker.core.Lane;
 import dev.knotwork.worker.core.Quarantine;
 import dev.knotwork.worker.core.Scheduler;
 import dev.knotwork.worker.restart.Restart;
+import dev.knotwork.worker.slot.HeldMemory;
 import dev.knotwork.worker.slot.Inbox;
 import dev.knotwork.worker.slot.RunLane;
 import dev.knotwork.worker.slot.Slots;
 import dev.knotwork.worker.slot.Strand;
+import dev.knotwork.worker.slot.UnwantedCalls;
 import dev.knotwork.worker.trial.Distrust;
 import dev.knotwork.worker.trial.Dock;
 import dev.knotwork.worker.trial.Suspects;
@@ -45,6 +49,8 @@ final class SlotEngine implements Engine, RunLane.Owner, Slots.Witness {
     private final Chunks chunks;
     private final Heap heap = new Heap();
     private final Slots slots;
+    private final UnwantedCalls unwanted;
+    private final GcLoad gcLoad;
     private final Quarantine quarantine;
     private final Set<RunLane> lanes = new LinkedHashSet<>();
     private final AtomicBoolean woken = new AtomicBoolean();
@@ -75,8 +81,11 @@ final class SlotEngine implements Engine, RunLane.Owner, Slots.Witness {
                         (frame, change) -> ((RunLane) frame.lane()).countBlocked(change));
         boolean alone = dock != null && dock.oneAtATime;
         slots = alone
-                ? new Slots(1, 0, this, this::wakeScheduler)
-                : new Slots(config.slots(), Slots.RESERVES, this, this::wakeScheduler);
+                ? new Slots(1, 0, new HeldMemory(heap), this, this::wakeScheduler)
+                : new Slots(config.slots(), Slots.RESERVES, new HeldMemory(heap), this, this::wakeScheduler);
+        unwanted = new UnwantedCalls(slots);
+        gcLoad = new GcLoad(loop.now());
+        StopCheck.onCheck(Stopped::ifUnwanted);
     }
 
     /** Ends a frame from a thread that is no strand. */
@@ -104,6 +113,10 @@ final class SlotEngine implements Engine, RunLane.Owner, Slots.Witness {
             slots.unlistQuiet();
             chunks.expire(now);
             heap.look();
+            unwanted.look();
+            if (gcLoad.update(now, Heap.collectionNanos(), heap.oldShare())) {
+                Restart.after(new OutOfMemoryError("The worker spends most of its time collecting garbage."));
+            }
             if (quarantine instanceof Suspects suspects) {
                 suspects.watch();
             } else if (dock != null) {
@@ -183,7 +196,14 @@ final class SlotEngine implements Engine, RunLane.Owner, Slots.Witness {
         }
         int offered = dock == null ? slots.count() : 0;
         hub.accept(new NodeMessage.Report(
-                name, incarnation, offered, slots.busyNanos(), executions, liveCalls, Heap.used(), usage));
+                name,
+                incarnation,
+                offered,
+                slots.busyNanos(),
+                executions,
+                liveCalls,
+                new NodeMessage.Vitals(Heap.used(), (int) (100 * gcLoad.share()), slots.longestCall()),
+                usage));
     }
 
     @Override

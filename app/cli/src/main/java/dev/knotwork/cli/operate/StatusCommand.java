@@ -9,6 +9,7 @@ import dev.knotwork.client.Session;
 import dev.knotwork.protocol.Status;
 import java.io.PrintWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -94,7 +95,8 @@ public final class StatusCommand implements Runnable {
     }
 
     private static Table workers(List<Status.Worker> workers) {
-        Table table = new Table("WORKER", "HUB", ">SLOTS", ">LOAD", ">EXECUTIONS", ">LIVE CALLS", ">HEAP");
+        Table table =
+                new Table("WORKER", "HUB", ">SLOTS", ">LOAD", ">EXECUTIONS", ">LIVE CALLS", ">HEAP", "LONGEST CALL");
         for (Status.Worker worker : workers) {
             table.add(
                     worker.name(),
@@ -103,9 +105,14 @@ public final class StatusCommand implements Runnable {
                     Units.percent(worker.load()),
                     Units.count(worker.executions()),
                     Units.count(worker.liveCalls()),
-                    Units.bytes(worker.heapBytes()));
+                    Units.bytes(worker.heapBytes()),
+                    describe(worker.longestCall()));
         }
         return table;
+    }
+
+    private static String describe(Status.@Nullable LongestCall call) {
+        return call == null ? "" : call.function() + " of run " + call.run() + ", for " + Units.time(call.seconds());
     }
 
     private static Table stalls(List<Status.Stall> stalls) {

@@ -88,7 +88,8 @@ public final class Weaver {
         };
         ClassTransform variants = ClassTransform.endHandler(out ->
                 deferring.writeTo(out, method -> new Interceptor(classes, deferring, branching, method, guarded)));
-        return classFile.transformClass(model, methods.andThen(variants));
+        byte[] woven = classFile.transformClass(model, methods.andThen(variants));
+        return classFile.transformClass(classFile.parse(woven), StopChecks.everywhere());
     }
 
     private static void weave(ClassBuilder out, MethodModel method, Interceptor interceptor) {

@@ -3,6 +3,7 @@ package dev.knotwork.coordinator.control;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.NodeMessage.Directory;
 import dev.knotwork.protocol.NodeMessage.HubReport;
 import dev.knotwork.protocol.NodeMessage.Move;
@@ -16,6 +17,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -206,6 +208,7 @@ final class Fleet {
     }
 
     private static Status.Worker status(Report report, String hub, double load) {
+        NodeMessage.LongestCall longest = report.vitals().longest();
         return new Status.Worker(
                 report.worker(),
                 hub,
@@ -214,6 +217,11 @@ final class Fleet {
                 report.busyNanos(),
                 report.executions(),
                 report.liveCalls(),
-                report.heapBytes());
+                report.vitals().heapBytes(),
+                report.vitals().gcPercent() / 100.0,
+                longest.function().isEmpty()
+                        ? null
+                        : new Status.LongestCall(
+                                longest.function(), HexFormat.of().toHexDigits(longest.run()), longest.nanos() / 1e9));
     }
 }

@@ -45,7 +45,9 @@ final class Body extends UserStrand {
 
     @Override
     protected void work() {
-        execute(this, frame);
+        if (isAdmitted((Function) frame.callee())) {
+            execute(this, frame);
+        }
     }
 
     /** Runs a granted call on a strand, which is a lock holder's if it is not the call's own. */

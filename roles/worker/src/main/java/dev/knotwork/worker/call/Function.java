@@ -7,6 +7,7 @@ import dev.knotwork.values.LoneCounter;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.Callee;
 import dev.knotwork.worker.core.Outcome;
+import dev.knotwork.worker.slot.Footprint;
 import dev.knotwork.worker.slot.RunRecord;
 import dev.knotwork.worker.slot.Tally;
 import java.lang.ref.Reference;
@@ -30,6 +31,7 @@ final class Function implements Callee {
 
     final Routine routine;
     final CallDispatcher dispatcher;
+    final Footprint footprint = new Footprint();
     private final KeyCache<Outcome> cache;
 
     /**

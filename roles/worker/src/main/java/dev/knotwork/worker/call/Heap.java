@@ -1,5 +1,7 @@
 package dev.knotwork.worker.call;
 
+import dev.knotwork.worker.slot.HeldMemory;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
@@ -7,10 +9,10 @@ import java.lang.management.MemoryUsage;
 import java.util.List;
 
 /**
- * How the heap is divided. The scheduler only guesses at what calls use, since a parked parent may hold anything, so
+ * How the heap is divided. What calls use is only estimated, so
  * their budget shrinks whenever a collection leaves the heap nearly full.
  */
-public final class Heap {
+public final class Heap implements HeldMemory.Gauge {
     private static final long MAX_BYTES = Runtime.getRuntime().maxMemory();
 
     static final long RESULT_CACHE_BYTES = MAX_BYTES / 12;
@@ -28,7 +30,7 @@ public final class Heap {
             .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
             .toList();
 
-    private long budget = CALLS_BYTES;
+    private volatile long budget = CALLS_BYTES;
     private long usedByCalls;
     private long lastSurvivors;
 
@@ -36,20 +38,40 @@ public final class Heap {
         return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
     }
 
+    /** The time for which collections have paused this JVM. */
+    public static long collectionNanos() {
+        return 1_000_000
+                * ManagementFactory.getGarbageCollectorMXBeans().stream()
+                        .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                        .sum();
+    }
+
     public long budget(long usedBytes) {
         usedByCalls = usedBytes;
         return budget;
     }
 
+    @Override
+    public long allowance() {
+        return budget / 4 * 3;
+    }
+
+    @Override
+    public double oldShare() {
+        MemoryUsage old = tenured.getFirst().getUsage();
+        return (double) old.getUsed() / old.getMax();
+    }
+
     /** Call it about ten times a second. */
     public void look() {
-        budget = Math.min(CALLS_BYTES, budget + budget / 32);
+        long next = Math.min(CALLS_BYTES, budget + budget / 32);
         for (MemoryPoolMXBean pool : tenured) {
             MemoryUsage survivors = pool.getCollectionUsage();
             if (survivors.getUsed() != lastSurvivors && survivors.getUsed() > NEARLY_FULL * survivors.getMax()) {
-                budget = Math.max(LEAST_CALLS_BYTES, Math.min(budget, usedByCalls) * 3 / 4);
+                next = Math.max(LEAST_CALLS_BYTES, Math.min(next, usedByCalls) * 3 / 4);
             }
             lastSurvivors = survivors.getUsed();
         }
+        budget = next;
     }
 }

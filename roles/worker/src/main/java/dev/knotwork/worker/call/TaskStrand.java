@@ -31,7 +31,7 @@ final class TaskStrand extends UserStrand {
                 boolean suspect = task.suspicion() == Suspicion.STRONG || lane.quarantine.distrusts(function);
                 if (suspect && !onTrial) {
                     post(_ -> lane.quarantine.run(frame));
-                } else {
+                } else if (isAdmitted(function)) {
                     finish(Body.evaluate(this, function, task.arguments()));
                 }
                 return;

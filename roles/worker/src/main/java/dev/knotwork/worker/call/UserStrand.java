@@ -33,6 +33,23 @@ abstract class UserStrand extends Strand {
         return (UserStrand) ofThisThread();
     }
 
+    /** Whether there is memory for it to run a function now. If not, it has handed its attempt back, and must end. */
+    final boolean isAdmitted(Function next) {
+        footprint = next.footprint;
+        long bytes = next.footprint.bytes();
+        boolean admitted = frame.mayHold(bytes);
+        if (!admitted) {
+            post(scheduler -> scheduler.postpone(frame, bytes));
+        }
+        return admitted;
+    }
+
+    @Override
+    public final String label() {
+        Function running = function;
+        return running == null ? "" : running.label();
+    }
+
     /** Sets this thread's context class loader. It often has the right one, and the write is dearer than the look. */
     static void useLoader(@Nullable ClassLoader loader) {
         Thread thread = Thread.currentThread();

@@ -56,6 +56,16 @@ public final class Attempt {
     @Nullable
     Outcome endless;
 
+    /** One of its threads has waited with much memory in hand. */
+    private volatile boolean holdsMemory;
+
+    /** It was started for an attempt that holds much memory, or for a descendant of one. */
+    private boolean nested;
+
+    private boolean forced;
+
+    private volatile boolean mustStop;
+
     private volatile boolean outOfMemory;
 
     private volatile @Nullable Set<Seal> seals;
@@ -100,6 +110,44 @@ public final class Attempt {
 
     public boolean isClosed() {
         return closed;
+    }
+
+    /** Whether it is closed, and no other attempt waits for its call. Only the scheduler's thread may ask. */
+    public boolean isUnwanted() {
+        return closed && (call == null || call.frame != this || call.waiters == null);
+    }
+
+    /** Has its code throw at the next check. */
+    public void stop() {
+        mustStop = true;
+    }
+
+    public boolean mustStop() {
+        return mustStop;
+    }
+
+    /** Any thread may call it. */
+    public void noteHeldMemory() {
+        holdsMemory = true;
+    }
+
+    boolean holdsMemory() {
+        return holdsMemory;
+    }
+
+    /** Learns from the attempt that asked for its call how urgently it needs memory. */
+    void startedFor(Attempt parent) {
+        nested = parent.nested || parent.holdsMemory;
+        forced = call != null && call.forced;
+    }
+
+    /** Whether it may begin, if it is going to hold so many bytes while it waits. Otherwise it is to be postponed. */
+    public boolean mayHold(long bytes) {
+        return bytes == 0 || forced || closed || run.lane.admissible(bytes, nested) > 0;
+    }
+
+    boolean isNested() {
+        return nested;
     }
 
     /** The task, or null if this is a call's body, which the methods below describe. */

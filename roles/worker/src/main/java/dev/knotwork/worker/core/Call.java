@@ -13,6 +13,8 @@ final class Call extends KeyTable.Entry {
         WAITING,
         /** Given away and watched. A thief acts next, or this worker claims it back in time. */
         LENT,
+        /** Given back for want of memory. This worker acts next, by claiming it again. */
+        POSTPONED,
         /** Ours. Its frame acts next. */
         HELD,
         /** Computed and sent. The shard acts next, with Saved. */
@@ -31,6 +33,9 @@ final class Call extends KeyTable.Entry {
     Suspicion suspicion = Suspicion.NONE;
 
     long lentAt;
+
+    /** It is to begin however short memory is. */
+    boolean forced;
 
     @Nullable
     Attempt frame;

@@ -18,11 +18,19 @@ import org.jspecify.annotations.Nullable;
 final class Calls {
     private static final long ABSTAIN_NANOS = 120_000_000_000L;
 
+    /**
+     * A chain this deep, on a worker that has heard nothing but grants for as long, is probably endless recursion.
+     * Its calls then begin without waiting for their grants, or the depth limit would be 50,000 round trips away. If
+     * one turns out to be saved or held elsewhere, a round trip's worth of calls runs twice, and the waiting resumes.
+     */
+    private static final int LONG_CHAIN = 2000;
+
     private final KeyTable<Call> table = new KeyTable<>();
     private final ArrayDeque<Attempt> closing = new ArrayDeque<>();
     private final Outbox outbox;
     private final Quarantine quarantine;
     private final CommitGate gate;
+    private long grantsInARow;
 
     Calls(Outbox outbox, Quarantine quarantine) {
         this.outbox = outbox;
@@ -64,6 +72,9 @@ final class Calls {
         if (call != null) {
             call.become(State.ASKED, call.run);
             outbox.claim(call);
+            if (grantsInARow >= LONG_CHAIN && request.frame.depth >= LONG_CHAIN) {
+                start(call);
+            }
         }
     }
 
@@ -102,6 +113,7 @@ final class Calls {
         if (call == null) {
             return false;
         }
+        grantsInARow = message instanceof KeyMessage.Granted ? grantsInARow + 1 : 0;
         boolean asked = call.state == State.ASKED;
         boolean ours = call.state == State.HELD || call.state == State.COMMITTING;
         if (asked) {
@@ -166,6 +178,7 @@ final class Calls {
 
     private void start(Call call, Request request) {
         Attempt frame = hold(call, request.frame.run, request.frame.depth + 1);
+        frame.startedFor(request.frame);
         if (request.waiter() == Waiter.LOCK_HOLDER) {
             request.nested = frame;
             request.runHere(frame);
@@ -326,7 +339,7 @@ final class Calls {
                             var commit = new KeyMessage.Commit(call.key(), Objects.requireNonNull(call.result));
                             yield gate.admit(commit) ? commit : new KeyMessage.Hold(call.key());
                         }
-                        case LENT -> new KeyMessage.Watch(call.key());
+                        case LENT, POSTPONED -> new KeyMessage.Watch(call.key());
                         case ASKED, WAITING, GONE -> new KeyMessage.Claim(call.key());
                     },
                     call.run);

@@ -31,6 +31,15 @@ public interface Lane {
      */
     void pace(long patience, long stepNanos, int ready);
 
+    /**
+     * How many more attempts may begin that hold so many bytes each while they wait. Any thread may ask.
+     *
+     * @param nested they are wanted by attempts that hold memory already
+     */
+    default int admissible(long bytesEach, boolean nested) {
+        return Integer.MAX_VALUE;
+    }
+
     /** The run is over. Its frames still drain. */
     void close();
 }

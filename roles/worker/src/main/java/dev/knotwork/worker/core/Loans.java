@@ -44,7 +44,7 @@ final class Loans {
         return lend(call, frame.depth - 1);
     }
 
-    private Task lend(Call call, int depth) {
+    Task lend(Call call, int depth) {
         call.become(State.LENT, call.run);
         call.lentAt = outbox.now;
         loans.add(call);

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ final class Run {
     final Window window;
     final ParkedParentDetector surge;
     final Backlog backlog = new Backlog();
+    final Postponed postponed;
     final ArrayDeque<Task> tasks = new ArrayDeque<>();
     final Set<Attempt> taskFrames = new LinkedHashSet<>();
     private final Engine engine;
@@ -88,6 +90,7 @@ final class Run {
         lane = engine.lane(id);
         load = lane.load();
         window = new Window(engine.slots());
+        postponed = new Postponed(this, outbox, engine.slots());
         surge = new ParkedParentDetector(engine.slots());
         window.update(load, outbox, true, false);
     }
@@ -125,6 +128,9 @@ final class Run {
     void fill() {
         expected = load.ready() + load.blocked();
         surge.update(Math.max(0, held - load.ready() - load.running()), window.callNanos(), outbox.now);
+        if (postponed.size() > 0) {
+            postponed.resume(asking + load.unstarted());
+        }
         if (!backlog.isEmpty()) {
             scattered = shouldScatter() ? new Gift(Submit.MAX_TASKS) : null;
             backlog.deepestFirst(this::fillFrom);
@@ -136,12 +142,15 @@ final class Run {
             recentUntil = outbox.now + 2 * outbox.roundTrip;
             recentTasks = 0;
         }
-        while (!tasks.isEmpty() && room(1) > 0 && recentTasks < window.sizeInTasks()) {
+        while (!tasks.isEmpty() && !postponed.isFull(0) && room(1) > 0 && recentTasks < window.sizeInTasks()) {
             start(tasks.remove());
         }
-        plenty = (dealing || backlog.queued > 0) && width(backlog.deepest()) >= window.size;
+        plenty = (dealing || backlog.queued > 0) && width(backlog.deepest()) >= window.size && postponed.size() == 0;
         if (load.ready() + load.running() + asking + committing == 0 && expected == load.blocked()) {
             backlog.deepestFirst(this::unblock);
+            if (asking == 0 && postponed.size() > 0) {
+                postponed.force();
+            }
         }
     }
 
@@ -163,7 +172,7 @@ final class Run {
 
     /** How many more steps may be opened at a depth. */
     private int room(int depth) {
-        return (int) Math.min(window.size, width(depth)) - asking - expected;
+        return postponed.isFull(depth) ? 0 : (int) Math.min(window.size, width(depth)) - asking - expected;
     }
 
     /**
@@ -268,7 +277,11 @@ final class Run {
 
     /** How many unstarted calls it could give away, counting those that lambdas have yet to make or not. */
     long unstarted(boolean withUntouched) {
-        return tasks.size() + backlog.queued + (withUntouched ? backlog.untouched : 0) + load.unstarted();
+        return tasks.size()
+                + backlog.queued
+                + (withUntouched ? backlog.untouched : 0)
+                + load.unstarted()
+                + postponed.size();
     }
 
     /**
@@ -288,6 +301,9 @@ final class Run {
         Gift gift = new Gift(count);
         while (lendsClaims() && gift.hasRoom() && !tasks.isEmpty()) {
             gift.add(tasks.removeLast());
+        }
+        for (Call call; gift.hasRoom() && (call = postponed.takeLast()) != null; ) {
+            gift.add(loans.lend(call, Objects.requireNonNull(call.waiters).frame.depth));
         }
         backlog.shallowestFirst(group -> {
             while (gift.hasRoom() && !group.queued.isEmpty()) {
@@ -334,6 +350,7 @@ final class Run {
         tasks.clear();
         List.copyOf(taskFrames).forEach(calls::close);
         calls.closeAll(this);
+        postponed.close();
         lane.close();
     }
 }

@@ -79,6 +79,15 @@ public final class Scheduler implements Endpoint {
         group.frame.run.backlog.add(group, requests);
     }
 
+    /** An attempt has not begun, because there is no room for the bytes that it would hold. */
+    public void postpone(Attempt attempt, long bytes) {
+        if (attempt.closed) {
+            finish(attempt, Outcome.ABANDONED.bytes);
+        } else {
+            attempt.run.postponed.add(attempt, bytes);
+        }
+    }
+
     /** A frame has ended. */
     public void finish(Attempt frame, byte[] outcome) {
         Task task = frame.task();

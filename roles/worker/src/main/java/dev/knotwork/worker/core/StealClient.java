@@ -126,7 +126,7 @@ final class StealClient {
 
     private int want() {
         boolean stuckHere = engine.isStuck() && run.load.running() > 0;
-        if (!run.dealing && outbox.now < run.abstainUntil) {
+        if (run.dealing ? run.postponed.isFull(0) : outbox.now < run.abstainUntil || run.postponed.size() > 0) {
             return 0;
         }
         boolean isShort = run.dealing

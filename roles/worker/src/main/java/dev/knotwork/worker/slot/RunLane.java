@@ -6,6 +6,7 @@ import dev.knotwork.worker.core.Quarantine;
 import dev.knotwork.worker.restart.Restart;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jctools.queues.MpmcUnboundedXaddArrayQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ public final class RunLane implements Lane, FairShare.Contender {
     private final Owner owner;
     private final Inbox inbox;
     private final AtomicInteger blocked = new AtomicInteger();
+    private final AtomicLong heldBytes = new AtomicLong();
     volatile boolean listed;
 
     private final Slots slots;
@@ -71,6 +73,18 @@ public final class RunLane implements Lane, FairShare.Contender {
     /** Changes how many of its threads wait for something other than a call. */
     public void countBlocked(int change) {
         blocked.addAndGet(change);
+    }
+
+    /** Changes how much memory its waiting strands are taken to hold. */
+    void countHeld(long change) {
+        heldBytes.addAndGet(change);
+        slots.memory.add(change);
+    }
+
+    /** A run that holds nothing may always begin one, so that another run's memory cannot shut it out. */
+    @Override
+    public int admissible(long bytesEach, boolean nested) {
+        return Math.max(heldBytes.get() == 0 ? 1 : 0, slots.memory.admissible(bytesEach, nested));
     }
 
     /** Queues a strand that carries on work already begun. */

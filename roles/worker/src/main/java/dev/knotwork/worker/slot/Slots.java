@@ -1,14 +1,19 @@
 package dev.knotwork.worker.slot;
 
+import com.sun.management.ThreadMXBean;
+import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.values.Sha256;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.restart.Restart;
+import java.lang.management.ManagementFactory;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +37,10 @@ public final class Slots {
     public static final int RESERVES = 6;
 
     private static final int OPEN_RESERVES = 2;
+
+    private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    final HeldMemory memory;
 
     private final Slot[] slots;
     private final int regular;
@@ -58,7 +67,8 @@ public final class Slots {
         void leave(int slot);
     }
 
-    public Slots(int count, int reserves, Witness witness, Runnable onIdle) {
+    public Slots(int count, int reserves, HeldMemory memory, Witness witness, Runnable onIdle) {
+        this.memory = memory;
         this.witness = witness;
         this.onIdle = onIdle;
         regular = count;
@@ -90,6 +100,25 @@ public final class Slots {
                 .limit(regular)
                 .mapToLong(slot -> slot.busyNanos(now))
                 .sum();
+    }
+
+    /** The strands that were on slots a moment ago. */
+    List<Strand> carried() {
+        return Stream.of(slots).<Strand>mapMulti(Slot::showCarried).toList();
+    }
+
+    /** The call that has computed for longest without a wait, of those on a slot now. */
+    public NodeMessage.LongestCall longestCall() {
+        long now = System.nanoTime();
+        NodeMessage.LongestCall longest = NodeMessage.LongestCall.NONE;
+        for (Slot slot : slots) {
+            long nanos = slot.nanosInStep(now);
+            Strand strand = slot.carried;
+            if (strand != null && nanos > longest.nanos()) {
+                longest = new NodeMessage.LongestCall(strand.label(), strand.frame.runId(), nanos);
+            }
+        }
+        return longest;
     }
 
     /** The watchdog: notes whether the slots are stuck, and calls on a reserve if so. */
@@ -199,10 +228,26 @@ public final class Slots {
         /** When its last step ended, or it woke. */
         private long now;
 
+        private long allocated;
+
         Slot(int index) {
             this.index = index;
             fairShare = new FairShare(index);
             thread = Restart.essential("slot-" + index).stackSize(STACK_BYTES).unstarted(this::run);
+        }
+
+        /** The bytes that its strands have allocated since it last asked. Only its own thread may. */
+        long takeAllocated() {
+            long before = allocated;
+            allocated = THREADS.getCurrentThreadAllocatedBytes();
+            return allocated - before;
+        }
+
+        private void showCarried(Consumer<Strand> to) {
+            Strand strand = since.get() == 0 ? null : carried;
+            if (strand != null) {
+                to.accept(strand);
+            }
         }
 
         long nanosInStep(long now) {

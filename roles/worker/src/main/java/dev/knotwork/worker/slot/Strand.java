@@ -19,6 +19,15 @@ public abstract class Strand {
     @Nullable
     public Tally tally;
 
+    /** Where to record the memory that it holds while it waits, so that others like it can be held back. */
+    @Nullable
+    public Footprint footprint;
+
+    /** What it has allocated before its waits, and how much of that its lane has counted. */
+    private long allocated;
+
+    private long counted;
+
     /** Which slot carries it. */
     public int slotIndex;
 
@@ -48,6 +57,40 @@ public abstract class Strand {
     /** The same for waking it. */
     public final long prefetchToWake() {
         return thread == null ? 0 : thread.prefetchToWake();
+    }
+
+    /** It is about to wait, and has allocated so many bytes since it last did. */
+    final void waitsHolding(long bytes) {
+        allocated += bytes;
+        if (allocated - counted >= HeldMemory.LEAST_BYTES) {
+            lane.countHeld(allocated - counted);
+            counted = allocated;
+            frame.noteHeldMemory();
+            if (footprint != null) {
+                footprint.bytes = allocated;
+            }
+        }
+    }
+
+    /** Does its work, and then holds no memory. */
+    final void run() {
+        work();
+        if (counted != 0) {
+            lane.countHeld(-counted);
+        }
+    }
+
+    /** Any thread may call it. Other waits are left alone, since an interrupt closes a channel that is in use. */
+    final void interruptSleep() {
+        StrandThread own = thread;
+        if (own != null) {
+            own.interruptSleep();
+        }
+    }
+
+    /** The function that it is running, as people know it, or an empty text if it has not said yet. */
+    public String label() {
+        return "";
     }
 
     /** Tells the scheduler something. Only its own thread may call this. */

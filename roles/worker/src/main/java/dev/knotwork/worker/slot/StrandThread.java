@@ -63,7 +63,17 @@ final class StrandThread implements Executor, Runnable {
         do {
             own.state = ON_SLOT;
             Objects.requireNonNull(own.continuation).run();
+            long allocated = slot.takeAllocated();
+            if (own.awaited != null) {
+                own.strand.waitsHolding(allocated);
+            }
         } while (!own.leaveSlot());
+    }
+
+    void interruptSleep() {
+        if (thread.getState() == Thread.State.TIMED_WAITING) {
+            thread.interrupt();
+        }
     }
 
     long prefetchToResume() {
@@ -78,11 +88,11 @@ final class StrandThread implements Executor, Runnable {
     @Override
     public void run() {
         try {
-            strand.work();
+            strand.run();
             for (Strand next; VirtualThreads.isAsNew(thread) && (next = slot.turnToUnbegun()) != null; ) {
                 next.thread = this;
                 strand = next;
-                next.work();
+                next.run();
             }
         } catch (Error unanswered) {
             Restart.after(unanswered);

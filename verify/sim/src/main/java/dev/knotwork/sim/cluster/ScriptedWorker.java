@@ -176,7 +176,8 @@ public final class ScriptedWorker implements Engine, Callee, Quarantine {
             child = null;
         }
         int offered = isChild ? 0 : slots();
-        hub.accept(new NodeMessage.Report(node.name, incarnation, offered, 0, executions, calls, 0, List.of()));
+        hub.accept(new NodeMessage.Report(
+                node.name, incarnation, offered, 0, executions, calls, NodeMessage.Vitals.NONE, List.of()));
     }
 
     @Override

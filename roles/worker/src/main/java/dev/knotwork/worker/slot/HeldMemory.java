@@ -1,0 +1,53 @@
+package dev.knotwork.worker.slot;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The memory that waiting strands hold in their local variables, and how many more such strands may begin.
+ *
+ * <p>The JVM cannot say what one thread holds, so there are two bounds on it, and either one admits. A strand holds no
+ * more than it has allocated, which its slot counts at each wait. That is cheap and never late, but it counts garbage.
+ * All strands together hold no more than the young generation and what the old one contains, which counts no young
+ * garbage, but only changes at a collection.
+ */
+public final class HeldMemory {
+    /** Less is left to the scheduler's flat guess for each call, so that most calls never write here. */
+    static final long LEAST_BYTES = 64 * 1024;
+
+    /** How full the old generation may be. The young one, half its size, can still be promoted into the rest. */
+    private static final double OLD_SHARE = 0.2;
+
+    /** The children of holders get this much more of either bound, since only they can let the holders end. */
+    private static final double NESTED_FACTOR = 1.75;
+
+    private final AtomicLong bytes = new AtomicLong();
+    private final Gauge heap;
+
+    /** The state of the heap. Any thread may ask. */
+    public interface Gauge {
+        /** How much waiting strands may have allocated, however full the heap is. */
+        long allowance();
+
+        /** How full the old generation is, from 0 to 1. */
+        double oldShare();
+    }
+
+    public HeldMemory(Gauge heap) {
+        this.heap = heap;
+    }
+
+    void add(long change) {
+        bytes.addAndGet(change);
+    }
+
+    /** How many more strands may begin that will hold so much each. */
+    int admissible(long bytesEach, boolean nested) {
+        double factor = nested ? NESTED_FACTOR : 1;
+        long allowance = heap.allowance();
+        long room = (long) (factor * allowance) - bytes.get();
+        if (room < Math.max(bytesEach, allowance / 8) && heap.oldShare() < factor * OLD_SHARE) {
+            room = allowance / 8;
+        }
+        return Math.clamp(room / Math.max(1, bytesEach), 0, Integer.MAX_VALUE / 2);
+    }
+}
