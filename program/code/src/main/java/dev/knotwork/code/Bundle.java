@@ -1,54 +1,72 @@
 package dev.knotwork.code;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.KnotworkException;
-import dev.knotwork.code.library.Authors;
 import dev.knotwork.code.library.ClassPath;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Library;
+import dev.knotwork.code.library.Stored;
 import dev.knotwork.code.state.Surroundings;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Content;
-import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.jar.Attributes;
 
 /**
- * A snapshot of a program's classes and resources, without Knotwork's own. Each jar or folder is stored under its own
- * key, so one that has not changed is uploaded once and shared by every version that uses it.
+ * A snapshot of a program's classes and resources. Each jar or folder is stored under its own key, so one that has not
+ * changed is uploaded once and shared by every version that uses it.
  */
 public final class Bundle {
-    private static final int VERSION = 4;
+    private static final int VERSION = 5;
 
-    /** The libraries of the programs that this process has loaded, which the next version mostly has too. */
-    private static final Cache<Key, Library> IN_USE =
-            Caffeine.newBuilder().weakValues().build();
+    private static final Attributes.Name SPRING_BOOT_CLASSES = new Attributes.Name("Spring-Boot-Classes");
 
     private final String mainClass;
     private final List<Library> libraries;
+
+    /** Where the user has each library, which is known only in the process that made the bundle. */
+    private final Map<Library, URL> origins;
+
+    private final Classes classes;
     private final Surroundings surroundings;
     private final Key key;
 
-    private Bundle(String mainClass, List<Library> libraries) {
-        this(
-                mainClass,
-                libraries,
-                Surroundings.capture(Authors.classes(mainClass, libraries).values()));
+    private Bundle(Classes classes, Map<Library, URL> origins, Surroundings surroundings) {
+        this.mainClass = classes.mainClass();
+        this.libraries = classes.libraries();
+        this.classes = classes;
+        this.origins = origins;
+        this.surroundings = surroundings;
+        this.key = Content.keyOf(open());
     }
 
-    private Bundle(String mainClass, List<Library> libraries, Surroundings surroundings) {
-        this.surroundings = surroundings;
-        this.mainClass = mainClass;
-        this.libraries = libraries;
-        this.key = Content.keyOf(open());
+    private static Bundle of(String mainClass, ClassPath path) throws IOException {
+        List<Library> libraries = new ArrayList<>();
+        Map<Library, URL> origins = new HashMap<>();
+        for (ClassPath.Found found : path.read()) {
+            libraries.add(found.library());
+            if (found.origin() != null) {
+                origins.putIfAbsent(found.library(), found.origin().toUri().toURL());
+            }
+        }
+        Classes classes = new Classes(mainClass, libraries);
+        return new Bundle(
+                classes,
+                origins,
+                Surroundings.capture(classes.authored().stream()
+                        .map(name -> Objects.requireNonNull(classes.bytes(name)))
+                        .toList()));
     }
 
     /** What {@code java -jar} would run: the jar, and the libraries that its manifest's Class-Path names. */
@@ -57,16 +75,20 @@ public final class Bundle {
             throw new KnotworkException("There is no jar at " + jar);
         }
         try {
+            if (!ClassPath.attribute(jar, SPRING_BOOT_CLASSES).isEmpty()) {
+                throw new KnotworkException(jar + " is a Spring Boot jar. It loads its own classes, so its calls would"
+                        + " not reach a cluster. Unpack it with `java -Djarmode=tools -jar " + jar
+                        + " extract`, and run the jar in the folder that this makes.");
+            }
             ClassPath path = new ClassPath();
             path.add(jar);
-            return new Bundle(
-                    ClassPath.attribute(jar, Attributes.Name.MAIN_CLASS).replace('/', '.'), path.read());
+            return of(ClassPath.attribute(jar, Attributes.Name.MAIN_CLASS).replace('/', '.'), path);
         } catch (IOException | IllegalArgumentException e) {
             throw ClassPath.unreadable(jar, e);
         }
     }
 
-    /** Everything that a loader of this process can see beyond the JDK. It reads every file, so keep the result. */
+    /** Everything that a loader of this process can see beyond the JDK. It reads every folder, so keep the result. */
     public static Bundle ofClassPath(ClassLoader loader) {
         if (loader instanceof ProgramLoader program) {
             return program.bundle();
@@ -74,7 +96,7 @@ public final class Bundle {
         try {
             ClassPath path = new ClassPath();
             path.add(loader);
-            return new Bundle("", path.read());
+            return of("", path);
         } catch (IOException | IllegalArgumentException e) {
             throw ClassPath.unreadable("the class path", e);
         }
@@ -86,23 +108,12 @@ public final class Bundle {
             String mainClass = in.readUTF();
             List<Library> libraries = new ArrayList<>();
             for (int left = in.readInt(); left > 0; left--) {
-                libraries.add(fetchLibrary(new Key(in.readLong(), in.readLong()), chunks));
+                libraries.add(Library.fetch(in, chunks));
             }
-            return new Bundle(mainClass, libraries, Surroundings.read(in));
+            return new Bundle(new Classes(mainClass, libraries), Map.of(), Surroundings.read(in));
         } catch (IOException e) {
             throw ClassPath.unreadable("bundle " + key, e);
         }
-    }
-
-    private static Library fetchLibrary(Key key, ChunkStore chunks) throws IOException {
-        Library library = IN_USE.getIfPresent(key);
-        if (library == null) {
-            try (InputStream in = new BufferedInputStream(Content.read(chunks, key))) {
-                library = new Library(key, in);
-            }
-            IN_USE.put(key, library);
-        }
-        return library;
     }
 
     /** The key that {@link #publish} returns. */
@@ -112,8 +123,10 @@ public final class Bundle {
 
     /** Uploads what the store lacks, and returns when all of the bundle is durable. */
     public Key publish(ChunkStore chunks) {
-        for (Library library : libraries) {
-            Content.write(chunks, library.open());
+        try {
+            Library.publish(libraries, chunks);
+        } catch (IOException e) {
+            throw ClassPath.unreadable("the cache", e);
         }
         return Content.write(chunks, open());
     }
@@ -128,9 +141,14 @@ public final class Bundle {
         return libraries;
     }
 
-    /** Makes a new index of its classes. */
+    /** What the classes of a library give as their code source: the user's own file, or else its copy. */
+    URL locationOf(Library library) throws IOException {
+        URL origin = origins.get(library);
+        return origin != null ? origin : library.location();
+    }
+
     Classes classes() {
-        return new Classes(mainClass, libraries);
+        return classes;
     }
 
     Surroundings surroundings() {
@@ -138,15 +156,14 @@ public final class Bundle {
     }
 
     private InputStream open() {
-        return Library.stored(out -> {
+        return new ByteArrayInputStream(Stored.bytes(out -> {
             out.writeInt(VERSION);
             out.writeUTF(mainClass);
             out.writeInt(libraries.size());
             for (Library library : libraries) {
-                out.writeLong(library.key().high());
-                out.writeLong(library.key().low());
+                library.write(out);
             }
             surroundings.write(out);
-        });
+        }));
     }
 }

@@ -2,12 +2,13 @@ package dev.knotwork.code;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Digest;
+import dev.knotwork.code.classfile.IdentityScope;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.flow.Origin;
 import dev.knotwork.code.hooks.Scratch;
+import dev.knotwork.code.library.Domain;
 import dev.knotwork.code.library.Library;
 import dev.knotwork.code.reach.Catalog;
-import dev.knotwork.code.reach.IdentityScope;
 import dev.knotwork.code.reach.Reach;
 import dev.knotwork.code.reach.Shapes;
 import dev.knotwork.code.state.Races;
@@ -28,7 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Gives each function of a bundle its identity, or refuses it. docs/reruns.md states the rules. */
 final class Identities {
     /** Changes with the rules, so that no result is trusted that weaker ones let through. */
-    private static final int VERSION = 8;
+    private static final int VERSION = 9;
 
     private static final ClassFile WITHOUT_DEBUG_INFORMATION = ClassFile.of(
             ClassFile.ConstantPoolSharingOption.NEW_POOL,
@@ -128,28 +129,27 @@ final class Identities {
 
     private Key digestBeyond(IdentityScope doubt) {
         Digest digest = new Digest().add(doubt);
-        if (doubt == IdentityScope.EVERYTHING) {
-            bundle.libraries().forEach(library -> digest.add(library.key()));
-        } else if (doubt != IdentityScope.NONE) {
-            for (Library library : bundle.libraries()) {
-                digest.add("library");
-                library.entries().forEach((name, entry) -> {
-                    if (entry.header() == null || doubt == IdentityScope.CODE) {
-                        digest.add(name, Key.ofContent(significant(name, entry)));
-                    }
-                });
+        for (Library library : doubt == IdentityScope.NONE ? List.<Library>of() : bundle.libraries()) {
+            digest.add(library.resources());
+            for (Domain domain : doubt == IdentityScope.RESOURCES ? List.<Domain>of() : library.domains()) {
+                digest.add(domain.name, doubt == IdentityScope.CODE ? code(library, domain) : domain.summary.digest());
             }
         }
         return digest.finish();
     }
 
-    /** Libraries are not rebuilt with new comments, so their classes are not worth rewriting. */
-    private byte[] significant(String name, Library.Entry entry) {
-        if (entry.header() == null || !catalog.authored.contains(Library.className(name))) {
-            return entry.packed();
+    /** Libraries are not rebuilt with new comments, so only the authors' classes are worth rewriting without them. */
+    private Key code(Library library, Domain domain) {
+        if (!catalog.authored.contains(domain.classes().keySet().iterator().next())) {
+            return domain.summary.digest();
         }
-        return WITHOUT_DEBUG_INFORMATION.transformClass(
-                WITHOUT_DEBUG_INFORMATION.parse(entry.bytes()),
-                ClassTransform.transformingMethodBodies((code, element) -> code.with(element)));
+        Digest digest = new Digest();
+        for (String name : domain.classes().keySet()) {
+            byte[] bare = WITHOUT_DEBUG_INFORMATION.transformClass(
+                    WITHOUT_DEBUG_INFORMATION.parse(Objects.requireNonNull(library.read(name + Library.CLASS))),
+                    ClassTransform.transformingMethodBodies((code, element) -> code.with(element)));
+            digest.add(name, Key.ofContent(bare));
+        }
+        return digest.finish();
     }
 }

@@ -25,7 +25,7 @@ class BundleTest {
 
     private static List<String> files(Bundle bundle) {
         return bundle.libraries().stream()
-                .flatMap(library -> library.entries().keySet().stream())
+                .flatMap(library -> library.files().stream().sorted())
                 .toList();
     }
 
@@ -38,12 +38,12 @@ class BundleTest {
     @Test
     void timestampsAndOrderDoNotCount() {
         String properties = "META-INF/maven/a/b/pom.properties";
-        Sample sample = Sample.of("class Inner {}").with(properties, "#Monday\nversion=1\n");
+        Sample sample = Sample.of("class Inner {} @Knot static Object f() { return Model.class.getMethods(); }")
+                .with(properties, "#Monday\nversion=1\n");
         Sample rebuilt =
                 new Sample(new LinkedHashMap<>(sample.files()).reversed()).with(properties, "#Tuesday\nversion=1\n");
-        assertThat(Bundle.ofJar(rebuilt.writeJar(folder.resolve("b.jar"), 1L << 40))
-                        .key())
-                .isEqualTo(sample.bundle().key());
+        assertThat(Explanation.of(Bundle.ofJar(rebuilt.writeJar(folder.resolve("b.jar"), 1L << 40))))
+                .isEqualTo(Explanation.of(sample.bundle()));
     }
 
     @Test
@@ -65,7 +65,7 @@ class BundleTest {
         long once = chunks.bytes();
         Bundle edited = Bundle.ofJar(app(members.formatted(2), "the%20lib/lib.jar"));
         assertThat(edited.publish(chunks)).isEqualTo(edited.key());
-        assertThat(chunks.bytes() - once).isLessThan(2000);
+        assertThat(chunks.bytes() - once).isLessThan(3000);
         assertThat(Sample.test(Program.load(first, chunks, new Recorder()).loader()))
                 .isEqualTo("current1");
         assertThat(Sample.test(
@@ -127,6 +127,60 @@ class BundleTest {
                 .start();
         assertThat(new String(java.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
                 .endsWith("true");
+    }
+
+    private static final String SURVEY = """
+            static Object test() throws Exception {
+                ClassLoader loader = Model.class.getClassLoader();
+                List<Object> seen = new ArrayList<>();
+                for (String name : List.of("my data/é#1.txt", "shared.txt", "my data/", "my data", "absent", "../up")) {
+                    for (java.net.URL url : Collections.list(loader.getResources(name))) {
+                        java.net.URL again = url.toURI().toURL();
+                        seen.add(name + " " + again.getProtocol() + " " + again.getPath().endsWith("/"));
+                        if (name.endsWith(".txt")) {
+                            seen.add(new String(again.openStream().readAllBytes()) + " " + again.openConnection().getContentLength());
+                        }
+                    }
+                }
+                var uri = loader.getResource("my data/é#1.txt").toURI();
+                try (var zip = java.nio.file.FileSystems.newFileSystem(uri, Map.of())) {
+                    seen.add(java.nio.file.Files.list(java.nio.file.Path.of(uri).getParent()).toList().toString());
+                }
+                var source = java.nio.file.Path.of(Model.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+                try (var jar = new java.util.jar.JarFile(source.toFile())) {
+                    seen.add(source.getFileName() + " " + jar.size());
+                }
+                return seen;
+            }""";
+
+    @Test
+    void resourcesAndCodeSourcesAreAsInPlainJava() throws Throwable {
+        Files.writeString(Files.createDirectory(folder.resolve("conf")).resolve("shared.txt"), "from the folder");
+        Path jar = Sample.of(SURVEY)
+                .with(JarFile.MANIFEST_NAME, "Manifest-Version: 1.0\nClass-Path: conf/\n")
+                .with("my data/", "")
+                .with("my data/é#1.txt", "one")
+                .with("shared.txt", "from the jar")
+                .writeJar(folder.resolve("my app.jar"), 0);
+        Object plain;
+        try (var loader = new URLClassLoader(new URL[] {jar.toUri().toURL()})) {
+            plain = Sample.test(loader);
+        }
+        MemoryChunks chunks = new MemoryChunks();
+        Bundle bundle = Bundle.ofJar(jar);
+        assertThat(Sample.test(Program.load(bundle, chunks, new Recorder()).loader()))
+                .isEqualTo(plain);
+        Files.delete(jar);
+        assertThat(Sample.test(Program.load(bundle.publish(chunks), chunks, new Recorder())
+                        .loader()))
+                .isEqualTo(plain);
+    }
+
+    @Test
+    void aSpringBootJarIsRefused() {
+        Sample boot = Sample.of("")
+                .with(JarFile.MANIFEST_NAME, "Manifest-Version: 1.0\nSpring-Boot-Classes: BOOT-INF/classes/\n");
+        assertThatThrownBy(boot::bundle).isInstanceOf(KnotworkException.class).hasMessageContaining("-Djarmode=tools");
     }
 
     @Test

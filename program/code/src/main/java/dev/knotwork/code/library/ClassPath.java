@@ -1,8 +1,7 @@
 package dev.knotwork.code.library;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import dev.knotwork.KnotworkException;
+import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,34 +17,34 @@ import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.TreeMap;
 import java.util.jar.Attributes;
-import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
 import java.util.stream.Stream;
 import java.util.zip.ZipException;
-import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the jars and folders that a program's classes come from, in the JVM's order, and reads them. */
 public final class ClassPath {
-    /** The most bytes in a bundle before compression. Every worker holds the compressed bundle in memory. */
+    /** The most bytes in a bundle, and in one of its files, before compression. */
     static final long MAX_BYTES = 1L << 30;
+
+    static final int MAX_FILE_BYTES = 128 << 20;
 
     private static final String SOURCE_LAUNCHER = "com.sun.tools.javac.launcher.MemoryClassLoader";
 
     private final Set<Path> paths = new LinkedHashSet<>();
-    private final Map<String, Library.Entry> compiled = new HashMap<>();
-    private final AtomicLong size = new AtomicLong();
+    private final Map<String, byte[]> compiled = new TreeMap<>();
+
+    /** A library, and where it was read from, if that was a file or folder. */
+    public record Found(Library library, @Nullable Path origin) {}
 
     /** Adds a jar or folder, and after it whatever its manifest names. Like the JVM, it skips what is missing. */
     public void add(Path path) throws IOException {
@@ -129,7 +128,7 @@ public final class ClassPath {
         try (InputStream in = Objects.requireNonNull(launcher.getResourceAsStream(file))) {
             bytes = in.readAllBytes();
         }
-        compiled.put(file, Library.Entry.of(file, bytes));
+        compiled.put(file, bytes);
         for (PoolEntry entry : ClassFile.of().parse(bytes).constantPool()) {
             String text = entry instanceof Utf8Entry utf8 ? utf8.stringValue() : "";
             for (String other : Classes.namedIn(text)) {
@@ -161,38 +160,42 @@ public final class ClassPath {
         }
     }
 
-    public List<Library> read() throws IOException {
-        List<Library> libraries = new ArrayList<>();
+    /** Takes a snapshot of each jar and folder. One with nothing in it but a manifest is left out. */
+    public List<Found> read() throws IOException {
+        List<Found> libraries = new ArrayList<>();
         if (!compiled.isEmpty()) {
-            libraries.add(new Library(compiled));
+            Snapshots.Opener opener = name -> new ByteArrayInputStream(compiled.get(name));
+            libraries.add(new Found(Snapshots.ofFiles(Path.of("classes"), compiled.keySet(), opener), null));
         }
         libraries.addAll(OwnFiles.withoutInstallation(paths).parallelStream()
-                .map(path -> Files.isDirectory(path) ? readFolder(path) : readJar(path))
-                .filter(files -> files.keySet().stream().anyMatch(ClassPath::isPayload))
-                .map(Library::new)
+                .map(path -> new Found(snapshot(path), path))
+                .filter(found -> found.library.index().hasPayload())
                 .toList());
+        long size = 0;
+        for (Found found : libraries) {
+            size += found.library.index().size();
+            checkSize(found.library.id().name(), size, 0);
+        }
         return libraries;
     }
 
-    /** A jar with nothing else, such as one that only lists a class path, is left out. */
-    private static boolean isPayload(String name) {
-        return !name.equals(JarFile.MANIFEST_NAME) && !name.startsWith("META-INF/maven/");
-    }
-
-    private Map<String, Library.Entry> readFolder(Path folder) {
+    private Library snapshot(Path path) {
         try {
+            if (!Files.isDirectory(path)) {
+                return Snapshots.ofJar(path);
+            }
             List<String> names = new ArrayList<>();
-            list(folder, "", new HashSet<>(), names);
-            return pack(folder, names, name -> Files.newInputStream(folder.resolve(name)));
+            list(path, "", new HashSet<>(), names);
+            return Snapshots.ofFiles(path, OwnFiles.without(names), name -> Files.newInputStream(path.resolve(name)));
         } catch (IOException | UncheckedIOException e) {
-            throw unreadable(folder, e);
+            throw unreadable(path, e);
         }
     }
 
     /** With {@code -cp .} a folder holds much more than a program, so what is plainly private stays out. */
     private void list(Path folder, String prefix, Set<Path> above, List<String> names) throws IOException {
         Path real = folder.toRealPath();
-        if (!above.add(real)) {
+        if (real.equals(CodeCache.shared().root()) || !above.add(real)) {
             return;
         }
         try (Stream<Path> files = Files.list(folder)) {
@@ -208,48 +211,11 @@ public final class ClassPath {
         above.remove(real);
     }
 
-    private Map<String, Library.Entry> readJar(Path path) {
-        try (JarFile jar = new JarFile(path.toFile(), false, ZipFile.OPEN_READ, Runtime.version())) {
-            List<String> names = jar.versionedStream()
-                    .filter(entry -> !entry.isDirectory())
-                    .map(JarEntry::getName)
-                    .toList();
-            return pack(path, names, name -> jar.getInputStream(jar.getJarEntry(name)));
-        } catch (IOException e) {
-            throw unreadable(path, e);
-        }
-    }
-
-    private interface Opener {
-        InputStream open(String name) throws IOException;
-    }
-
-    private Map<String, Library.Entry> pack(Path path, List<String> names, Opener opener) {
-        Map<String, Library.Entry> files = new ConcurrentHashMap<>();
-        OwnFiles.without(names).parallelStream().forEach(name -> {
-            try (InputStream in = opener.open(name)) {
-                files.put(name, Library.Entry.of(name, withoutTimestamp(name, readWithinLimit(path, in))));
-            } catch (IOException e) {
-                throw unreadable(path, e);
-            }
-        });
-        return files;
-    }
-
-    private byte[] readWithinLimit(Path path, InputStream in) throws IOException {
-        byte[] bytes = in.readNBytes((int) Math.max(0, Math.min(MAX_BYTES / 8, MAX_BYTES - size.get())) + 1);
-        if (size.addAndGet(bytes.length) > MAX_BYTES || bytes.length > MAX_BYTES / 8) {
-            throw new KnotworkException("With " + path + ", the class path is over the limit of 1 GB, or 128 MB for"
+    static void checkSize(Object what, long total, long file) {
+        if (total > MAX_BYTES || file > MAX_FILE_BYTES) {
+            throw new KnotworkException("With " + what + ", the class path is over the limit of 1 GB, or 128 MB for"
                     + " one file. Keep only code on it, and pass large data to functions in a Ref.");
         }
-        return bytes;
-    }
-
-    /** Maven notes the time of the build in a comment. */
-    private static byte[] withoutTimestamp(String name, byte[] bytes) {
-        return name.startsWith("META-INF/maven/") && name.endsWith("/pom.properties")
-                ? new String(bytes, ISO_8859_1).replaceAll("(?m)^#.*\\R", "").getBytes(ISO_8859_1)
-                : bytes;
     }
 
     public static KnotworkException unreadable(Object what, Exception cause) {

@@ -12,6 +12,7 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -31,23 +33,26 @@ public final class Classes {
     private static final Pattern CLASS_IN_DESCRIPTOR = Pattern.compile("L([^;<>():\\[ ]+)[;<]");
     private static final Set<String> JDK_PACKAGES = jdkPackages();
 
-    private final Map<String, Library.Entry> bundled = new HashMap<>();
+    /** One library's part of a domain. */
+    private record Part(Library library, Domain domain) {}
+
+    private final Map<String, List<Part>> domains = new HashMap<>();
     private final Map<String, Optional<ClassModel>> models = new ConcurrentHashMap<>();
     private final Map<String, Set<String>> ancestors = new ConcurrentHashMap<>();
     private final Set<String> authored;
+    private final String mainClass;
     private final List<Library> libraries;
 
     /** @param libraries in the order in which they are searched */
     public Classes(String mainClass, List<Library> libraries) {
+        this.mainClass = mainClass;
         this.libraries = libraries;
-        authored = Authors.classes(mainClass, libraries).keySet();
         for (Library library : libraries) {
-            library.entries().forEach((file, entry) -> {
-                if (entry.header() != null && !JDK_PACKAGES.contains(packageOf(file))) {
-                    bundled.putIfAbsent(Library.className(file), entry);
-                }
-            });
+            for (Domain domain : library.domains()) {
+                domains.computeIfAbsent(domain.name, _ -> new ArrayList<>()).add(new Part(library, domain));
+            }
         }
+        authored = inDomains(Authors.domains(mainClass, libraries));
     }
 
     private static Set<String> jdkPackages() {
@@ -63,6 +68,11 @@ public final class Classes {
     /** The classes that are no library's: see {@link Authors}. */
     public Set<String> authored() {
         return authored;
+    }
+
+    /** The binary name of the jar's Main-Class, or empty. */
+    public String mainClass() {
+        return mainClass;
     }
 
     public List<Library> libraries() {
@@ -98,12 +108,33 @@ public final class Classes {
         return annotations(method).anyMatch(annotation -> annotation.className().equalsString(Header.KNOT));
     }
 
+    /** Every class of the bundle, in order of name. With large libraries that is slow. */
     public Set<String> bundled() {
-        return bundled.keySet();
+        return inDomains(domains.keySet());
+    }
+
+    /** The classes of some domains, in order of name. */
+    public Set<String> inDomains(Set<String> names) {
+        Set<String> found = new TreeSet<>();
+        for (String name : names) {
+            domains.getOrDefault(name, List.of())
+                    .forEach(part -> found.addAll(part.domain.classes().keySet()));
+        }
+        found.removeIf(name -> JDK_PACKAGES.contains(packageOf(name)));
+        return found;
     }
 
     public boolean isBundled(String name) {
-        return bundled.containsKey(name);
+        return partOf(name) != null;
+    }
+
+    private @Nullable Part partOf(String name) {
+        for (Part part : domains.getOrDefault(Domain.of(name), List.of())) {
+            if (part.domain.classes().containsKey(name)) {
+                return JDK_PACKAGES.contains(packageOf(name)) ? null : part;
+            }
+        }
+        return null;
     }
 
     /** A class of the bundle, the JDK or Knotwork; null if there is none. */
@@ -113,10 +144,11 @@ public final class Classes {
                 .orElse(null);
     }
 
-    private byte @Nullable [] bytes(String name) {
-        Library.Entry entry = bundled.get(name);
-        if (entry != null) {
-            return entry.bytes();
+    /** The class file of a class of the bundle, the JDK or Knotwork; null if there is none. */
+    public byte @Nullable [] bytes(String name) {
+        Part part = partOf(name);
+        if (part != null) {
+            return part.library.read(name + Library.CLASS);
         }
         try (InputStream in = outside(name.replace('/', '.')).getResourceAsStream(name + Library.CLASS)) {
             return in == null ? null : in.readAllBytes();
@@ -127,9 +159,9 @@ public final class Classes {
 
     /** A class that is missing looks like a plain subclass of {@code Object}. */
     public Header header(String name) {
-        Library.Entry entry = bundled.get(name);
-        if (entry != null && entry.header() != null) {
-            return entry.header();
+        Part part = partOf(name);
+        if (part != null) {
+            return Objects.requireNonNull(part.domain.classes().get(name));
         }
         ClassModel model = name.startsWith("[") ? null : model(name);
         return model == null ? new Header(0, List.of(OBJECT), false) : Header.hierarchyOf(model);

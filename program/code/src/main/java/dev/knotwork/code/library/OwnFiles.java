@@ -33,6 +33,10 @@ final class OwnFiles {
                 : names;
     }
 
+    static boolean isOwn(String name) {
+        return OWN.test(name);
+    }
+
     /** Leaves out the libraries that are installed beside the {@code knotwork} command, if it is on the class path. */
     static List<Path> withoutInstallation(Collection<Path> classPath) throws IOException {
         List<Path> kept = new ArrayList<>(classPath);

@@ -1,6 +1,7 @@
 package dev.knotwork.code.reach;
 
 import dev.knotwork.code.classfile.Header;
+import dev.knotwork.code.classfile.IdentityScope;
 import dev.knotwork.code.library.Classes;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.MethodModel;

@@ -37,9 +37,9 @@ public final class Catalog {
             }
         }
         for (Library library : classes.libraries()) {
-            Library.Entry services = library.entries().get("META-INF/services/dev.knotwork.Codec");
+            byte[] services = library.read("META-INF/services/dev.knotwork.Codec");
             if (services != null) {
-                new String(services.bytes(), StandardCharsets.UTF_8)
+                new String(services, StandardCharsets.UTF_8)
                         .lines()
                         .map(line -> line.replaceFirst("#.*", "").strip().replace('.', '/'))
                         .filter(line -> !line.isEmpty())

@@ -1,6 +1,7 @@
 package dev.knotwork.code.reach;
 
 import dev.knotwork.code.classfile.Digest;
+import dev.knotwork.code.classfile.IdentityScope;
 import dev.knotwork.code.classfile.Lambda;
 import dev.knotwork.code.classfile.Listing;
 import dev.knotwork.code.classfile.Symbol;

@@ -1,5 +1,6 @@
 package dev.knotwork.code.reach;
 
+import dev.knotwork.code.classfile.IdentityScope;
 import dev.knotwork.code.classfile.Symbol;
 import java.util.HashMap;
 import java.util.Map;

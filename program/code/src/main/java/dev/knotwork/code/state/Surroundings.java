@@ -6,7 +6,6 @@ import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.flow.JdkCalls;
 import dev.knotwork.code.flow.Origin;
 import dev.knotwork.code.flow.Setting;
-import dev.knotwork.code.library.Library;
 import dev.knotwork.values.Key;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -48,12 +47,12 @@ public record Surroundings(List<Value> values, List<String> properties, Locale l
         }
     }
 
-    public static Surroundings capture(Collection<Library.Entry> authored) {
+    public static Surroundings capture(Collection<byte[]> authored) {
         SortedSet<String> names = new TreeSet<>();
         boolean reads = false;
         boolean setsLocale = false;
-        for (Library.Entry entry : authored) {
-            for (PoolEntry constant : ClassFile.of().parse(entry.bytes()).constantPool()) {
+        for (byte[] bytes : authored) {
+            for (PoolEntry constant : ClassFile.of().parse(bytes).constantPool()) {
                 if (constant instanceof StringEntry text && !text.stringValue().isEmpty()) {
                     names.add(text.stringValue());
                 }

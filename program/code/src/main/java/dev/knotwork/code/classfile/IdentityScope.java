@@ -1,6 +1,5 @@
-package dev.knotwork.code.reach;
+package dev.knotwork.code.classfile;
 
-import dev.knotwork.code.classfile.Symbol;
 import java.util.List;
 import java.util.Set;
 
@@ -14,7 +13,7 @@ public enum IdentityScope {
     /** It can see line numbers or the bytes of a class. */
     EVERYTHING;
 
-    static final String RESOURCE_BUNDLE = "java/util/ResourceBundle";
+    public static final String RESOURCE_BUNDLE = "java/util/ResourceBundle";
 
     /** Parts of the JDK that call a program back only through the objects that they are given. */
     private static final List<String> PLAIN = List.of(
@@ -71,7 +70,7 @@ public enum IdentityScope {
             "java/lang/runtime/SwitchBootstraps");
 
     /** The doubt in a call of a method that is not the bundle's. What is not known to be plain is doubtful. */
-    static IdentityScope ofCall(Symbol called) {
+    public static IdentityScope ofCall(Symbol called) {
         String owner = called.owner();
         String name = called.name();
         if (name.equals("getStackTrace")
@@ -96,11 +95,20 @@ public enum IdentityScope {
                 : CODE;
     }
 
-    static IdentityScope ofBootstrap(Symbol bootstrap) {
+    /** Whether a call finds or runs code by name. Linking a lambda or a string concatenation does not. */
+    public static boolean isReflection(Symbol called) {
+        String owner = called.owner();
+        return owner.startsWith("java/")
+                && REFLECTIVE.stream().anyMatch(owner::startsWith)
+                && !BOOTSTRAPS.contains(owner)
+                && ofCall(called) == CODE;
+    }
+
+    public static IdentityScope ofBootstrap(Symbol bootstrap) {
         return BOOTSTRAPS.contains(bootstrap.owner()) ? NONE : CODE;
     }
 
-    IdentityScope or(IdentityScope other) {
+    public IdentityScope or(IdentityScope other) {
         return compareTo(other) >= 0 ? this : other;
     }
 }

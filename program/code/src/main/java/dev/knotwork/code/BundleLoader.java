@@ -1,0 +1,122 @@
+package dev.knotwork.code;
+
+import dev.knotwork.code.library.ClassPath;
+import dev.knotwork.code.library.Classes;
+import dev.knotwork.code.library.Library;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.security.CodeSigner;
+import java.security.CodeSource;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Enumeration;
+import java.util.List;
+import java.util.Objects;
+import java.util.jar.Manifest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shows a bundle's classes and resources to its code as {@code java -jar} would. They see the JDK and Knotwork, but not
+ * Knotwork's libraries.
+ *
+ * <p>It does its own searching, through indexes and open jars that all programs share. It is a {@code URLClassLoader}
+ * only because that is how class path scanners learn a loader's jars.
+ */
+abstract class BundleLoader extends URLClassLoader {
+    static {
+        registerAsParallelCapable();
+    }
+
+    private final Bundle bundle;
+
+    BundleLoader(Bundle bundle) {
+        super(new URL[0], getPlatformClassLoader()); // It has no name, which stack traces would print.
+        this.bundle = bundle;
+        clearAssertionStatus(); // Results must not depend on the flags of the worker that happens to compute them.
+    }
+
+    /** The bytes to define for a class of the bundle. */
+    abstract byte[] prepare(String name, byte[] bytes);
+
+    @Override
+    protected Class<?> findClass(String name) throws ClassNotFoundException {
+        String internal = name.replace('.', '/');
+        for (Library library : bundle.libraries()) {
+            byte[] bytes = library.read(internal + Library.CLASS);
+            if (bytes != null) {
+                // If it is no class, the JVM says what is wrong with it.
+                byte[] prepared = bundle.classes().isBundled(internal) ? prepare(name, bytes) : bytes;
+                URL location = locationOf(library);
+                definePackageOnce(Classes.packageOf(internal).replace('/', '.'), library, location);
+                return defineClass(name, prepared, 0, prepared.length, new CodeSource(location, (CodeSigner[]) null));
+            }
+        }
+        return Classes.outside(name).loadClass(name);
+    }
+
+    /** Libraries read their own version from their package. */
+    private synchronized void definePackageOnce(String name, Library library, URL location) {
+        if (!name.isEmpty() && getDefinedPackage(name) == null && !library.id().isFolder()) {
+            Manifest manifest = library.manifest();
+            if (manifest != null) {
+                definePackage(name, manifest, location);
+            }
+        }
+    }
+
+    private URL locationOf(Library library) {
+        try {
+            return bundle.locationOf(library);
+        } catch (IOException e) {
+            throw ClassPath.unreadable(library.id().name(), e);
+        }
+    }
+
+    @Override
+    public URL[] getURLs() {
+        return bundle.libraries().stream().map(this::locationOf).toArray(URL[]::new);
+    }
+
+    @Override
+    public @Nullable URL findResource(String name) {
+        return bundle.libraries().stream()
+                .map(library -> urlIn(library, name))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    @Override
+    public Enumeration<URL> findResources(String name) {
+        List<URL> found = new ArrayList<>();
+        for (Library library : bundle.libraries()) {
+            URL url = urlIn(library, name);
+            if (url != null) {
+                found.add(url);
+            }
+        }
+        return Collections.enumeration(found);
+    }
+
+    /** A disk's fault must not look like an absent resource, which a library would go on without. */
+    private static @Nullable URL urlIn(Library library, String name) {
+        try {
+            return library.url(name);
+        } catch (IOException e) {
+            throw ClassPath.unreadable(library.id().name(), e);
+        }
+    }
+
+    /** The inherited one would answer null for a file that cannot be read, and keep a list of all that it opened. */
+    @Override
+    public @Nullable InputStream getResourceAsStream(String name) {
+        URL url = getResource(name);
+        try {
+            return url == null ? null : url.openStream();
+        } catch (IOException e) {
+            throw ClassPath.unreadable(url, e);
+        }
+    }
+}

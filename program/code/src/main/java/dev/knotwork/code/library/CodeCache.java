@@ -1,0 +1,261 @@
+package dev.knotwork.code.library;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.values.Key;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ref.Cleaner;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The folder in which one user's processes on a machine keep jars, their indexes and their woven classes.
+ *
+ * <p>Each entry is a subfolder named by a digest of what it holds, and appears by an atomic rename, so processes need
+ * no lock to fill or read it. Removal is the hard part, since a resource's URL names a path that a program may open at
+ * any time. So a process that uses an entry holds a shared lock on one byte of the file {@code lock}, chosen by the
+ * entry's name, and an entry is removed only under an exclusive lock on that byte. The locks end with their process.
+ */
+public final class CodeCache {
+    /** Entries that are not in use are removed, least recently used first, while there is more than this. */
+    private static final long MAX_BYTES = 2L << 30;
+
+    /** What the smallest entry counts for, which bounds their number. */
+    private static final long LEAST_ENTRY_BYTES = 512 << 10;
+
+    private static final Duration TRIM_EVERY = Duration.ofSeconds(20);
+
+    /** A draft this old was left by a process that died. */
+    private static final Duration DRAFT_LIFE = Duration.ofHours(1);
+
+    private static final String DRAFT = "draft-";
+    private static final Cleaner CLEANER = Cleaner.create();
+
+    private static @Nullable CodeCache shared;
+
+    private static final class Hold {
+        final FileLock lock;
+        int users;
+
+        Hold(FileLock lock) {
+            this.lock = lock;
+        }
+    }
+
+    interface Filler {
+        void fill(Path folder) throws IOException;
+    }
+
+    private final Path root;
+    private final FileChannel locks;
+    private final Map<Key, Hold> holds = new HashMap<>();
+
+    CodeCache(Path root) throws IOException {
+        if (root.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+            Files.createDirectories(
+                    root, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        }
+        this.root = Files.createDirectories(root).toRealPath();
+        Path mine = Files.createTempDirectory(this.root, DRAFT);
+        boolean owned = Files.getOwner(mine).equals(Files.getOwner(this.root));
+        Files.delete(mine);
+        if (!owned) {
+            throw new IOException(root + " belongs to another user");
+        }
+        locks = FileChannel.open(
+                this.root.resolve("lock"),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE);
+    }
+
+    /** {@code KNOTWORK_CACHE}, or else {@code ~/.cache/knotwork}, or a temporary folder for a user with no home. */
+    public static synchronized CodeCache shared() {
+        if (shared == null) {
+            String named = System.getenv("KNOTWORK_CACHE");
+            Path home = Path.of(System.getProperty("user.home"));
+            Path root = named != null
+                    ? Path.of(named)
+                    : Files.isWritable(home)
+                            ? home.resolve(".cache/knotwork")
+                            : Path.of(
+                                    System.getProperty("java.io.tmpdir"),
+                                    "knotwork-" + System.getProperty("user.name"));
+            try {
+                shared = new CodeCache(root);
+            } catch (IOException e) {
+                throw new KnotworkException(
+                        "Cannot keep jars in " + root + ": " + e + ". Set KNOTWORK_CACHE to a folder of your own.", e);
+            }
+        }
+        return shared;
+    }
+
+    /** Every file of every program's jars and resources lies under this. */
+    public Path root() {
+        return root;
+    }
+
+    /** Where an entry is, or would be. */
+    public Path folder(Key entry) {
+        return root.resolve(entry.toString());
+    }
+
+    /** Keeps an entry, present or future, from removal until {@code user} is unreachable. Returns its folder. */
+    public Path hold(Key entry, Object user) throws IOException {
+        while (!tryHold(entry)) {
+            Thread.yield(); // Another process holds the exclusive lock, for the length of one rename.
+        }
+        CLEANER.register(user, () -> release(entry));
+        var _ = folder(entry).toFile().setLastModified(System.currentTimeMillis());
+        return folder(entry);
+    }
+
+    private synchronized boolean tryHold(Key entry) throws IOException {
+        Hold hold = holds.get(entry);
+        if (hold == null) {
+            FileLock lock = lock(entry, true);
+            if (lock == null) {
+                return false;
+            }
+            holds.put(entry, hold = new Hold(lock));
+        }
+        hold.users++;
+        return true;
+    }
+
+    private synchronized void release(Key entry) {
+        Hold hold = Objects.requireNonNull(holds.get(entry));
+        if (--hold.users == 0) {
+            holds.remove(entry);
+            try {
+                hold.lock.release();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    private @Nullable FileLock lock(Key entry, boolean isShared) throws IOException {
+        return locks.tryLock(entry.low() >>> 2, 1, isShared);
+    }
+
+    /** A new, empty folder, which the caller must {@link #delete}. */
+    Path draft() throws IOException {
+        return Files.createTempDirectory(root, DRAFT);
+    }
+
+    /** Makes a folder appear whole, unless it exists. If processes race, they make equal folders and one wins. */
+    void create(Path folder, Filler filler) throws IOException {
+        if (Files.isDirectory(folder)) {
+            return;
+        }
+        Path draft = draft();
+        try {
+            filler.fill(draft);
+            Files.move(draft, folder, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            if (!Files.isDirectory(folder)) {
+                throw e;
+            }
+        } finally {
+            delete(draft);
+        }
+        trimSoon();
+    }
+
+    private synchronized void trimSoon() throws IOException {
+        Path mark = root.resolve("trimmed");
+        if (isOlder(mark.toFile(), TRIM_EVERY)) {
+            Files.setLastModifiedTime(Files.write(mark, new byte[0]), FileTime.from(Instant.now()));
+            Thread trimmer = Thread.ofPlatform()
+                    .name("knotwork-cache")
+                    .daemon()
+                    .inheritInheritableThreadLocals(false)
+                    .unstarted(() -> trim(MAX_BYTES));
+            trimmer.setContextClassLoader(null);
+            trimmer.start();
+        }
+    }
+
+    /** Removes the least recently used entries beyond a size, except those that any process holds. */
+    void trim(long maxBytes) {
+        record Used(File folder, long time) {}
+        List<Used> newestFirst = Arrays.stream(
+                        Objects.requireNonNullElse(root.toFile().listFiles(File::isDirectory), new File[0]))
+                .map(folder -> new Used(folder, folder.lastModified()))
+                .sorted(Comparator.comparingLong(Used::time).reversed())
+                .toList();
+        long total = 0;
+        for (Used used : newestFirst) {
+            String name = used.folder.getName();
+            try {
+                if (name.matches("\\p{XDigit}{32}")) {
+                    total += Math.max(LEAST_ENTRY_BYTES, size(used.folder.toPath()));
+                    if (total > maxBytes) {
+                        remove(new Key(
+                                HexFormat.fromHexDigitsToLong(name, 0, 16),
+                                HexFormat.fromHexDigitsToLong(name, 16, 32)));
+                    }
+                } else if (name.startsWith(DRAFT) && isOlder(used.folder, DRAFT_LIFE)) {
+                    delete(used.folder.toPath());
+                }
+            } catch (IOException | UncheckedIOException _) {
+                // Another process is trimming too, and took it away first.
+            }
+        }
+    }
+
+    private void remove(Key entry) throws IOException {
+        Path trash = draft();
+        try {
+            synchronized (this) {
+                try (FileLock lock = holds.containsKey(entry) ? null : lock(entry, false)) {
+                    if (lock != null) {
+                        Files.move(folder(entry), trash.resolve("old"));
+                    }
+                }
+            }
+        } finally {
+            delete(trash);
+        }
+    }
+
+    private static boolean isOlder(File file, Duration age) {
+        return System.currentTimeMillis() - file.lastModified() > age.toMillis();
+    }
+
+    private static long size(Path folder) throws IOException {
+        try (Stream<Path> files = Files.walk(folder)) {
+            return files.mapToLong(file -> file.toFile().length()).sum();
+        }
+    }
+
+    static void delete(Path folder) throws IOException {
+        if (Files.exists(folder)) {
+            try (Stream<Path> files = Files.walk(folder)) {
+                for (Path file : files.toList().reversed()) {
+                    Files.deleteIfExists(file);
+                }
+            }
+        }
+    }
+}

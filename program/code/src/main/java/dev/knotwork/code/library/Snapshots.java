@@ -1,0 +1,138 @@
+package dev.knotwork.code.library;
+
+import dev.knotwork.code.classfile.Digest;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Content;
+import java.io.BufferedOutputStream;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.jar.JarFile;
+import java.util.zip.Deflater;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Copies a user's jars and folders into the {@link CodeCache}, so that a rebuild cannot change a running program. */
+final class Snapshots {
+    /** A file that changed more recently could change again within the same tick of its file system's clock. */
+    private static final Duration SETTLED = Duration.ofSeconds(2);
+
+    private static final LocalDateTime NO_TIME = LocalDateTime.of(2000, 1, 1, 0, 0);
+    private static final String DIGEST = "digest";
+
+    interface Opener {
+        InputStream open(String name) throws IOException;
+    }
+
+    private interface Archiver {
+        void write(Path archive) throws IOException;
+    }
+
+    private Snapshots() {}
+
+    /**
+     * A jar is not read again while its path, size, inode and times are the same. The time of its inode's last change
+     * is among them, which no tool can set back.
+     */
+    static Library ofJar(Path jar) throws IOException {
+        ClassPath.checkSize(jar, Files.size(jar), 0);
+        CodeCache cache = CodeCache.shared();
+        Key stamp = stampOf(jar);
+        if (stamp != null) {
+            try (DataInputStream in =
+                    new DataInputStream(Files.newInputStream(cache.folder(stamp).resolve(DIGEST)))) {
+                cache.hold(stamp, in);
+                return Library.open(new Library.Id(nameOf(jar), false, Stored.readKey(in)), archive -> {
+                    throw new NoSuchFileException(archive.toString());
+                });
+            } catch (NoSuchFileException _) {
+                // It is new, or its copy has been removed.
+            }
+        }
+        Library library = take(jar, false, archive -> Files.copy(jar, archive));
+        if (stamp != null && stamp.equals(stampOf(jar))) {
+            byte[] digest =
+                    Stored.bytes(out -> Stored.writeKey(out, library.id().archive()));
+            cache.create(
+                    cache.folder(stamp),
+                    draft -> Library.save(new ByteArrayInputStream(digest), draft.resolve(DIGEST)));
+        }
+        return library;
+    }
+
+    /** Null if the file's attributes cannot be trusted to show a change. */
+    private static @Nullable Key stampOf(Path file) throws IOException {
+        if (!file.getFileSystem().supportedFileAttributeViews().contains("unix")) {
+            return null;
+        }
+        Map<String, Object> attributes =
+                new TreeMap<>(Files.readAttributes(file, "unix:dev,ino,size,ctime,lastModifiedTime"));
+        Instant changed = ((FileTime) Objects.requireNonNull(attributes.get("ctime"))).toInstant();
+        return changed.isBefore(Instant.now().minus(SETTLED))
+                ? new Digest().add("stamp", file, attributes).finish()
+                : null;
+    }
+
+    /** The files of a folder, packed so that the same files give the same bytes. */
+    static Library ofFiles(Path folder, Collection<String> names, Opener opener) throws IOException {
+        return take(folder, true, archive -> {
+            long size = 0;
+            try (ZipOutputStream out = new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(archive)))) {
+                out.setLevel(Deflater.BEST_SPEED);
+                for (String name : new TreeSet<>(names)) {
+                    ZipEntry entry = new ZipEntry(name);
+                    entry.setTimeLocal(NO_TIME);
+                    out.putNextEntry(entry);
+                    try (InputStream in = opener.open(name)) {
+                        byte[] bytes = in.readNBytes(ClassPath.MAX_FILE_BYTES + 1);
+                        size += bytes.length;
+                        ClassPath.checkSize(folder, size, bytes.length);
+                        out.write(bytes);
+                    }
+                }
+            }
+        });
+    }
+
+    /** The copy is made first, so that its digest and its index are of the same bytes. */
+    private static Library take(Path origin, boolean isFolder, Archiver archiver) throws IOException {
+        Path draft = CodeCache.shared().draft();
+        try {
+            Path copy = draft.resolve("copy");
+            archiver.write(copy);
+            Key key;
+            try (InputStream in = new FileInputStream(copy.toFile())) {
+                key = Content.keyOf(in);
+            }
+            return Library.open(new Library.Id(nameOf(origin), isFolder, key), archive -> {
+                try (FileInputStream moved =
+                                new FileInputStream(Files.move(copy, archive).toFile());
+                        JarFile jar = Library.openJar(archive)) {
+                    moved.getFD().sync();
+                    return LibraryIndex.of(jar, origin).toBytes();
+                }
+            });
+        } finally {
+            CodeCache.delete(draft);
+        }
+    }
+
+    private static String nameOf(Path path) {
+        return Objects.toString(path.getFileName(), "root");
+    }
+}
