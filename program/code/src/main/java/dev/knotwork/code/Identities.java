@@ -96,7 +96,7 @@ final class Identities {
                     .add(catalog.facts(method).digest, reach.digest())
                     .add(bundle.surroundings().seenBy(function, reads))
                     .add(bundle.surroundings().settingsSeenBy(function, reads))
-                    .add(seenByLibraries)
+                    .add(seenByLibraries, catalog.classes.listedIn(ProgramLoader.VOUCHED))
                     .add(beyond.computeIfAbsent(reach.doubt(), this::digestBeyond))
                     .finish();
             return new Finding(identity, scratch, !seenByLibraries.isEmpty());

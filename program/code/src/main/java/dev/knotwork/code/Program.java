@@ -10,6 +10,7 @@ import dev.knotwork.code.live.StaticWatch;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.state.SideEffects;
 import dev.knotwork.code.weave.Weaver;
+import dev.knotwork.guard.runtime.StaticState;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.form.Values;
@@ -41,6 +42,7 @@ public final class Program {
         this.watch = fetched ? null : new StaticWatch(catalog);
         this.loader = new ProgramLoader(
                 bundle,
+                fetched ? StaticState.Place.WORKER : StaticState.Place.MAIN,
                 new Weaver(classes, effects, fetched),
                 identities.guard,
                 watch,

@@ -6,20 +6,29 @@ import dev.knotwork.code.flow.Setting;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.live.StaticWatch;
 import dev.knotwork.code.state.SettingGuard;
 import dev.knotwork.code.weave.Weaver;
+import dev.knotwork.guard.runtime.Guard;
+import dev.knotwork.guard.runtime.GuardedLoader;
+import dev.knotwork.guard.runtime.StaticState;
+import dev.knotwork.guard.weave.WriteChecks;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
 import java.time.ZoneId;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Weaves one bundle's classes as they load, and is their way to the program that they belong to. */
-final class ProgramLoader extends BundleLoader implements Hooks.Host {
+final class ProgramLoader extends BundleLoader implements Hooks.Host, GuardedLoader {
+    /** The resource that lists the fields which count as having {@code @Cache}. */
+    static final String VOUCHED = "META-INF/knotwork/caches";
+
     static {
         registerAsParallelCapable();
     }
@@ -31,10 +40,12 @@ final class ProgramLoader extends BundleLoader implements Hooks.Host {
     private final boolean accessOrder;
     private final Dispatcher dispatcher;
     private final Function<String, Routine> routines;
+    private final StaticState staticState;
     private final MethodHandles.Lookup lookup;
 
     ProgramLoader(
             Bundle bundle,
+            StaticState.Place place,
             Weaver weaver,
             SettingGuard guard,
             @Nullable StaticWatch watch,
@@ -49,6 +60,11 @@ final class ProgramLoader extends BundleLoader implements Hooks.Host {
         this.accessOrder = accessOrder;
         this.dispatcher = dispatcher;
         this.routines = routines;
+        Classes classes = bundle.classes();
+        this.staticState = new StaticState(
+                place,
+                name -> classes.authored().contains(name.replace('.', '/')),
+                Set.copyOf(classes.listedIn(VOUCHED)));
         try (InputStream in = Objects.requireNonNull(Hooks.class.getResourceAsStream("Hooks.class"))) {
             byte[] hooks = in.readAllBytes();
             lookup = (MethodHandles.Lookup) defineClass(Hooks.class.getName(), hooks, 0, hooks.length)
@@ -65,6 +81,11 @@ final class ProgramLoader extends BundleLoader implements Hooks.Host {
 
     MethodHandles.Lookup lookupIn(Class<?> type) throws IllegalAccessException {
         return MethodHandles.privateLookupIn(type, lookup);
+    }
+
+    @Override
+    public StaticState staticState() {
+        return staticState;
     }
 
     @Override
@@ -139,7 +160,8 @@ final class ProgramLoader extends BundleLoader implements Hooks.Host {
     @Override
     byte[] prepare(String name, byte[] bytes) {
         try {
-            return weaver.weave(bytes);
+            byte[] woven = weaver.weave(bytes);
+            return Guard.isInstalled() ? WriteChecks.weave(woven) : woven;
         } catch (IllegalArgumentException e) {
             throw new KnotworkException(
                     "Cannot prepare " + name + " to run on a cluster: " + e.getMessage()

@@ -12,6 +12,7 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -77,6 +78,17 @@ public final class Classes {
 
     public List<Library> libraries() {
         return libraries;
+    }
+
+    /** The lines of a resource in every library, without comments and blank lines, as in a list of services. */
+    public List<String> listedIn(String resource) {
+        return libraries.stream()
+                .map(library -> library.read(resource))
+                .filter(Objects::nonNull)
+                .flatMap(bytes -> new String(bytes, StandardCharsets.UTF_8).lines())
+                .map(line -> line.replaceFirst("#.*", "").strip())
+                .filter(line -> !line.isEmpty())
+                .toList();
     }
 
     /** Where a class that is not in the bundle comes from. */

@@ -23,6 +23,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -122,7 +123,8 @@ public final class CodeCache {
     /** Keeps an entry, present or future, from removal until {@code user} is unreachable. Returns its folder. */
     public Path hold(Key entry, Object user) throws IOException {
         while (!tryHold(entry)) {
-            Thread.yield(); // Another process holds the exclusive lock, for the length of one rename.
+            // Another process holds the exclusive lock, for the length of one rename.
+            LockSupport.parkNanos(1_000_000);
         }
         CLEANER.register(user, () -> release(entry));
         var _ = folder(entry).toFile().setLastModified(System.currentTimeMillis());
@@ -136,7 +138,8 @@ public final class CodeCache {
             if (lock == null) {
                 return false;
             }
-            holds.put(entry, hold = new Hold(lock));
+            hold = new Hold(lock);
+            holds.put(entry, hold);
         }
         hold.users++;
         return true;

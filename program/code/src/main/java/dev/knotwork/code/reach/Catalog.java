@@ -2,11 +2,9 @@ package dev.knotwork.code.reach;
 
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
-import dev.knotwork.code.library.Library;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
 import java.lang.reflect.AccessFlag;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,16 +34,7 @@ public final class Catalog {
                 children.computeIfAbsent(supertype, _ -> new ArrayList<>()).add(name);
             }
         }
-        for (Library library : classes.libraries()) {
-            byte[] services = library.read("META-INF/services/dev.knotwork.Codec");
-            if (services != null) {
-                new String(services, StandardCharsets.UTF_8)
-                        .lines()
-                        .map(line -> line.replaceFirst("#.*", "").strip().replace('.', '/'))
-                        .filter(line -> !line.isEmpty())
-                        .forEach(codecs::add);
-            }
-        }
+        classes.listedIn("META-INF/services/dev.knotwork.Codec").forEach(name -> codecs.add(name.replace('.', '/')));
     }
 
     public Facts facts(MethodModel method) {
