@@ -1,5 +1,6 @@
 package dev.knotwork.coordinator;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.coordinator.control.Control;
 import dev.knotwork.coordinator.control.ControlConfig;
@@ -15,6 +16,7 @@ import dev.knotwork.replication.Replica;
 import dev.knotwork.replication.member.Replication;
 import dev.knotwork.store.ResultStore;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.time.InstantSource;
@@ -99,11 +101,15 @@ public final class Coordinator implements AutoCloseable {
 
     private void addShard(int number) {
         String name = "shard-" + number;
-        long storeBytes = Math.clamp(heapBytes / 16, 32L << 20, 256L << 20);
+        long recentBytes = Math.clamp(heapBytes / 16, 32L << 20, 256L << 20);
+        long machineBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        long filterBytes = Math.min(heapBytes, machineBytes / 4) / config.shards();
         addLoop(number, name, loop -> {
             Shard shard = new Shard(loop, number, config.shards(), this::status, InstantSource.system());
             groups.put(name, (dir, group) -> {
-                ShardReplica replica = new ShardReplica(ResultStore.open(dir, storeBytes), group, loop, shard);
+                ShardReplica replica =
+                        new ShardReplica(ResultStore.open(dir, recentBytes, filterBytes), group, loop, shard);
                 replicas.put(number, replica);
                 return replica;
             });

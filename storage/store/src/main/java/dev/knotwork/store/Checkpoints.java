@@ -10,6 +10,8 @@ import dev.knotwork.store.ResultStore.Part;
 import dev.knotwork.store.base.CorruptStoreException;
 import dev.knotwork.store.base.Disk;
 import dev.knotwork.store.base.Folder;
+import dev.knotwork.store.index.RunInfo;
+import dev.knotwork.store.index.RunUpgrade;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -57,6 +59,20 @@ final class Checkpoints {
         Set<Path> named = files(pin(manifest));
         names.stream().map(dir::resolve).filter(file -> !named.contains(file)).forEach(folder::retire);
         folder.sweep();
+        return upgrade(manifest);
+    }
+
+    /** Commits after each run, so that it needs room for only one more, and goes on where it stopped after a crash. */
+    private Manifest upgrade(Manifest found) throws IOException {
+        Manifest manifest = found;
+        for (RunInfo run : found.runs()) {
+            if (run.outdated()) {
+                manifest = manifest.replacing(run, RunUpgrade.rewrite(folder, run, manifest.nextRunId()));
+                commit(manifest);
+                folder.retire(folder.run(run.id()));
+                folder.sweep();
+            }
+        }
         return manifest;
     }
 

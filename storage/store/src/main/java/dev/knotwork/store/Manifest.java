@@ -36,12 +36,22 @@ record Manifest(
         Marks marks,
         List<SegmentInfo> segments,
         List<RunInfo> runs) {
+    /** Format 4 differs from 3 only in the filters of runs, and in saying which runs still have the old kind. */
+    static final byte VERSION = 4;
+
     static final Manifest EMPTY = new Manifest(-1, 0, 0, 0, 0, 0, 0, Marks.NONE, List.of(), List.of());
 
+    /** The same with one run in the place of another. The new one has the next id. */
+    Manifest replacing(RunInfo old, RunInfo run) {
+        List<RunInfo> changed =
+                runs.stream().map(each -> each.equals(old) ? run : each).toList();
+        return new Manifest(index, end, clock, indexedTo, run.id() + 1, retiredTo, traceTo, marks, segments, changed);
+    }
+
     byte[] encode() {
-        int longs = 11 + 5 * segments.size() + 4 * runs.size();
+        int longs = 11 + 5 * segments.size() + 5 * runs.size();
         ByteBuffer out = ByteBuffer.allocate(1 + longs * Long.BYTES + 3 * Integer.BYTES);
-        out.put(Format.VERSION)
+        out.put(VERSION)
                 .putLong(index)
                 .putLong(end)
                 .putLong(clock)
@@ -59,6 +69,7 @@ record Manifest(
         out.putInt(runs.size());
         for (RunInfo run : runs) {
             out.putLong(run.id()).putLong(run.partition()).putLong(run.count()).putLong(run.oldest());
+            out.putLong(run.outdated() ? 1 : 0);
         }
         return out.putInt(Format.checksum(out, 0, out.position())).array();
     }
@@ -69,7 +80,10 @@ record Manifest(
         if (length < 1 || in.getInt(length) != Format.checksum(in, 0, length)) {
             throw new CorruptStoreException(file + " is damaged");
         }
-        Format.requireVersion(in.get(), file);
+        byte version = in.get();
+        if (version != 3) {
+            Format.requireVersion(version, VERSION, file);
+        }
         return new Manifest(
                 in.getLong(),
                 in.getLong(),
@@ -83,7 +97,12 @@ record Manifest(
                                 in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getLong() != 0))
                         .limit(in.getInt())
                         .toList(),
-                Stream.generate(() -> new RunInfo(in.getLong(), (int) in.getLong(), in.getLong(), in.getLong()))
+                Stream.generate(() -> new RunInfo(
+                                in.getLong(),
+                                (int) in.getLong(),
+                                in.getLong(),
+                                in.getLong(),
+                                version == 3 || in.getLong() != 0))
                         .limit(in.getInt())
                         .toList());
     }

@@ -67,7 +67,7 @@ public final class ResultStore implements Closeable {
         sieve = new FirstWinsFilter(index);
         retirement = new Retirement(
                 guard, log, index, this::save, manifest.marks(), manifest.retiredTo(), manifest.traceTo());
-        merger = new Merger(folder, guard, log, index, manifest.nextRunId());
+        merger = new Merger(folder, guard, log, index, manifest.nextRunId(), limits.filterBytes());
         merging = new Background("store-merge", this::merge, this::fail);
         syncing = new Background("store-sync", log::sync, this::fail);
         openedAt = manifest.index();
@@ -77,11 +77,19 @@ public final class ResultStore implements Closeable {
     /**
      * Opens the folder's last checkpoint, or a new store if it has none.
      *
-     * @param memoryBytes the most memory for recent results, at least 1 MiB. It lies outside the heap, and is taken as
-     *     needed. Older results add 1.7 bytes each.
+     * <p>The two budgets are all the memory that it takes, however much it holds. They lie outside the heap, and are
+     * taken as needed.
+     *
+     * @param recentBytes for the newest results and their index, at least 1 MiB
+     * @param filterBytes for the filters of older results, which are 2 bytes each. The rest are read from disk.
      */
-    public static ResultStore open(Path dir, long memoryBytes) throws IOException {
-        return open(dir, Limits.forMemory(memoryBytes));
+    public static ResultStore open(Path dir, long recentBytes, long filterBytes) throws IOException {
+        return open(dir, Limits.forMemory(recentBytes, filterBytes));
+    }
+
+    /** The same, with one size for both budgets. */
+    public static ResultStore open(Path dir, long bytes) throws IOException {
+        return open(dir, bytes, bytes);
     }
 
     static ResultStore open(Path dir, Limits limits) throws IOException {

@@ -105,7 +105,7 @@ class DamageTest {
     @Test
     void aLaterFormatIsRefusedWithoutBeingCalledDamage() throws IOException {
         Path file = copyOf(parts.getLast());
-        ByteBuffer manifest = ByteBuffer.wrap(Files.readAllBytes(file)).put(0, (byte) (Format.VERSION + 1));
+        ByteBuffer manifest = ByteBuffer.wrap(Files.readAllBytes(file)).put(0, (byte) (Manifest.VERSION + 1));
         int length = manifest.limit() - Integer.BYTES;
         Files.write(
                 file,

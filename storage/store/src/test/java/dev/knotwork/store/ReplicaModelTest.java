@@ -92,7 +92,9 @@ class ReplicaModelTest {
                 random.nextInt(1 << 20),
                 random.nextInt(100, 1_500),
                 random.nextInt(50_000, 1_000_000),
-                random.nextInt(1, 200_000));
+                random.nextInt(1, 200_000),
+                random.nextInt(20_000),
+                random.nextInt(1, 5));
     }
 
     private void save(SplittableRandom random, long time) {

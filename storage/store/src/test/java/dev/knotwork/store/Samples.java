@@ -17,8 +17,8 @@ import java.util.stream.Stream;
 
 /** Numbered keys and values, and ways to handle a store's files. */
 final class Samples {
-    /** So small that a few thousand results spill, merge, leave the tail and fill many segments. */
-    static final Limits TINY = new Limits(1, 500, 200_000, 50_000);
+    /** So small that a few thousand results spill, merge, leave the tail, and outgrow the filters' memory and the open files. */
+    static final Limits TINY = new Limits(1, 500, 200_000, 50_000, 2_000, 2);
 
     private Samples() {}
 
@@ -50,6 +50,15 @@ final class Samples {
     static long diskBytes(Path dir) {
         // File, unlike Files, takes a file that has just gone for empty.
         return Stream.of(dir.toFile().listFiles()).mapToLong(File::length).sum();
+    }
+
+    /** How many files in a folder this process has open. Linux only. */
+    static long openFiles(Path dir) throws IOException {
+        long count = 0;
+        for (File descriptor : new File("/proc/self/fd").listFiles()) {
+            count += descriptor.getCanonicalFile().toPath().startsWith(dir) ? 1 : 0;
+        }
+        return count;
     }
 
     /** Does what a member that catches up does. */

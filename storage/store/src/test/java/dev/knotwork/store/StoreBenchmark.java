@@ -3,6 +3,7 @@ package dev.knotwork.store;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.knotwork.store.forget.Directives;
 import dev.knotwork.store.log.Batch;
 import dev.knotwork.values.Key;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /** Loads a store in ten stages, and reports its rate, the cost of reads, its memory and its restart. Linux only. */
@@ -22,26 +24,30 @@ public final class StoreBenchmark {
     private final Path dir;
     private final boolean small;
     private final long memoryBytes;
+    private final long filterBytes;
     private final SplittableRandom random = new SplittableRandom();
     private final long seed = random.nextLong();
     private ResultStore store;
     private long saved;
 
-    private StoreBenchmark(Path dir, boolean small, long memoryBytes) throws IOException {
+    private StoreBenchmark(Path dir, boolean small, long memoryBytes, long filterBytes) throws IOException {
+        this.filterBytes = filterBytes;
         this.dir = dir;
         this.small = small;
         this.memoryBytes = memoryBytes;
-        store = ResultStore.open(dir, memoryBytes);
+        store = ResultStore.open(dir, memoryBytes, filterBytes);
     }
 
     public static void main(String[] args) throws IOException {
-        if (args.length != 4 || !(args[2].equals("small") || args[2].equals("mixed"))) {
-            System.err.println("Usage: StoreBenchmark PARENT_FOLDER MILLIONS_OF_RESULTS small|mixed MEMORY_MIB");
+        if (args.length != 5 || !(args[2].equals("small") || args[2].equals("mixed"))) {
+            System.err.println(
+                    "Usage: StoreBenchmark PARENT_FOLDER MILLIONS_OF_RESULTS small|mixed RECENT_MIB FILTER_MIB");
             System.exit(2);
         }
         Path dir = Files.createTempDirectory(Path.of(args[0]), "store");
         try {
-            new StoreBenchmark(dir, args[2].equals("small"), Long.parseLong(args[3]) << 20)
+            new StoreBenchmark(
+                            dir, args[2].equals("small"), Long.parseLong(args[3]) << 20, Long.parseLong(args[4]) << 20)
                     .run(Long.parseLong(args[1]) * 1_000_000);
         } finally {
             Samples.delete(dir);
@@ -52,28 +58,40 @@ public final class StoreBenchmark {
         long emptyBytes = residentBytes();
         System.out.println("Costs are in ns of CPU for each result or read, and the worst pauses in ms.");
         System.out.println(
-                "millions  M/s  apply  all-CPU  worst-apply  worst-checkpoint  miss  miss-in-100  recent    old  RAM-MiB  disk-MiB");
+                "millions  M/s  apply  all-CPU  worst-apply  worst-checkpoint  miss  miss-in-100  recent    old  RAM-MiB  disk-MiB  files");
         for (int stage = 1; stage <= STAGES; stage++) {
             load(results * stage / STAGES);
             System.out.printf(
-                    " %5d %12d %7d %6d %8d %9d%n",
+                    " %5d %12d %7d %6d %8d %9d %6d%n",
                     read(saved, Long.MAX_VALUE, 2_000_000),
                     missInBatches(),
                     read(Math.max(0, saved - 200_000), saved, 500_000),
                     read(0, saved / 2, 100_000),
                     (residentBytes() - emptyBytes) >> 20,
-                    Samples.diskBytes(dir) >> 20);
+                    Samples.diskBytes(dir) >> 20,
+                    Samples.openFiles(dir));
         }
-        long beyond = Math.max(0, residentBytes() - emptyBytes - memoryBytes);
-        System.out.printf("Memory beyond the budget: %.2f bytes a key%n", (double) beyond / saved);
 
         store.checkpoint(saved);
         store.close();
         long start = System.nanoTime();
-        store = ResultStore.open(dir, memoryBytes);
+        store = ResultStore.open(dir, memoryBytes, filterBytes);
         System.out.printf("Restart: %d ms%n", NANOSECONDS.toMillis(System.nanoTime() - start));
         read(0, saved, 100_000);
+        forgetAll();
         store.close();
+    }
+
+    private void forgetAll() throws IOException {
+        long start = System.nanoTime();
+        long index = saved;
+        for (byte[] entry : Directives.forgetting(1, Long.MAX_VALUE, Set.of())) {
+            store.apply(++index, ByteBuffer.wrap(entry));
+        }
+        store.checkpoint(index);
+        System.out.printf(
+                "Cutting all: %d ms, and %d results are left%n",
+                NANOSECONDS.toMillis(System.nanoTime() - start), store.count());
     }
 
     private void load(long target) throws IOException {

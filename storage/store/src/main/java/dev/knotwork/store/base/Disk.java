@@ -48,6 +48,13 @@ public final class Disk {
         }
     }
 
+    /** Writes a buffer whose position is 0, and leaves the channel's position alone. */
+    public static void writeAt(FileChannel channel, long offset, ByteBuffer bytes) throws IOException {
+        while (bytes.hasRemaining()) {
+            channel.write(bytes, offset + bytes.position());
+        }
+    }
+
     public static void syncDirectory(Path dir) throws IOException {
         try (FileChannel channel = FileChannel.open(dir, READ)) {
             sync(dir, channel, true);

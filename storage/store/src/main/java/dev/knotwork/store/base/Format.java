@@ -6,6 +6,7 @@ import java.util.zip.CRC32C;
 
 /** The version and the checksum that all of the store's formats share. */
 public final class Format {
+    /** That of batches and entries. A manifest has its own, which stands for the whole folder. */
     public static final byte VERSION = 3;
 
     private Format() {}
@@ -26,9 +27,9 @@ public final class Format {
     }
 
     /** Call it after the checksum has passed: data from another release is not damage, and must not be discarded. */
-    public static void requireVersion(byte version, Object what) throws IOException {
-        if (version != VERSION) {
-            throw new IOException(what + " has store format " + version + ", but this release reads format " + VERSION
+    public static void requireVersion(byte version, byte expected, Object what) throws IOException {
+        if (version != expected) {
+            throw new IOException(what + " has store format " + version + ", but this release reads format " + expected
                     + ". Run the release that wrote it.");
         }
     }

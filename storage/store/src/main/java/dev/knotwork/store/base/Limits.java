@@ -7,22 +7,25 @@ package dev.knotwork.store.base;
  * @param recentKeys how many keys are indexed in memory before they spill to disk
  * @param recentLogBytes how much log those keys may span, which bounds what a restart reads
  * @param segmentBytes the length at which a new log file starts
+ * @param filterBytes how much of the older keys' filters is kept in memory
+ * @param openSegments how many log files are kept open for reading
  */
-public record Limits(long tailBytes, int recentKeys, long recentLogBytes, long segmentBytes) {
+public record Limits(
+        long tailBytes, int recentKeys, long recentLogBytes, long segmentBytes, long filterBytes, int openSegments) {
     /** Keeps a table of recent keys at most 4/7 full, where a miss seldom leaves its cache line. */
     public static final int TABLE_BYTES_PER_KEY = 28;
 
     private static final long MIB = 1024 * 1024;
 
     /**
-     * A quarter for the tail, and a third for each of two tables, since one fills while the other spills. The rest is for
-     * the small tables that they grow from.
+     * Of the memory for recent results, a quarter is for the tail, and a third for each of two tables, since one fills
+     * while the other spills. The rest is for the small tables that they grow from.
      */
-    public static Limits forMemory(long memoryBytes) {
-        if (memoryBytes < MIB) {
-            throw new IllegalArgumentException("A store needs at least 1 MiB of memory, not " + memoryBytes + " bytes");
+    public static Limits forMemory(long recentBytes, long filterBytes) {
+        if (recentBytes < MIB) {
+            throw new IllegalArgumentException("A store needs at least 1 MiB of memory, not " + recentBytes + " bytes");
         }
-        long keys = Math.min(memoryBytes / 3 / TABLE_BYTES_PER_KEY, 1 << 25);
-        return new Limits(memoryBytes / 4, (int) keys, 512 * MIB, 128 * MIB);
+        long keys = Math.min(recentBytes / 3 / TABLE_BYTES_PER_KEY, 1 << 25);
+        return new Limits(recentBytes / 4, (int) keys, 512 * MIB, 128 * MIB, filterBytes, 64);
     }
 }

@@ -2,6 +2,7 @@ package dev.knotwork.store.index;
 
 import dev.knotwork.store.base.Hashes;
 import dev.knotwork.values.Prefetch;
+import java.io.IOException;
 import java.util.Arrays;
 
 /**
@@ -16,7 +17,7 @@ final class BloomBatchProbe {
     private boolean[] passed = new boolean[0];
 
     /** For each hash, whether some run may hold it. The answer is good until the next call. */
-    boolean[] test(long[] hashes, int count, IndexRun[][] runs) {
+    boolean[] test(long[] hashes, int count, IndexRun[][] runs) throws IOException {
         if (sorted.length < count) {
             sorted = new long[hashes.length];
             numbers = new int[hashes.length];
@@ -24,11 +25,12 @@ final class BloomBatchProbe {
         }
         Arrays.fill(passed, 0, count, false);
         sort(hashes, count);
+        Readahead.warm(hashes, count, runs);
         for (int partition = 0, from = 0; partition < Hashes.PARTITIONS; partition++) {
             int to = ends[partition];
             for (IndexRun run : runs[partition]) {
                 for (int at = from; at < to; at += Index.WINDOW) {
-                    test(run.summary(), at, Math.min(to, at + Index.WINDOW));
+                    test(run.filter(), at, Math.min(to, at + Index.WINDOW));
                 }
             }
             from = to;
@@ -36,14 +38,14 @@ final class BloomBatchProbe {
         return passed;
     }
 
-    private void test(RunFilter summary, int from, int to) {
+    private void test(RunFilter filter, int from, int to) throws IOException {
         long sum = 0;
         for (int i = from; i < to; i++) {
-            sum += summary.prefetch(sorted[i]);
+            sum += filter.prefetch(sorted[i]);
         }
         Prefetch.keep(sum);
         for (int i = from; i < to; i++) {
-            if (summary.mayHold(sorted[i])) {
+            if (filter.firstBlock(sorted[i]) >= 0) {
                 passed[numbers[i]] = true;
             }
         }

@@ -71,20 +71,19 @@ public final class Index implements Closeable {
         }
         IndexRun[] candidates = runs[Hashes.partition(hash)];
         for (int i = candidates.length - 1; value == null && i >= 0; i--) {
-            if (candidates[i].summary().mayHold(hash)) {
-                value = read(candidates[i].positions(hash), key, from, to);
-            }
+            value = read(candidates[i].positions(hash), key, from, to);
         }
         return value;
     }
 
     /** Starts the cache misses of some searches together. The loops are tight so that the processor sees far ahead. */
     public void prefetch(long[] hashes) {
+        Readahead.warm(hashes, hashes.length, runs);
         prefetchRecent(hashes, 0, hashes.length);
         long sum = 0;
         for (long hash : hashes) {
             for (IndexRun run : runs[Hashes.partition(hash)]) {
-                sum += run.summary().prefetch(hash);
+                sum += run.filter().prefetch(hash);
             }
         }
         Prefetch.keep(sum);
@@ -97,7 +96,7 @@ public final class Index implements Closeable {
     }
 
     /** See {@link BloomBatchProbe#test}. For the writer. */
-    boolean[] screen(long[] hashes, int count) {
+    boolean[] screen(long[] hashes, int count) throws IOException {
         return screen.test(hashes, count, runs);
     }
 
@@ -236,7 +235,7 @@ public final class Index implements Closeable {
         }
     }
 
-    private List<IndexRun> currentRuns() throws IOException {
+    List<IndexRun> currentRuns() throws IOException {
         guard.beginRead();
         try {
             return runs();

@@ -13,27 +13,31 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
 /** An older part of the index, in a file that never changes: {@link Blocks} sorted by hash, then a {@link RunFilter}. */
-record IndexRun(RunInfo info, Path file, FileChannel channel, RunFilter summary) implements Closeable {
+record IndexRun(RunInfo info, Path file, FileChannel channel, RunFilter filter) implements Closeable {
     static IndexRun open(Path file, RunInfo info) throws IOException {
         // Nothing writes to it, but a private mapping asks for the right.
-        FileChannel channel = Disk.openExisting(file, info.fileBytes(), READ, WRITE);
-        try {
-            return new IndexRun(info, file, channel, RunFilter.read(file, channel, info));
-        } catch (IOException e) {
-            channel.close();
-            throw e;
-        }
+        return of(info, file, Disk.openExisting(file, info.fileBytes(), READ, WRITE));
+    }
+
+    static IndexRun of(RunInfo info, Path file, FileChannel channel) {
+        return new IndexRun(info, file, channel, new RunFilter(file, channel, info));
     }
 
     long[] positions(long hash) throws IOException {
+        long first = filter.firstBlock(hash);
+        return first < 0 ? Positions.NONE : positionsFrom(first, hash);
+    }
+
+    /** The entries of one filter line may lie across blocks, so it reads on until it meets a greater hash. */
+    private long[] positionsFrom(long first, long hash) throws IOException {
         long[] positions = Positions.NONE;
-        // Entries with equal hashes may lie across blocks.
-        for (long number = summary.firstBlockFor(hash); summary.firstHash(number) <= hash; number++) {
+        for (long number = first; entriesIn(number) > 0; number++) {
             ByteBuffer block = read(number, ByteBuffer.allocate(Blocks.BYTES));
             int entries = entriesIn(number);
-            for (int entry = Blocks.firstFrom(block, entries, hash);
-                    entry < entries && Blocks.hash(block, 0, entry) == hash;
-                    entry++) {
+            for (int entry = Blocks.firstFrom(block, entries, hash); entry < entries; entry++) {
+                if (Blocks.hash(block, 0, entry) != hash) {
+                    return positions;
+                }
                 positions = Positions.plus(positions, Blocks.position(block, 0, entry));
             }
         }
@@ -56,9 +60,10 @@ record IndexRun(RunInfo info, Path file, FileChannel channel, RunFilter summary)
         return into;
     }
 
-    /** A second opening checks the filter on disk, and outlives a merge. */
+    /** It opens the file a second time, so as to outlive a merge. */
     void verify(Throttle throttle) throws IOException {
         try (IndexRun own = open(file, info)) {
+            own.filter.verify(throttle);
             ByteBuffer blocks = Blocks.buffer();
             for (long next = 0; entriesIn(next) > 0; next += blocks.limit() / Blocks.BYTES) {
                 throttle.passed(own.read(next, blocks).limit());
@@ -68,7 +73,7 @@ record IndexRun(RunInfo info, Path file, FileChannel channel, RunFilter summary)
 
     @Override
     public void close() throws IOException {
-        summary.close();
+        filter.close();
         channel.close();
     }
 }

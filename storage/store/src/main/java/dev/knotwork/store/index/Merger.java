@@ -26,12 +26,14 @@ public final class Merger implements Closeable {
     private final Guard guard;
     private final Log log;
     private final Index index;
+    private final FilterBudget filters;
     private final AtomicLong nextId;
 
     /** Runs that are written but not yet in the index. */
     private final List<IndexRun> made = new ArrayList<>();
 
-    public Merger(Folder folder, Guard guard, Log log, Index index, long nextRunId) {
+    public Merger(Folder folder, Guard guard, Log log, Index index, long nextRunId, long filterBytes) {
+        filters = new FilterBudget(guard, filterBytes);
         this.folder = folder;
         this.guard = guard;
         this.log = log;
@@ -47,6 +49,7 @@ public final class Merger implements Closeable {
     public void run() throws IOException {
         while (true) {
             folder.sweep();
+            filters.share(index.currentRuns());
             RecentTable spilling;
             List<IndexRun> due = List.of();
             int mostRuns = 0;
@@ -77,16 +80,26 @@ public final class Merger implements Closeable {
     private List<IndexRun> due(List<IndexRun> runs) {
         List<IndexRun> due = List.of();
         long newer = 0;
+        long end = index.indexedTo();
         for (int i = runs.size() - 1; i >= 0; i--) {
             RunInfo run = runs.get(i).info();
             if (newer >= dueAt(run.count())) {
                 due = runs.subList(i, runs.size());
-            } else if (due.isEmpty() && run.oldest() < log.floor()) {
+            } else if (due.isEmpty() && isWorthCleaning(run.oldest(), end)) {
                 due = List.of(runs.get(i));
             }
             newer += run.count();
+            end = run.oldest();
         }
         return due;
+    }
+
+    /**
+     * Whether a quarter of the stretch of log that a run covers is forgotten. Searches skip forgotten entries, so they
+     * only take room, and a standing rule that cuts a little at a time must not have the largest runs rewritten each time.
+     */
+    private boolean isWorthCleaning(long oldest, long end) {
+        return oldest < log.floor() && log.floor() - oldest >= (end - oldest) / 4;
     }
 
     /**
@@ -123,7 +136,7 @@ public final class Merger implements Closeable {
         long floor = log.floor();
         long count = countFrom(runs, floor);
         if (count > 0) {
-            made.add(write(runs, floor, count));
+            made.add(RunWriter.merge(folder, nextId.getAndIncrement(), runs, floor, count));
         }
         install(merged -> index.replace(runs, merged));
         for (IndexRun run : runs) {
@@ -144,24 +157,6 @@ public final class Merger implements Closeable {
             }
         }
         return count;
-    }
-
-    private IndexRun write(List<IndexRun> runs, long floor, long count) throws IOException {
-        RunCursor[] cursors = new RunCursor[runs.size()];
-        for (int i = 0; i < cursors.length; i++) {
-            cursors[i] = new RunCursor(runs.get(i), floor);
-        }
-        try (RunWriter writer = new RunWriter(folder, nextId.getAndIncrement(), count)) {
-            for (long left = count; left > 0; left--) {
-                RunCursor least = cursors[0];
-                for (RunCursor cursor : cursors) {
-                    least = cursor.hash < least.hash ? cursor : least;
-                }
-                writer.add(least.hash, least.position);
-                least.advance();
-            }
-            return writer.finish();
-        }
     }
 
     private void install(Consumer<List<IndexRun>> change) throws IOException {

@@ -2,180 +2,138 @@ package dev.knotwork.store.index;
 
 import dev.knotwork.store.base.CorruptStoreException;
 import dev.knotwork.store.base.Disk;
-import dev.knotwork.store.base.Format;
-import dev.knotwork.store.base.Hashes;
+import dev.knotwork.store.base.Guard;
+import dev.knotwork.store.base.Throttle;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What of an {@link IndexRun} stays in memory, outside the heap: a Bloom filter, and then the first hash of each
- * block. A hash has one bit in each word of one cache line, so asking costs one cache miss.
+ * The {@link FilterLines} of an {@link IndexRun}. It has a copy of them in memory if the {@link FilterBudget} allows, and
+ * otherwise reads one line from the file for each search.
  */
 final class RunFilter implements AutoCloseable {
-    /** About one absent key in 360 passes the filter. */
-    private static final int BITS_PER_KEY = 13;
-
-    private static final int LINE_BYTES = 64;
-    private static final int TRAILER_BYTES = 1 + Integer.BYTES;
     private static final int PIECE_BYTES = 1024 * 1024;
-    private static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
-    private final Arena arena = Arena.ofShared();
+    /** A buffer outside the heap spares each read a copy. */
+    private static final ThreadLocal<Line> LINE = ThreadLocal.withInitial(() -> {
+        ByteBuffer buffer = ByteBuffer.allocateDirect(FilterLines.BYTES);
+        return new Line(buffer, MemorySegment.ofBuffer(buffer));
+    });
+
+    private record Line(ByteBuffer buffer, MemorySegment bytes) {}
+
+    private final Path file;
+    private final FileChannel channel;
+    private final long runId;
+    private final long offset;
     private final long lines;
-    private final long blocks;
-    private final MemorySegment memory;
+
+    // These change only while there is no reader.
+    private @Nullable Arena arena;
+    private @Nullable MemorySegment memory;
+
+    RunFilter(Path file, FileChannel channel, RunInfo run) {
+        this.file = file;
+        this.channel = channel;
+        runId = run.id();
+        offset = run.blockBytes();
+        lines = FilterLines.count(run.count());
+    }
+
+    long bytes() {
+        return lines * FilterLines.BYTES;
+    }
+
+    boolean isInMemory() {
+        return memory != null;
+    }
+
+    /** The first block that may hold the hash, or -1 if the run does not hold it. */
+    long firstBlock(long hash) throws IOException {
+        long number = FilterLines.numberOf(hash, lines);
+        MemorySegment copy = memory;
+        return copy != null
+                ? FilterLines.firstBlock(copy, number * FilterLines.BYTES, hash)
+                : FilterLines.firstBlock(readLine(number), 0, hash);
+    }
+
+    /** Reads the memory that {@link #firstBlock} will, if any. */
+    long prefetch(long hash) {
+        MemorySegment copy = memory;
+        return copy == null ? 0 : FilterLines.firstWord(copy, FilterLines.numberOf(hash, lines) * FilterLines.BYTES);
+    }
+
+    private MemorySegment readLine(long number) throws IOException {
+        Line line = LINE.get();
+        long start = System.nanoTime();
+        Disk.read(
+                file,
+                channel,
+                offset + number * FilterLines.BYTES,
+                line.buffer().clear());
+        Readahead.took(System.nanoTime() - start);
+        check(line.bytes(), number);
+        return line.bytes();
+    }
 
     /**
-     * Takes memory for the summary of the run in this file. A private mapping serves as plain memory once each page
-     * has been written, and returns to the system when closed. What malloc frees after a merge stays with the process.
+     * Reads it into memory. A private mapping serves as plain memory once each page has been written, and returns to the
+     * system when it is closed, whereas malloc would keep it.
      */
-    private RunFilter(FileChannel channel, long keys) throws IOException {
-        lines = lines(keys);
-        blocks = Blocks.count(keys);
-        memory = channel.map(FileChannel.MapMode.PRIVATE, blocks * Blocks.BYTES, memoryBytes(keys), arena);
-    }
-
-    /** For a run that is about to be written to this file. */
-    static RunFilter empty(FileChannel channel, long keys) throws IOException {
-        RunFilter summary = new RunFilter(channel, keys);
-        // A page that is read before it is written faults twice, and the second fault interrupts the other cores.
-        summary.memory.fill((byte) 0);
-        return summary;
-    }
-
-    private static long lines(long keys) {
-        return Math.ceilDiv(keys * BITS_PER_KEY, LINE_BYTES * Byte.SIZE);
-    }
-
-    private static long memoryBytes(long keys) {
-        return lines(keys) * LINE_BYTES + Blocks.count(keys) * Long.BYTES;
-    }
-
-    static long fileBytes(long keys) {
-        return memoryBytes(keys) + TRAILER_BYTES;
-    }
-
-    /** Neighbours in order of hash share a line, so their bits are gathered first and stored together. */
-    void add(long[] hashes, int count) {
-        long[] words = new long[LINE_BYTES / Long.BYTES];
-        for (int i = 0; i < count; ) {
-            long line = line(hashes[i]);
-            for (; i < count && line(hashes[i]) == line; i++) {
-                long bits = bits(hashes[i]);
-                for (int word = 0; word < words.length; word++) {
-                    words[word] |= 1L << (bits >>> (6 * word));
-                }
-            }
-            for (int word = 0; word < words.length; word++) {
-                long at = line + (long) word * Long.BYTES;
-                memory.set(WORD, at, memory.get(WORD, at) | words[word]);
-                words[word] = 0;
-            }
-        }
-    }
-
-    boolean mayHold(long hash) {
-        long line = line(hash);
-        long bits = bits(hash);
-        long all = 1;
-        for (int word = 0; word < LINE_BYTES; word += Long.BYTES, bits >>>= 6) {
-            all &= memory.get(WORD, line + word) >>> bits;
-        }
-        return all != 0;
-    }
-
-    /** Reads the memory that {@link #mayHold} will. */
-    long prefetch(long hash) {
-        return memory.get(WORD, line(hash));
-    }
-
-    private long line(long hash) {
-        return Hashes.scaleInPartition(hash, lines) * LINE_BYTES;
-    }
-
-    private static long bits(long hash) {
-        return (hash * 0xD6E8FEB86659FD93L) >>> 16;
-    }
-
-    void setFirstHash(long block, long hash) {
-        memory.set(WORD, lines * LINE_BYTES + block * Long.BYTES, hash);
-    }
-
-    /** Past the last block, it is greater than any hash. */
-    long firstHash(long block) {
-        return block < blocks ? memory.get(WORD, lines * LINE_BYTES + block * Long.BYTES) : Long.MAX_VALUE;
-    }
-
-    /** The first block that can hold the hash. */
-    long firstBlockFor(long hash) {
-        long low = 0;
-        for (long high = blocks - 1; low < high; ) {
-            long middle = (low + high + 1) >>> 1;
-            if (firstHash(middle) < hash) {
-                low = middle;
-            } else {
-                high = middle - 1;
-            }
-        }
-        return low;
-    }
-
-    /** Writes the memory, the version, and a checksum of both. */
-    void write(FileChannel channel, long runId) throws IOException {
-        CRC32C crc = checksum(runId);
-        for (long at = 0; at < memory.byteSize(); at += PIECE_BYTES) {
-            crc.update(piece(at));
-            Disk.write(channel, piece(at));
-        }
-        crc.update(Format.VERSION);
-        ByteBuffer trailer = ByteBuffer.allocate(TRAILER_BYTES).put(Format.VERSION);
-        Disk.write(channel, trailer.putInt((int) crc.getValue()).flip());
-    }
-
-    static RunFilter read(Path file, FileChannel channel, RunInfo run) throws IOException {
-        RunFilter summary = new RunFilter(channel, run.count());
+    void load(Guard guard) throws IOException {
+        Arena own = Arena.ofShared();
         try {
-            summary.fill(file, channel, run);
-            return summary;
+            MemorySegment copy = channel.map(FileChannel.MapMode.PRIVATE, offset, bytes(), own);
+            for (long at = 0; at < bytes(); at += PIECE_BYTES) {
+                readPiece(at, copy.asSlice(at, Math.min(PIECE_BYTES, bytes() - at)));
+            }
+            guard.swap(() -> {
+                arena = own;
+                memory = copy;
+            });
         } catch (IOException e) {
-            summary.close();
+            own.close();
             throw e;
         }
     }
 
-    private void fill(Path file, FileChannel channel, RunInfo run) throws IOException {
-        long offset = blocks * Blocks.BYTES;
-        CRC32C crc = checksum(run.id());
-        for (long at = 0; at < memory.byteSize(); at += PIECE_BYTES) {
-            crc.update(Disk.read(file, channel, offset + at, piece(at)));
-        }
-        ByteBuffer trailer = Disk.read(file, channel, offset + memory.byteSize(), ByteBuffer.allocate(TRAILER_BYTES));
-        crc.update(trailer.get(0));
-        if (trailer.getInt(1) != (int) crc.getValue()) {
-            throw new CorruptStoreException("The filter of " + file + " is damaged");
-        }
-        Format.requireVersion(trailer.get(0), file);
+    void unload(Guard guard) {
+        guard.swap(() -> memory = null);
+        close();
     }
 
-    private static CRC32C checksum(long runId) {
-        CRC32C crc = new CRC32C();
-        crc.update(ByteBuffer.allocate(Long.BYTES).putLong(0, runId));
-        return crc;
+    /** Reads and checks what is on disk. */
+    void verify(Throttle throttle) throws IOException {
+        MemorySegment piece = MemorySegment.ofArray(new byte[(int) Math.min(PIECE_BYTES, bytes())]);
+        for (long at = 0; at < bytes(); at += PIECE_BYTES) {
+            readPiece(at, piece.asSlice(0, Math.min(PIECE_BYTES, bytes() - at)));
+            throttle.passed((int) piece.byteSize());
+        }
     }
 
-    private ByteBuffer piece(long at) {
-        return memory.asSlice(at, Math.min(PIECE_BYTES, memory.byteSize() - at)).asByteBuffer();
+    private void readPiece(long at, MemorySegment into) throws IOException {
+        Disk.read(file, channel, offset + at, into.asByteBuffer());
+        check(into, at / FilterLines.BYTES);
+    }
+
+    private void check(MemorySegment bytes, long first) throws CorruptStoreException {
+        for (long at = 0, number = first; at < bytes.byteSize(); at += FilterLines.BYTES, number++) {
+            if (!FilterLines.isSound(bytes, at, runId, number)) {
+                throw new CorruptStoreException("Line " + number + " of the filter of " + file + " is damaged");
+            }
+        }
     }
 
     @Override
     public void close() {
-        arena.close();
+        if (arena != null) {
+            arena.close();
+            arena = null;
+        }
     }
 }

@@ -47,7 +47,7 @@ public record Frame(Kind kind, int count, long time, ByteBuffer body, int bodyCh
                 || bytes.getInt(HEADER_CHECKSUM) != Format.checksum(bytes, 0, HEADER_CHECKSUM, place)) {
             throw damaged(place);
         }
-        Format.requireVersion(bytes.get(0), "A batch");
+        Format.requireVersion(bytes.get(0), Format.VERSION, "A batch");
         return HEADER_BYTES + bytes.getInt(BODY_LENGTH);
     }
 

@@ -42,6 +42,7 @@ public final class Log implements Closeable {
     private final Guard guard;
     private final long segmentBytes;
     private final Tail tail;
+    private final OpenSegments files;
     private volatile List<Segment> segments = List.of();
     private volatile long floor;
     private volatile long end;
@@ -54,19 +55,31 @@ public final class Log implements Closeable {
         this.end = end;
         this.clock = clock;
         segmentBytes = limits.segmentBytes();
+        files = new OpenSegments(limits.openSegments());
         floor = end;
         tail = new Tail(limits.tailBytes(), end);
     }
 
     /** Opens the files. If it fails, {@link #close} releases those that it did open. */
     public void load(List<SegmentInfo> infos) throws IOException {
-        for (SegmentInfo info : infos) {
-            add(Segment.open(folder, info));
-            floor = Math.min(floor, info.start());
+        List<Segment> opened = new ArrayList<>();
+        try {
+            for (SegmentInfo info : infos) {
+                if (!opened.isEmpty()) {
+                    opened.getLast().close();
+                }
+                opened.add(Segment.open(folder, info));
+                floor = Math.min(floor, info.start());
+            }
+        } finally {
+            segments = List.copyOf(opened);
         }
     }
 
     private void add(Segment segment) {
+        if (!segments.isEmpty()) {
+            segments.getLast().seal();
+        }
         segments = Stream.concat(segments.stream(), Stream.of(segment)).toList();
     }
 
@@ -124,7 +137,7 @@ public final class Log implements Closeable {
 
     private ByteBuffer read(long position, int length) throws IOException {
         ByteBuffer bytes = tail.read(position, length);
-        return bytes != null ? bytes : segmentAt(position).read(position, Math.max(length, FIRST_READ_BYTES));
+        return bytes != null ? bytes : segmentAt(position).read(files, position, Math.max(length, FIRST_READ_BYTES));
     }
 
     Segment segmentAt(long position) {
@@ -202,12 +215,16 @@ public final class Log implements Closeable {
                 kept.add(copy(cut, info.end()));
             }
         }
+        if (kept.size() > 1) {
+            kept.getFirst().seal();
+        }
         guard.swap(() -> {
             segments = List.copyOf(kept);
             floor = cut;
         });
         for (Segment segment : dropped) {
             segment.close();
+            files.close(segment.file());
             folder.retire(segment.file());
         }
     }
@@ -235,6 +252,7 @@ public final class Log implements Closeable {
     @Override
     public void close() throws IOException {
         tail.close();
+        files.close();
         for (Segment segment : segments) {
             segment.close();
         }

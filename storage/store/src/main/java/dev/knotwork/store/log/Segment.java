@@ -1,7 +1,6 @@
 package dev.knotwork.store.log;
 
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.knotwork.store.base.Disk;
@@ -13,13 +12,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
-/** One file of the log: whole {@link Frame}s, and nothing else. */
+/** One file of the log: whole {@link Frame}s, and nothing else. It stays open only while it may have unsynced bytes. */
 final class Segment implements Closeable {
     private final Path file;
     private final FileChannel channel;
     private volatile SegmentInfo info;
+    private volatile boolean sealed;
     private long syncedLength;
-    private boolean closed;
     private @Nullable IOException syncFailure;
 
     private Segment(Path file, FileChannel channel, SegmentInfo info) {
@@ -31,15 +30,19 @@ final class Segment implements Closeable {
 
     static Segment create(Folder folder, long start) throws IOException {
         Path file = folder.segment(start);
-        return new Segment(
-                file, FileChannel.open(file, CREATE_NEW, READ, WRITE), new SegmentInfo(start, 0, 0, 0, false));
+        return new Segment(file, FileChannel.open(file, CREATE_NEW, WRITE), new SegmentInfo(start, 0, 0, 0, false));
     }
 
     /** Opens it as a checkpoint left it, dropping what was written later. */
     static Segment open(Folder folder, SegmentInfo info) throws IOException {
         Path file = folder.segment(info.start());
-        FileChannel channel = Disk.openExisting(file, info.length(), READ, WRITE);
+        FileChannel channel = Disk.openExisting(file, info.length(), WRITE);
         return new Segment(file, channel.truncate(info.length()).position(info.length()), info);
+    }
+
+    /** Nothing more will be appended, so the next sync closes it. */
+    void seal() {
+        sealed = true;
     }
 
     SegmentInfo info() {
@@ -59,16 +62,17 @@ final class Segment implements Closeable {
     }
 
     /** Reads up to {@code length} bytes, stopping at the segment's end. */
-    ByteBuffer read(long position, int length) throws IOException {
+    ByteBuffer read(OpenSegments files, long position, int length) throws IOException {
         SegmentInfo now = info;
         ByteBuffer into = ByteBuffer.allocate(Math.clamp(now.end() - position, 0, length));
-        return Disk.read(file, channel, position - now.start(), into);
+        return files.read(file, position - now.start(), into);
     }
 
     /** A failure is remembered, because Linux reports lost writes to one sync and then lets the next succeed. */
     synchronized void sync() throws IOException {
+        boolean last = sealed;
         long length = info.length();
-        if (syncFailure == null && syncedLength < length && !closed) {
+        if (syncFailure == null && syncedLength < length && channel.isOpen()) {
             try {
                 Disk.sync(file, channel);
                 syncedLength = length;
@@ -79,11 +83,13 @@ final class Segment implements Closeable {
         if (syncFailure != null) {
             throw syncFailure;
         }
+        if (last) {
+            channel.close();
+        }
     }
 
     @Override
     public synchronized void close() throws IOException {
-        closed = true;
         channel.close();
     }
 }

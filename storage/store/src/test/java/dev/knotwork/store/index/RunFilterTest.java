@@ -1,35 +1,49 @@
 package dev.knotwork.store.index;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.knotwork.store.base.Folder;
+import dev.knotwork.store.base.Guard;
 import dev.knotwork.store.base.Hashes;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RunFilterTest {
-    private static final int KEYS = 1_000_000;
+    private static final int KEYS = 200_000;
 
-    @Test
-    void passesAllItsKeysAndFewOthersInUnderTwoBytesEach(@TempDir Path dir) throws IOException {
-        try (FileChannel channel = FileChannel.open(dir.resolve("run"), CREATE, READ, WRITE);
-                RunFilter summary = RunFilter.empty(channel, KEYS)) {
-            summary.add(hashes(1).toArray(), KEYS);
-
-            assertThat(hashes(1).filter(summary::mayHold).count()).isEqualTo(KEYS);
-            assertThat(hashes(2).filter(summary::mayHold).count()).isLessThan(KEYS / 300);
-            assertThat(RunFilter.fileBytes(KEYS)).isLessThan(KEYS * 17L / 10);
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void findsAllItsKeysAndPassesFewOthersInTwoBytesEach(boolean inMemory, @TempDir Path dir) throws IOException {
+        long[] hashes = hashes(1);
+        try (RunWriter writer = new RunWriter(new Folder(dir), 7, KEYS)) {
+            for (int i = 0; i < KEYS; i++) {
+                writer.add(hashes[i], i);
+            }
+            try (IndexRun run = writer.finish()) {
+                if (inMemory) {
+                    run.filter().load(new Guard());
+                }
+                for (int i = 0; i < KEYS; i++) {
+                    assertThat(run.positions(hashes[i])).containsExactly(i);
+                }
+                int passed = 0;
+                for (long absent : hashes(2)) {
+                    passed += run.filter().firstBlock(absent) < 0 ? 0 : 1;
+                }
+                assertThat(passed).isLessThan(KEYS / 300);
+                assertThat(run.filter().bytes()).isEqualTo(2L * KEYS);
+            }
         }
     }
 
-    private static LongStream hashes(long seed) {
-        return new SplittableRandom(seed).longs(KEYS, 0, Hashes.firstOf(1));
+    private static long[] hashes(long seed) {
+        return new SplittableRandom(seed)
+                .longs(KEYS, 0, Hashes.firstOf(1))
+                .sorted()
+                .toArray();
     }
 }

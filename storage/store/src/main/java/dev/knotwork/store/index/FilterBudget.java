@@ -1,0 +1,45 @@
+package dev.knotwork.store.index;
+
+import dev.knotwork.store.base.Guard;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Chooses the filters that are kept in memory. Every search asks each filter of its partition once, whatever its size,
+ * so the smallest spare the most reads for their bytes. Only the merging thread uses it.
+ */
+final class FilterBudget {
+    private final Guard guard;
+    private final long bytes;
+
+    FilterBudget(Guard guard, long bytes) {
+        this.guard = guard;
+        this.bytes = bytes;
+    }
+
+    /** Drops the filters that no longer fit, and loads those that do. */
+    void share(List<IndexRun> runs) throws IOException {
+        List<RunFilter> wanted = new ArrayList<>();
+        long used = 0;
+        for (RunFilter filter : runs.stream()
+                .map(IndexRun::filter)
+                .sorted(Comparator.comparingLong(RunFilter::bytes))
+                .toList()) {
+            // The margin keeps a large filter from being loaded and dropped in turn as small ones come and go.
+            long limit = filter.isInMemory() ? bytes : bytes - bytes / 8;
+            if (used + filter.bytes() <= limit) {
+                used += filter.bytes();
+                wanted.add(filter);
+            } else if (filter.isInMemory()) {
+                filter.unload(guard);
+            }
+        }
+        for (RunFilter filter : wanted) {
+            if (!filter.isInMemory()) {
+                filter.load(guard);
+            }
+        }
+    }
+}
