@@ -16,6 +16,9 @@ final class TaskCodec {
     /** Comes before a ticket's tag, with the task's suspicion, if it has any. */
     private static final int SUSPECT = 3;
 
+    /** Comes first, for a task that was lost. */
+    private static final int LOST = 4;
+
     private record Origin(Key bundle, String routine) {}
 
     private TaskCodec() {}
@@ -37,6 +40,9 @@ final class TaskCodec {
             previous = task;
             out.bytes(task.arguments());
             out.number(task.depth());
+            if (task.lost()) {
+                out.tag(LOST);
+            }
             if (task.suspicion() != Suspicion.NONE) {
                 out.tag(SUSPECT);
                 out.number(task.suspicion().ordinal());
@@ -84,7 +90,11 @@ final class TaskCodec {
             Origin origin = origins.get(number);
             byte[] arguments = in.bytes();
             int depth = in.integer();
-            int form = in.below(SUSPECT + 1);
+            int form = in.below(LOST + 1);
+            boolean lost = form == LOST;
+            if (lost) {
+                form = in.below(LOST);
+            }
             Suspicion suspicion = Suspicion.NONE;
             if (form == SUSPECT) {
                 suspicion = Suspicion.read(in);
@@ -94,7 +104,7 @@ final class TaskCodec {
                 job = in.number();
             }
             Ticket ticket = form == NO_TICKET ? null : new Ticket(job, in.integer());
-            tasks.add(new Task(origin.bundle(), origin.routine(), arguments, depth, ticket, suspicion));
+            tasks.add(new Task(origin.bundle(), origin.routine(), arguments, depth, ticket, suspicion, lost));
         }
         return tasks;
     }

@@ -108,13 +108,13 @@ final class RunRelay {
     }
 
     void closed(Link worker, Loss loss) {
-        sendUp(market.deal(after(loss, market.closed(worker)), null));
+        sendUp(market.deal(market.closed(worker, loss), null));
         due = 0;
     }
 
     /** Has a worker's calls dealt again. They go up, as whatever has cut it off may reach its neighbours too. */
     void recall(Link worker, Loss loss) {
-        sendUp(after(loss, market.recall(worker)));
+        sendUp(market.recall(worker, loss));
         due = 0;
     }
 
@@ -173,10 +173,6 @@ final class RunRelay {
     /** Whether two counts differ by more than one part in {@code parts} of the larger. */
     private static boolean apart(int a, int b, int parts) {
         return Math.abs(a - b) > Math.max(a, b) / parts;
-    }
-
-    private static List<Task> after(Loss loss, List<Task> tasks) {
-        return tasks.stream().map(task -> task.after(loss)).toList();
     }
 
     private void sendUp(List<Task> tasks) {

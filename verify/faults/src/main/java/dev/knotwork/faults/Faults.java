@@ -34,7 +34,13 @@ import picocli.CommandLine.Option;
         description = "Starts five coordinators, two hubs and three workers, records a load while it injects faults,"
                 + " reads everything again before and after a restart of all nodes, and gives a verdict on each promise."
                 + " It exits 0 only if all held. The subcommands do the same for a cluster that is already running.",
-        subcommands = {LoadCommand.class, RereadCommand.class, NoteCommand.class, CheckCommand.class, LostCallsCommand.class})
+        subcommands = {
+            LoadCommand.class,
+            RereadCommand.class,
+            NoteCommand.class,
+            CheckCommand.class,
+            LostCallsCommand.class
+        })
 public final class Faults implements Callable<Integer> {
     private static final int SLOTS = 12;
 

@@ -1,6 +1,7 @@
 package dev.knotwork.protocol.relay;
 
 import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
@@ -99,18 +100,20 @@ public final class Market {
         tickets.remove(ticket);
     }
 
-    /** Forgets a child, and returns the top-level calls that it had not answered. */
-    public List<Task> closed(Link link) {
-        List<Task> orphans = recall(link);
+    /** Forgets a child, and returns the top-level calls that it had not answered, marked as lost. */
+    public List<Task> closed(Link link, Loss loss) {
+        List<Task> orphans = recall(link, loss);
         traders.remove(link);
         return orphans;
     }
 
     /** Returns the top-level calls that a child has not answered, to be dealt again. It is not told, and may yet answer. */
-    public List<Task> recall(Link link) {
+    public List<Task> recall(Link link, Loss loss) {
         List<Task> recalled = new ArrayList<>();
         if (traders.containsKey(link)) {
-            tickets.values().removeIf(dealt -> dealt.to() == link && recalled.add(dealt.task()));
+            tickets.values()
+                    .removeIf(dealt ->
+                            dealt.to() == link && recalled.add(dealt.task().after(loss)));
         }
         return recalled;
     }
@@ -145,6 +148,18 @@ public final class Market {
     /** Deals beyond what is wanted. Returns the tasks if no child is eligible. */
     public List<Task> force(List<Task> tasks, Predicate<Link> eligible) {
         return spread(tasks, trader -> eligible.test(trader.link) ? tasks.size() : 0);
+    }
+
+    /** Deals beyond what is wanted, in proportion to the children's weights. Returns the tasks if all weigh nothing. */
+    public List<Task> forceByWeight(List<Task> tasks, ToIntFunction<Link> weight) {
+        long total = select(trader -> weight.applyAsInt(trader.link)).stream()
+                .mapToLong(trader -> weight.applyAsInt(trader.link))
+                .sum();
+        return total == 0
+                ? tasks
+                : spread(
+                        tasks,
+                        trader -> clamp(Math.ceilDiv((long) tasks.size() * weight.applyAsInt(trader.link), total)));
     }
 
     /**

@@ -101,8 +101,7 @@ final class ControlLeader implements Endpoint {
         switch (message) {
             case Answer answer -> runs.answer(answer, now);
             case Demand demand -> runs.withDealer(demand.run(), dealer -> dealer.demand(link, demand, now));
-            case Tasks tasks ->
-                runs.withDealer(tasks.run(), dealer -> dealer.given(link, tasks.tasks(), fleet::hasWorkers));
+            case Tasks tasks -> runs.withDealer(tasks.run(), dealer -> dealer.given(link, tasks.tasks(), now));
             case Scatter scatter -> fleet.scatter(scatter);
             case RunMessage _ when endingEpoch -> {}
             case RunMessage run -> runs.received(link, run, now);

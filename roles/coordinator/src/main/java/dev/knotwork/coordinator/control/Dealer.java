@@ -1,16 +1,25 @@
 package dev.knotwork.coordinator.control;
 
 import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.WorkMessage.Demand;
 import dev.knotwork.protocol.relay.Market;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
-/** Deals one run's top-level calls to hubs in order, and steals between hubs when it has none left. */
+/**
+ * Deals one run's top-level calls to hubs in order, and steals between hubs when it has none left.
+ *
+ * <p>New calls wait here until a hub wants them. Lost calls do not: a worker whose slots are all in long calls wants
+ * nothing, yet has new calls queued for the next free slot. So lost calls go out at once, to take the front of those
+ * queues.
+ */
 final class Dealer {
     /** A queue counts as a backlog once it has lasted this long, since every worker is told of each change. */
     private static final long BACKLOG_NANOS = 100_000_000;
@@ -18,13 +27,20 @@ final class Dealer {
     /** How long calls may stay set aside for one hub, which may have stopped asking for them. */
     private static final long STRETCH_NANOS = 2_000_000_000;
 
+    /** How long a hub that has handed lost calls back is given none that it does not ask for. */
+    private static final long DECLINED_NANOS = 200_000_000;
+
     private final Market market;
+    private final ToIntFunction<Link> slots;
+    private final Map<Link, Long> declinedUntil = new HashMap<>();
     private final Undealt queue;
     private long backlogAt = Long.MAX_VALUE;
     private long regroupAt;
     private long due;
 
-    Dealer(long run, Predicate<Task> unanswered, Predicate<Link> isLate) {
+    /** @param slots how many a hub has */
+    Dealer(long run, Predicate<Task> unanswered, Predicate<Link> isLate, ToIntFunction<Link> slots) {
+        this.slots = slots;
         this.market = new Market(run, isLate);
         this.queue = new Undealt(unanswered);
     }
@@ -55,13 +71,14 @@ final class Dealer {
 
     void closed(Link hub) {
         queue.release(hub);
-        putBack(market.closed(hub));
+        declinedUntil.remove(hub);
+        putBack(market.closed(hub, Loss.NO_DEATH));
     }
 
     /** Deals a quiet hub's calls again. Whoever answers first ends each. */
     void recall(Link hub) {
         queue.release(hub);
-        putBack(market.recall(hub));
+        putBack(market.recall(hub, Loss.NO_DEATH));
     }
 
     /** Some hub has become late, or has been heard again. */
@@ -70,21 +87,31 @@ final class Dealer {
     }
 
     /** Takes tasks that a hub gave up. A stolen call that finds no taker is dropped, and its victim takes it back. */
-    void given(Link hub, List<Task> tasks, Predicate<Link> hasWorkers) {
+    void given(Link hub, List<Task> tasks, long now) {
         boolean asked = market.gave(hub, tasks.size());
+        // A lost call that an earlier leader dealt is in the queue too, but perhaps far back.
+        List<Task> unknown = tasks.stream()
+                .filter(task -> task.lost() && task.ticket() != null && !market.isDealt(task))
+                .toList();
         Map<Boolean, List<Task>> topLevel =
                 market.takeBack(hub, tasks).stream().collect(Collectors.partitioningBy(task -> task.ticket() != null));
         List<Task> stolen = market.deal(topLevel.getOrDefault(false, List.of()), hub);
         if (asked) {
-            market.force(stolen, other -> other != hub && hasWorkers.test(other));
+            market.force(stolen, other -> other != hub && slots.applyAsInt(other) > 0);
         }
         putBack(market.deal(topLevel.getOrDefault(true, List.of()), hub));
+        putBack(unknown);
+        if (!asked && tasks.stream().anyMatch(Task::lost)) {
+            declinedUntil.put(hub, now + DECLINED_NANOS);
+        }
     }
 
     /** Returns when to call it again. */
     long tick(long now) {
         if (now >= due) {
             market.tick(now);
+            queue.tick(now);
+            dealLost(now);
             deal(now);
             if (queue.isEmpty()) {
                 market.steal(0, now);
@@ -92,9 +119,17 @@ final class Dealer {
             } else {
                 backlogAt = Math.min(backlogAt, now + BACKLOG_NANOS);
             }
-            due = market.tick(now);
+            due = Math.min(market.tick(now), queue.hasLost() ? now + DECLINED_NANOS : Long.MAX_VALUE);
         }
         return hasBacklog(now) ? due : Math.min(due, backlogAt);
+    }
+
+    private void dealLost(long now) {
+        if (queue.hasLost()) {
+            List<Task> unwanted = market.deal(queue.takeLost(), null);
+            putBack(market.forceByWeight(
+                    unwanted, hub -> now < declinedUntil.getOrDefault(hub, 0L) ? 0 : slots.applyAsInt(hub)));
+        }
     }
 
     private void deal(long now) {

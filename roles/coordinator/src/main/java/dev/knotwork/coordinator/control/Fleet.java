@@ -109,9 +109,10 @@ final class Fleet {
         owners.send(scatter);
     }
 
-    boolean hasWorkers(Link hub) {
+    /** A worker that has not reported yet counts as one slot. */
+    int slotsOf(Link hub) {
         HubReport report = hubs.get(hub);
-        return report != null && report.hub().workers() > 0;
+        return report == null ? 0 : Math.max(report.slots(), report.hub().workers());
     }
 
     int slots() {

@@ -258,7 +258,7 @@ final class RunBook {
 
     private void reopen(Run run) {
         if (run.dealer == null) {
-            run.dealer = new Dealer(run.id, run::awaits, silences::isLate);
+            run.dealer = new Dealer(run.id, run::awaits, silences::isLate, fleet::slotsOf);
             ended.remove(run.id);
             open.put(run.id, run);
             announced = null;

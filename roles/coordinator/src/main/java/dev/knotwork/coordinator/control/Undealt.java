@@ -10,25 +10,43 @@ import java.util.Map;
 import java.util.function.Predicate;
 
 /**
- * One run's top-level calls that wait to be dealt, in order.
+ * One run's top-level calls that wait to be dealt. Lost calls have a queue of their own, which the {@link Dealer}
+ * empties first. The others keep the order in which they came.
  *
  * <p>Neighbouring calls tend to share what they call. So while the queue is long, each hub is dealt from a stretch of
  * it that is set aside for that hub, and finds more of what it needs in its own caches.
+ *
+ * <p>The stretches together hold no more than was dealt in a second or two. A new control leader cannot know which
+ * calls were lost along with the old one, and simply deals all unanswered calls in order. With short stretches, every
+ * call that had been dealt is near the front of that order.
  */
 final class Undealt {
+    private static final long PERIOD_NANOS = 1_000_000_000;
+
     private final Predicate<Task> unanswered;
+    private final ArrayDeque<Task> lost = new ArrayDeque<>();
     private final ArrayDeque<Task> queue = new ArrayDeque<>();
     private final Map<Link, ArrayDeque<Task>> stretches = new LinkedHashMap<>();
+
+    /** How many new calls were dealt in this period and in the one before. */
+    private int dealt;
+
+    private int dealtBefore;
+    private long periodEnd;
 
     Undealt(Predicate<Task> unanswered) {
         this.unanswered = unanswered;
     }
 
     boolean isEmpty() {
-        return queue.isEmpty() && stretches.isEmpty();
+        return lost.isEmpty() && queue.isEmpty() && stretches.isEmpty();
     }
 
-    /** How many are not set aside. */
+    boolean hasLost() {
+        return !lost.isEmpty();
+    }
+
+    /** How many new calls are not set aside. */
     int free() {
         return queue.size();
     }
@@ -37,27 +55,33 @@ final class Undealt {
         queue.addAll(tasks);
     }
 
+    /** Queues calls that have been dealt before, each at the front of its queue. */
     void putBack(List<Task> tasks) {
-        tasks.reversed().forEach(queue::addFirst);
+        tasks.reversed().forEach(task -> (task.lost() ? lost : queue).addFirst(task));
     }
 
-    /** Takes up to so many from the front, first giving up every stretch. */
+    List<Task> takeLost() {
+        return take(lost, lost.size());
+    }
+
+    /** Takes up to so many new calls from the front, first giving up every stretch. */
     List<Task> take(int count) {
         List.copyOf(stretches.keySet()).reversed().forEach(this::release);
-        return take(queue, count);
+        return counted(take(queue, count));
     }
 
     /** Takes up to so many from a hub's stretch, first setting a new one aside if that is too short. */
     List<Task> takeFor(Link hub, int count, int hubs) {
         ArrayDeque<Task> stretch = stretches.computeIfAbsent(hub, _ -> new ArrayDeque<>());
         if (stretch.size() < count) {
-            stretch.addAll(take(queue, Math.max(count, queue.size() / hubs)));
+            int longest = Math.max(2 * count, (dealt + dealtBefore) / hubs);
+            stretch.addAll(take(queue, Math.clamp(queue.size() / hubs, count, longest)));
         }
         List<Task> tasks = take(stretch, count);
         if (stretch.isEmpty()) {
             stretches.remove(hub);
         }
-        return tasks;
+        return counted(tasks);
     }
 
     /** Returns a hub's stretch to the front of the queue. */
@@ -66,6 +90,19 @@ final class Undealt {
         if (stretch != null) {
             stretch.reversed().forEach(queue::addFirst);
         }
+    }
+
+    void tick(long now) {
+        if (now >= periodEnd) {
+            dealtBefore = now < periodEnd + PERIOD_NANOS ? dealt : 0;
+            dealt = 0;
+            periodEnd = now + PERIOD_NANOS;
+        }
+    }
+
+    private List<Task> counted(List<Task> tasks) {
+        dealt += tasks.size();
+        return tasks;
     }
 
     private List<Task> take(ArrayDeque<Task> from, int count) {

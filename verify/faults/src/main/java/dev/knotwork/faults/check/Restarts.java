@@ -22,7 +22,11 @@ public final class Restarts {
         List<String> violations = new ArrayList<>();
         List<String> evidence = new ArrayList<>();
         for (Loss loss : losses) {
-            long[] waits = calls.stream().flatMap(call -> waitAfter(loss, call).stream()).mapToLong(it -> it).sorted().toArray();
+            long[] waits = calls.stream()
+                    .flatMap(call -> waitAfter(loss, call).stream())
+                    .mapToLong(it -> it)
+                    .sorted()
+                    .toArray();
             long longest = waits.length == 0 ? 0 : waits[waits.length - 1];
             String line = "%s: %d calls, the last after %s".formatted(loss.fault(), waits.length, seconds(longest));
             evidence.add(line);
@@ -30,16 +34,20 @@ public final class Restarts {
                 violations.add(line);
             }
         }
-        boolean tested = losses.stream().anyMatch(loss -> calls.stream().anyMatch(call -> waitAfter(loss, call).isPresent()));
+        boolean tested = losses.stream()
+                .anyMatch(loss ->
+                        calls.stream().anyMatch(call -> waitAfter(loss, call).isPresent()));
         return new Verdict("P4", tested, String.join("; ", evidence), violations);
     }
 
     /** Empty unless the call was running there then. A call that did not start again waited until the heal at least. */
     private static Optional<Long> waitAfter(Loss loss, List<Event> call) {
-        List<Event> before = call.stream().filter(event -> event.at() <= loss.at()).toList();
+        List<Event> before =
+                call.stream().filter(event -> event.at() <= loss.at()).toList();
         boolean running = !before.isEmpty() && before.getLast().type() == STARTED && isIn(loss, before.getLast());
         // The signal takes a moment to arrive, in which the call may end.
-        if (!running || call.stream().anyMatch(it -> it.type() == MADE && isIn(loss, it) && it.at() < loss.healedAt())) {
+        if (!running
+                || call.stream().anyMatch(it -> it.type() == MADE && isIn(loss, it) && it.at() < loss.healedAt())) {
             return Optional.empty();
         }
         long next = call.stream()

@@ -51,7 +51,9 @@ public final class LostCalls {
     }
 
     private List<LocalNode> named(String... names) {
-        return nodes.all().stream().filter(node -> List.of(names).contains(node.name())).toList();
+        return nodes.all().stream()
+                .filter(node -> List.of(names).contains(node.name()))
+                .toList();
     }
 
     private void kill(String how, LocalNode worker, List<LocalNode> others) throws IOException, InterruptedException {

@@ -19,10 +19,13 @@ public final class FullStream implements AutoCloseable {
     /** Returns once the first call has been answered. */
     public FullStream(Target target, Path record) {
         cluster = target.connect(_ -> {});
-        World world = new World(new SecureRandom().nextLong(), 0, record.toAbsolutePath().toString());
+        World world = new World(
+                new SecureRandom().nextLong(), 0, record.toAbsolutePath().toString());
         CompletableFuture<Boolean> flowing = new CompletableFuture<>();
         ended = CompletableFuture.runAsync(() -> cluster.map(
-                IntStream.range(0, CALLS).boxed().toList(), id -> SlowCalls.slow(world, id), (_, _) -> flowing.complete(true)));
+                IntStream.range(0, CALLS).boxed().toList(),
+                id -> SlowCalls.slow(world, id),
+                (_, _) -> flowing.complete(true)));
         CompletableFuture.anyOf(flowing, ended).join();
     }
 
@@ -30,7 +33,9 @@ public final class FullStream implements AutoCloseable {
     @Override
     public void close() {
         if (ended.isDone()) {
-            throw new KnotworkException("The stream ended before the faults did.", ended.handle((_, error) -> error).join());
+            throw new KnotworkException(
+                    "The stream ended before the faults did.",
+                    ended.handle((_, error) -> error).join());
         }
         cluster.cancel();
         cluster.disconnect();

@@ -15,7 +15,8 @@ public final class SlowCalls {
     public static int slow(World world, int id) {
         ProcessHandle process = ProcessHandle.current();
         // A worker's child process is lost with it.
-        String where = process.pid() + " " + process.parent().map(ProcessHandle::pid).orElse(0L);
+        String where =
+                process.pid() + " " + process.parent().map(ProcessHandle::pid).orElse(0L);
         world.recorder().add(STARTED, 0, "", "SLOW:" + id, where);
         Functions.sleep(MILLIS);
         world.recorder().add(MADE, 0, "", "SLOW:" + id, where);
