@@ -13,4 +13,11 @@ import java.lang.annotation.Target;
 @Documented
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.METHOD)
-public @interface Knot {}
+public @interface Knot {
+    /**
+     * Lets the function read files, the network and today's date, which a cluster otherwise refuses. The first result
+     * for each list of arguments is then kept for good, whatever changes out there. To have it read again, pass a
+     * version or a date as an argument.
+     */
+    boolean acceptFirstAnswer() default false;
+}

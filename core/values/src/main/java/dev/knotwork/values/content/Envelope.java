@@ -19,6 +19,9 @@ public final class Envelope {
     /** A result that holds objects of its call's arguments. */
     public static final int ALIASING = 2;
 
+    /** An outcome inside a {@link Stamped}. */
+    static final int STAMPED = 3;
+
     /** The first of the failures of circumstance, which have a kind for each {@code Outcomes.Failure}. */
     public static final int FAILED = 4;
 
@@ -27,7 +30,7 @@ public final class Envelope {
     private static final int VERSION_BITS = 0xe0;
     private static final int VERSION = 0x20;
     private static final int KIND = 0x07;
-    private static final int NAMES = 0x08;
+    static final int NAMES = 0x08;
     private static final int SPILLED = 0x10;
 
     private Envelope() {}

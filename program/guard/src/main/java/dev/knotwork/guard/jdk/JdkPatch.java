@@ -1,5 +1,9 @@
 package dev.knotwork.guard.jdk;
 
+import dev.knotwork.guard.inputs.CalendarPatch;
+import dev.knotwork.guard.inputs.CatchPatch;
+import dev.knotwork.guard.inputs.HashPatch;
+import dev.knotwork.guard.inputs.SourcePatch;
 import java.lang.classfile.ClassTransform;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -7,11 +11,12 @@ import org.jspecify.annotations.Nullable;
 /** A change to some of the JDK's classes. What it adds may call the public classes of {@code guard.runtime}. */
 public interface JdkPatch {
     /** The modules whose classes can be patched. */
-    List<String> MODULES = List.of("java.base", "java.logging", "java.sql", "java.xml", "java.desktop");
+    List<String> MODULES =
+            List.of("java.base", "java.logging", "java.net.http", "java.sql", "java.xml", "java.desktop");
 
     /** Every patch, in the order in which they are applied. The write checks are woven in after them. */
     static List<JdkPatch> all() {
-        return List.of(new VmPatch());
+        return List.of(new VmPatch(), new SourcePatch(), new HashPatch(), new CalendarPatch(), new CatchPatch());
     }
 
     /**

@@ -25,6 +25,11 @@ public interface Callee {
     @Nullable
     Outcome recall(Key key);
 
+    /** Returns null if a stamped outcome holds for this function's program, and otherwise the key to ask for. */
+    default @Nullable Key keyInstead(Outcome outcome) {
+        return null;
+    }
+
     /** Reads what remembering or recalling a key will need, and returns any number made from that. */
     default long prefetch(Key key) {
         return 0;

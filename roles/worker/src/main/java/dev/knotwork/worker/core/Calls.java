@@ -197,6 +197,14 @@ final class Calls {
         }
     }
 
+    /** Takes over the call of an open request, if the request is insistent and the call is not running here yet. */
+    void insist(Request request) {
+        Call call = request.call;
+        if (request.insistent && call != null && call.frame == null && call.state != State.COMMITTING) {
+            takeOver(call, request);
+        }
+    }
+
     /** A call's body has ended. */
     void finish(Attempt frame, byte[] outcome) {
         Call call = Objects.requireNonNull(frame.call);
@@ -314,7 +322,14 @@ final class Calls {
         answer(request, outcome);
     }
 
-    private static void answer(Request request, Outcome outcome) {
+    private void answer(Request request, Outcome outcome) {
+        Key instead = outcome.stamp == null ? null : request.callee.keyInstead(outcome);
+        if (instead != null) {
+            request.key = instead;
+            open(request);
+            insist(request);
+            return;
+        }
         request.frame.run.use(-request.bytes);
         request.answer(outcome);
     }

@@ -4,6 +4,7 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.Keyed;
 import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.values.content.Stamped;
 import org.jspecify.annotations.Nullable;
 
 /** How a call ended, encoded. All the callers on a worker get the same object. */
@@ -13,6 +14,9 @@ public final class Outcome extends Keyed {
 
     public final byte[] bytes;
     final boolean isCycle;
+
+    /** What it assumed about its caller's machine, if anything. See {@link Callee#keyInstead}. */
+    public final byte @Nullable [] stamp;
 
     /** Where the engine keeps a decoded result that callers may share. */
     public volatile @Nullable Object decoded;
@@ -24,9 +28,11 @@ public final class Outcome extends Keyed {
         this(key, bytes, null);
     }
 
-    private Outcome(Key key, byte[] bytes, @Nullable Arguments passed) {
+    private Outcome(Key key, byte[] saved, @Nullable Arguments passed) {
         super(key);
-        this.bytes = bytes;
+        boolean stamped = Stamped.is(saved);
+        this.bytes = stamped ? Stamped.outcomeOf(saved) : saved;
+        this.stamp = stamped ? Stamped.stampOf(saved) : null;
         this.passed = passed;
         isCycle = Outcomes.Failure.CYCLE.is(bytes);
     }

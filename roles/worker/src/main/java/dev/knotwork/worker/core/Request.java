@@ -7,8 +7,13 @@ import org.jspecify.annotations.Nullable;
 public abstract class Request {
     public final Attempt frame;
     final Callee callee;
-    public final Key key;
     public final byte[] arguments;
+
+    /** It changes if what is saved under it was computed for another environment. */
+    public Key key;
+
+    /** Whether this worker is to run the call, whoever holds its claim. */
+    boolean insistent;
 
     /** The call that it waits for, while it is open. */
     @Nullable

@@ -117,11 +117,9 @@ public final class Scheduler implements Endpoint {
 
     /** In {@link Quarantine}: runs the call of an adopted task, whose claim is with the worker that sent it. */
     public void insist(Request request) {
+        request.insistent = true;
         ask(request);
-        Call call = request.call;
-        if (call != null && call.frame == null && call.state != Call.State.COMMITTING) {
-            calls.takeOver(call, request);
-        }
+        calls.insist(request);
     }
 
     /**

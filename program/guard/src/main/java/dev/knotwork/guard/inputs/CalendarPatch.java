@@ -1,0 +1,85 @@
+package dev.knotwork.guard.inputs;
+
+import static java.lang.classfile.ClassFile.ACC_SYNTHETIC;
+import static java.lang.classfile.ClassFile.ACC_TRANSIENT;
+import static java.lang.constant.ConstantDescs.CD_int;
+
+import dev.knotwork.guard.jdk.JdkPatch;
+import dev.knotwork.guard.runtime.Inputs;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.MethodTransform;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reports {@link Source#TODAY}. Every {@code Calendar} starts at the present moment, and most are at once set to
+ * another. So each gets a field that says which parts of its day are still the clock's, and reports if it is used with any.
+ */
+public final class CalendarPatch implements JdkPatch {
+    private static final ClassDesc CALENDAR = ClassDesc.of("java.util.Calendar");
+    private static final String PARTS = "knotworkToday";
+
+    @Override
+    public @Nullable ClassTransform transformOf(String className) {
+        ClassTransform methods = (out, element) -> {
+            CodeTransform edit = element instanceof MethodModel method ? editOf(className, method) : null;
+            if (edit == null) {
+                out.with(element);
+            } else {
+                out.transformMethod((MethodModel) element, MethodTransform.transformingCode(edit));
+            }
+        };
+        return switch (className) {
+            case "java/util/Calendar" ->
+                methods.andThen(
+                        ClassTransform.endHandler(out -> out.withField(PARTS, CD_int, ACC_TRANSIENT | ACC_SYNTHETIC)));
+            case "java/util/GregorianCalendar" -> methods;
+            default -> null;
+        };
+    }
+
+    private static @Nullable CodeTransform editOf(String owner, MethodModel method) {
+        String signature = method.methodName().stringValue() + method.methodType();
+        if (owner.equals("java/util/GregorianCalendar")) {
+            return signature.equals("<init>(Ljava/util/TimeZone;Ljava/util/Locale;)V")
+                    ? onReturn(code -> setParts(code.aload(0), Inputs.WHOLE_DAY))
+                    : null;
+        }
+        return switch (signature) {
+            case "createCalendar(Ljava/util/TimeZone;Ljava/util/Locale;)Ljava/util/Calendar;" ->
+                onReturn(code -> setParts(code.dup(), Inputs.WHOLE_DAY));
+            case "setTimeInMillis(J)V", "clear()V" -> Emit.onEntry(code -> setParts(code.aload(0), 0));
+            case "set(II)V", "clear(I)V" ->
+                Emit.onEntry(code -> code.aload(0)
+                        .dup()
+                        .getfield(CALENDAR, PARTS, CD_int)
+                        .iload(1)
+                        .invokestatic(Emit.INPUTS, "partsAfterSetting", MethodTypeDesc.of(CD_int, CD_int, CD_int))
+                        .putfield(CALENDAR, PARTS, CD_int));
+            case "complete()V", "getTimeInMillis()J", "getMillisOf(Ljava/util/Calendar;)J" ->
+                Emit.onEntry(code -> code.aload(0)
+                        .getfield(CALENDAR, PARTS, CD_int)
+                        .ifThen(then -> Emit.report(then, Source.TODAY)));
+            default -> null;
+        };
+    }
+
+    private static void setParts(CodeBuilder withCalendar, int parts) {
+        withCalendar.loadConstant(parts).putfield(CALENDAR, PARTS, CD_int);
+    }
+
+    private static CodeTransform onReturn(Consumer<CodeBuilder> epilogue) {
+        return (code, element) -> {
+            if (element instanceof ReturnInstruction) {
+                epilogue.accept(code);
+            }
+            code.with(element);
+        };
+    }
+}

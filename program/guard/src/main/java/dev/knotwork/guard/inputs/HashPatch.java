@@ -1,0 +1,49 @@
+package dev.knotwork.guard.inputs;
+
+import static java.lang.classfile.ClassFile.ACC_PUBLIC;
+import static java.lang.constant.ConstantDescs.CD_Class;
+import static java.lang.constant.ConstantDescs.CD_int;
+
+import dev.knotwork.guard.jdk.JdkPatch;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.MethodTypeDesc;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the hash codes of enums and classes, and the order of {@code Set.of} and {@code Map.of}, the same in every JVM. */
+public final class HashPatch implements JdkPatch {
+    /** Stands for the time at which the JVM started, from which the JDK derives the order. Any number would do. */
+    private static final long SEED = 1;
+
+    @Override
+    public @Nullable ClassTransform transformOf(String className) {
+        return switch (className) {
+            case "java/lang/Enum" ->
+                replacing(
+                        "identityHashCode",
+                        (code, call) -> code.invokestatic(Emit.INPUTS, "hashOf", call.typeSymbol()));
+            case "java/util/ImmutableCollections" -> replacing("nanoTime", (code, _) -> code.loadConstant(SEED));
+            case "java/lang/Class" ->
+                ClassTransform.endHandler(out -> out.withMethodBody(
+                        "hashCode",
+                        MethodTypeDesc.of(CD_int),
+                        ACC_PUBLIC,
+                        code -> code.aload(0)
+                                .invokestatic(Emit.INPUTS, "hashOfClass", MethodTypeDesc.of(CD_int, CD_Class))
+                                .ireturn()));
+            default -> null;
+        };
+    }
+
+    private static ClassTransform replacing(String method, BiConsumer<CodeBuilder, InvokeInstruction> replacement) {
+        return ClassTransform.transformingMethodBodies((code, element) -> {
+            if (element instanceof InvokeInstruction call && call.name().equalsString(method)) {
+                replacement.accept(code, call);
+            } else {
+                code.with(element);
+            }
+        });
+    }
+}

@@ -1,0 +1,139 @@
+package dev.knotwork.guard.inputs;
+
+import java.util.List;
+
+/**
+ * The events that the patched JDK reports, each with its places there. A place is where all the ways to an input meet,
+ * so that no list of public methods is needed. A JDK that lacks one of them cannot be patched.
+ *
+ * <p>A place is written {@code class.method}, with the start of its descriptor if only some overloads are meant. The
+ * report comes on entry and has the first two parameters. An answer is returned in place of running the method.
+ */
+@SuppressWarnings("ImmutableEnumChecker") // The list is immutable.
+public enum Source {
+    ZONE("java/util/TimeZone.getDefaultRef"),
+    ZONE_RULES(
+            "java/time/ZoneRegion.getRules",
+            "java/time/ZoneRegion.getOffset",
+            "java/time/zone/ZoneRulesProvider.getVersions",
+            "sun/util/calendar/ZoneInfoFile.getZoneInfo(Ljava/lang/String;)"),
+    LOCALE("java/util/Locale.getDefault"),
+    CHARSET("java/nio/charset/Charset.defaultCharset"),
+    LINE_SEPARATOR("java/lang/System.lineSeparator"),
+    CORES("java/lang/Runtime.availableProcessors"),
+    PARALLELISM("java/util/concurrent/ForkJoinPool.getCommonPoolParallelism"),
+
+    /** Into how many parts a parallel stream is cut, which decides the last bits of its sum. */
+    STREAM_PARTS("java/util/stream/AbstractTask.getLeafTarget"),
+
+    PROPERTY("java/lang/System.getProperty"),
+    PROPERTIES("java/lang/System.getProperties"),
+    VARIABLE("java/lang/System.getenv(Ljava/lang/String;)"),
+    VARIABLES("java/lang/System.getenv()", "java/lang/ProcessBuilder.environment()"),
+
+    /** A look at the security providers, or a search among them that found nothing. */
+    PROVIDERS(
+            "java/security/Security.getProviders()",
+            "java/security/Security.getProvider(",
+            "java/security/NoSuchAlgorithmException.<init>",
+            "java/security/NoSuchProviderException.<init>"),
+
+    READ_FILE("java/io/FileInputStream.open(", "sun/nio/fs/UnixFileSystemProvider.copy"),
+    WRITE_FILE("java/io/FileOutputStream.open("),
+    OPEN_FILE(
+            "java/io/RandomAccessFile.open(",
+            "sun/nio/fs/UnixFileSystemProvider.newByteChannel",
+            "sun/nio/fs/UnixFileSystemProvider.newFileChannel",
+            "sun/nio/fs/UnixFileSystemProvider.newAsynchronousFileChannel"),
+    CREATE_FILE(
+            "java/io/UnixFileSystem.createFileExclusively(",
+            "java/io/UnixFileSystem.createDirectory(",
+            "sun/nio/fs/UnixFileSystemProvider.createDirectory"),
+    LIST_FOLDER("java/io/UnixFileSystem.list(", "sun/nio/fs/UnixFileSystemProvider.newDirectoryStream"),
+
+    /** The JDK looks at a file's size and times for many ends of its own, so these are public methods. */
+    MEASURE_FILE(
+            "java/io/UnixFileSystem.getLength(",
+            "java/io/UnixFileSystem.getLastModifiedTime(",
+            "java/nio/file/Files.size",
+            "java/nio/file/Files.getLastModifiedTime"),
+
+    NETWORK(
+            "sun/nio/ch/Net.connect(",
+            "sun/nio/ch/Net.bind(",
+            "sun/nio/ch/NioSocketImpl.read(",
+            "sun/nio/ch/UnixDomainSockets.connect(",
+            "sun/nio/ch/UnixDomainSockets.bind(",
+            "java/net/InetAddress.getAllByName0",
+            "jdk/internal/net/http/HttpClientImpl.sendAsync",
+            "jdk/internal/net/http/HttpClientImpl.newWebSocketBuilder"),
+    HOST_NAME("java/net/InetAddress.getLocalHost"),
+    PROCESS("java/lang/ProcessImpl.start"),
+
+    /** A read of {@code System.in}, which the handler has replaced. */
+    STANDARD_INPUT(),
+
+    CLOCK(
+            "java/time/Clock.currentInstant",
+            "java/time/Clock$SystemClock.millis",
+            "java/time/Clock$SystemInstantSource.millis",
+            "java/util/Date.<init>()"),
+
+    /** A {@code Calendar} is used while its day is still the one that it took from the clock. */
+    TODAY(),
+
+    SET_ZONE("java/util/TimeZone.setDefault("),
+    SET_LOCALE("java/util/Locale.setDefault"),
+    SET_PROPERTY("java/lang/System.setProperty", "java/lang/System.clearProperty"),
+    SET_SECURITY_PROPERTY("java/security/Security.setProperty"),
+    SET_PROVIDERS("java/security/Security.insertProviderAt", "java/security/Security.removeProvider"),
+
+    /** A change that only says where output and errors go. */
+    SET_OUTPUT(
+            "java/lang/System.setOut(",
+            "java/lang/System.setErr(",
+            "java/lang/Thread.setDefaultUncaughtExceptionHandler"),
+
+    SET_OTHER(
+            "java/lang/System.setIn(",
+            "java/lang/System.setProperties",
+            "java/time/zone/ZoneRulesProvider.registerProvider(",
+            "java/net/URL.setURLStreamHandlerFactory",
+            "java/net/URLConnection.setContentHandlerFactory",
+            "java/net/URLConnection.setFileNameMap",
+            "java/net/Authenticator.setDefault",
+            "java/net/CookieHandler.setDefault",
+            "java/net/ProxySelector.setDefault",
+            "java/net/ResponseCache.setDefault",
+            "java/io/ObjectInputFilter$Config.setSerialFilter",
+            "javax/net/ssl/SSLContext.setDefault",
+            "javax/net/ssl/HttpsURLConnection.setDefaultHostnameVerifier",
+            "javax/net/ssl/HttpsURLConnection.setDefaultSSLSocketFactory"),
+
+    SHUTDOWN_HOOK("java/lang/Runtime.addShutdownHook"),
+
+    /** The answer is the file to load instead. */
+    NATIVE_LIBRARY("jdk/internal/loader/NativeLibraries.loadLibrary(Ljava/lang/Class;Ljava/io/File;)"),
+
+    /** These three are static fields. A read reports the value, and a write reports it with {@code true}. */
+    PROVIDER_LIST("sun/security/jca/Providers.providerList"),
+
+    DRIVERS("java/sql/DriverManager.registeredDrivers"),
+    DRIVERS_LOADED("java/sql/DriverManager.driversInitialized"),
+
+    /** The JVM makes one of these whenever an initializer fails, whatever that threw. */
+    FAILED_INITIALIZER("java/lang/ExceptionInInitializerError.<init>"),
+
+    /** The JDK has caught a {@code VirtualMachineError}, or a thread has died of any throwable. */
+    CAUGHT("java/lang/Thread.dispatchUncaughtException");
+
+    final List<String> places;
+
+    Source(String... places) {
+        this.places = List.of(places);
+    }
+
+    public boolean isField() {
+        return this == PROVIDER_LIST || this == DRIVERS || this == DRIVERS_LOADED;
+    }
+}

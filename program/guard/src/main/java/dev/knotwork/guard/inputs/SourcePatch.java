@@ -1,0 +1,186 @@
+package dev.knotwork.guard.inputs;
+
+import static java.lang.classfile.ClassFile.ACC_NATIVE;
+import static java.lang.classfile.ClassFile.ACC_PRIVATE;
+import static java.lang.classfile.ClassFile.ACC_PUBLIC;
+import static java.lang.constant.ConstantDescs.CD_boolean;
+import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_void;
+import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+
+import dev.knotwork.guard.jdk.JdkPatch;
+import java.lang.classfile.ClassBuilder;
+import java.lang.classfile.ClassElement;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.FieldModel;
+import java.lang.classfile.Label;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.MethodTransform;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Makes each place of each {@link Source} report to {@code Inputs}. */
+public final class SourcePatch implements JdkPatch {
+    private record Place(Source source, String owner, String member) {
+        boolean is(MethodModel method) {
+            String signature = method.methodName().stringValue() + method.methodType();
+            return !source.isField() && signature.startsWith(member.contains("(") ? member : member + "(");
+        }
+    }
+
+    private final Map<String, List<Place>> places = new HashMap<>();
+
+    public SourcePatch() {
+        for (Source source : Source.values()) {
+            for (String place : source.places) {
+                int dot = place.indexOf('.');
+                String owner = place.substring(0, dot);
+                places.computeIfAbsent(owner, _ -> new ArrayList<>())
+                        .add(new Place(source, owner, place.substring(dot + 1)));
+            }
+        }
+    }
+
+    @Override
+    public @Nullable ClassTransform transformOf(String className) {
+        List<Place> here = places.get(className);
+        if (here == null) {
+            return null;
+        }
+        Set<Place> missing = new HashSet<>(here);
+        return new ClassTransform() {
+            @Override
+            public void accept(ClassBuilder out, ClassElement element) {
+                if (element instanceof MethodModel method) {
+                    patch(out, method, here, missing);
+                    return;
+                }
+                if (element instanceof FieldModel field) {
+                    missing.removeIf(
+                            place -> place.source.isField() && field.fieldName().equalsString(place.member));
+                }
+                out.with(element);
+            }
+
+            @Override
+            public void atEnd(ClassBuilder out) {
+                if (!missing.isEmpty()) {
+                    throw new IllegalStateException("This JDK does not have " + missing);
+                }
+            }
+        };
+    }
+
+    private static void patch(ClassBuilder out, MethodModel method, List<Place> places, Set<Place> missing) {
+        CodeTransform edits = null;
+        for (Place place : places) {
+            CodeTransform edit;
+            if (place.is(method)) {
+                missing.remove(place);
+                if (method.code().isEmpty()) {
+                    wrapNative(out, method, place);
+                    return;
+                }
+                edit = Emit.onEntry(code -> prologue(code, method, place.source));
+            } else if (place.source.isField() && !method.methodName().equalsString(CLASS_INIT_NAME)) {
+                edit = fieldAccess(place);
+            } else {
+                continue;
+            }
+            edits = edits == null ? edit : edits.andThen(edit);
+        }
+        if (edits == null) {
+            out.with(method);
+        } else {
+            out.transformMethod(method, MethodTransform.transformingCode(edits));
+        }
+    }
+
+    private static void prologue(CodeBuilder code, MethodModel method, Source source) {
+        MethodTypeDesc type = method.methodTypeSymbol();
+        if (source == Source.NATIVE_LIBRARY) {
+            code.aload(code.parameterSlot(1));
+            Emit.replace(code, source, type.parameterType(1));
+            code.astore(code.parameterSlot(1));
+            return;
+        }
+        Emit.report(code, source, () -> {
+            for (int i = 0; i < 2; i++) {
+                if (i < type.parameterCount() && Emit.canBox(type.parameterType(i))) {
+                    code.loadLocal(TypeKind.from(type.parameterType(i)), code.parameterSlot(i));
+                    Emit.box(code, type.parameterType(i));
+                } else {
+                    code.aconst_null();
+                }
+            }
+        });
+        ClassDesc result = type.returnType();
+        if (!method.methodName().equalsString(INIT_NAME) && (result.equals(CD_void) || Emit.canBox(result))) {
+            Label proceed = code.newLabel();
+            code.dup().ldc(Emit.INPUTS).if_acmpeq(proceed);
+            if (!result.equals(CD_void)) {
+                Emit.unbox(code, result);
+            }
+            code.return_(TypeKind.from(result)).labelBinding(proceed);
+        }
+        code.pop();
+    }
+
+    /**
+     * Gives {@code int availableProcessors()} a body. The JVM finds a native method's code by its name alone, so an
+     * overload reaches the same code, which ignores the added argument.
+     */
+    private static void wrapNative(ClassBuilder out, MethodModel method, Place place) {
+        String name = method.methodName().stringValue();
+        MethodTypeDesc overload = MethodTypeDesc.of(CD_int, CD_boolean);
+        if (!method.methodTypeSymbol().equals(MethodTypeDesc.of(CD_int))) {
+            throw new IllegalStateException(place + " is native");
+        }
+        out.withMethod(name, overload, ACC_PRIVATE | ACC_NATIVE, _ -> {});
+        out.withMethodBody(name, method.methodTypeSymbol(), ACC_PUBLIC, code -> {
+            prologue(code, method, place.source);
+            code.aload(0)
+                    .iconst_0()
+                    .invokevirtual(ClassDesc.ofInternalName(place.owner), name, overload)
+                    .ireturn();
+        });
+    }
+
+    private static CodeTransform fieldAccess(Place place) {
+        return (code, element) -> {
+            if (!(element instanceof FieldInstruction access
+                    && access.name().equalsString(place.member)
+                    && access.owner().asInternalName().equals(place.owner))) {
+                code.with(element);
+            } else if (access.opcode() == Opcode.GETSTATIC) {
+                Emit.replace(code.with(access), place.source, access.typeSymbol());
+            } else {
+                TypeKind kind = TypeKind.from(access.typeSymbol());
+                int value = code.allocateLocal(kind);
+                Label taken = code.storeLocal(kind, value).newLabel();
+                Emit.report(code, place.source, () -> {
+                    Emit.box(code.loadLocal(kind, value), access.typeSymbol());
+                    Emit.box(code.iconst_1(), CD_boolean);
+                });
+                code.ldc(Emit.INPUTS)
+                        .if_acmpne(taken)
+                        .loadLocal(kind, value)
+                        .with(access)
+                        .labelBinding(taken);
+            }
+        };
+    }
+}
