@@ -69,7 +69,6 @@ class BadProgramTest {
         assertThat(runners()).hasSize(1);
     }
 
-    @EnabledIfSystemProperty(named = "knotwork.full", matches = "true")
     @ParameterizedTest
     @CsvSource({"deep", "bushy"})
     void endlessRecursionHitsTheDepthLimit(String shape) throws Exception {

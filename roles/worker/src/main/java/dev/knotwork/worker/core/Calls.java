@@ -19,14 +19,21 @@ final class Calls {
     private static final long ABSTAIN_NANOS = 120_000_000_000L;
 
     /**
-     * A chain this deep, on a worker that has heard nothing but grants for as long, is probably endless recursion.
+     * A chain this deep, on a worker that has met no duplicate in as many calls, is probably endless recursion.
      * Its calls then begin without waiting for their grants, or the depth limit would be 50,000 round trips away. If
      * one turns out to be saved or held elsewhere, a round trip's worth of calls runs twice, and the waiting resumes.
      */
     private static final int LONG_CHAIN = 2000;
 
+    /** Deeper calls pass such a failure on without adding to its trace, whose middle is left out anyway. */
+    private static final int TRACED_DEPTH = 64;
+
     private final KeyTable<Call> table = new KeyTable<>();
     private final ArrayDeque<Attempt> closing = new ArrayDeque<>();
+
+    /** Attempts whose callee went too deep. They would fail with it whatever they did. */
+    private final ArrayDeque<Attempt> doomed = new ArrayDeque<>();
+
     private final Outbox outbox;
     private final Quarantine quarantine;
     private final CommitGate gate;
@@ -74,6 +81,7 @@ final class Calls {
             outbox.claim(call);
             if (grantsInARow >= LONG_CHAIN && request.frame.depth >= LONG_CHAIN) {
                 start(call);
+                call.run.expect();
             }
         }
     }
@@ -98,6 +106,7 @@ final class Calls {
         frame.activeAt = outbox.now;
         if (existing != null) {
             existing.callee.sawDuplicate();
+            grantsInARow = frame.call == null ? grantsInARow : 0;
             existing.add(request);
             return null;
         }
@@ -113,7 +122,9 @@ final class Calls {
         if (call == null) {
             return false;
         }
-        grantsInARow = message instanceof KeyMessage.Granted ? grantsInARow + 1 : 0;
+        if (call.state == State.ASKED || call.state == State.HELD) {
+            grantsInARow = message instanceof KeyMessage.Granted ? grantsInARow + 1 : 0;
+        }
         boolean asked = call.state == State.ASKED;
         boolean ours = call.state == State.HELD || call.state == State.COMMITTING;
         if (asked) {
@@ -284,6 +295,17 @@ final class Calls {
     }
 
     private void end(Call call, Outcome outcome) {
+        endAlone(call, outcome);
+        for (Attempt parent; (parent = doomed.poll()) != null; ) {
+            Call its = parent.call;
+            if (its != null && its.frame == parent) {
+                outbox.send(new KeyMessage.Fail(its.key(), outcome.bytes), its.run);
+                endAlone(its, new Outcome(its.key(), outcome.bytes));
+            }
+        }
+    }
+
+    private void endAlone(Call call, Outcome outcome) {
         table.remove(call);
         call.become(State.GONE, call.run);
         boolean tooDeep = call.waiters != null && outcome.isTooDeep();
@@ -292,6 +314,9 @@ final class Calls {
             detach(call, request, outcome);
             if (tooDeep) {
                 request.frame.run.abstain(ABSTAIN_NANOS);
+                if (request.frame.depth > TRACED_DEPTH) {
+                    doomed.add(request.frame);
+                }
             }
             if (hopeless) {
                 giveUp(request.frame, outcome);

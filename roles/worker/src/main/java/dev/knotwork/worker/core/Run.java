@@ -110,6 +110,11 @@ final class Run {
         return held > 0 && surge.isHigh(dealing ? Math.max(2 * window.size, DEALT_PARENTS * engine.slots()) : 0);
     }
 
+    /** A step has been queued since the lane's load was read. */
+    void expect() {
+        expected++;
+    }
+
     void abstain(long nanos) {
         abstainUntil = Math.max(abstainUntil, outbox.now + nanos);
     }
@@ -249,7 +254,7 @@ final class Run {
             group.queueTurn();
             return false;
         }
-        return asking == 0;
+        return asking == 0 && expected == load.blocked();
     }
 
     Attempt frameFor(Task task) {
