@@ -1,8 +1,8 @@
 package dev.knotwork.client;
 
 import dev.knotwork.code.Bundle;
+import dev.knotwork.code.Salts;
 import dev.knotwork.code.hooks.Routine;
-import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Signature;
 import dev.knotwork.values.form.Values;
@@ -23,22 +23,24 @@ import org.jspecify.annotations.Nullable;
 /** Makes a session's calls out of the lambdas of a program that has not been woven. */
 public final class Caller {
     /** The code of one class loader, which is durable on the cluster. */
-    private record Shipped(Key bundle, Values values) {}
+    private record Shipped(Bundle bundle, Salts salts, Values values) {}
 
     private record Body(Shipped code, String name, Signature signature) {
         Call call(@Nullable Object[] arguments) {
-            return new Call(code.bundle, name, signature, arguments);
+            return new Call(code.bundle.key(), name, signature, arguments);
         }
     }
 
     private record Sent<T extends @Nullable Object>(T item, Call call) {}
 
     private final Session session;
+    private final SaltLease lease;
     private final Map<ClassLoader, Shipped> shipped = new HashMap<>();
     private final Map<Method, Body> bodies = new ConcurrentHashMap<>();
 
     public Caller(Session session) {
         this.session = session;
+        this.lease = new SaltLease(session);
     }
 
     /** Sends a lambda that takes nothing. */
@@ -131,18 +133,26 @@ public final class Caller {
     private Body bodyOf(Lambda lambda) {
         Method method = lambda.body();
         Body known = bodies.get(method);
-        if (known != null) {
+        Salts salts = lease.current();
+        if (known != null && known.code.salts == salts) {
             return known;
         }
-        Shipped code = ship(method.getDeclaringClass().getClassLoader());
-        return bodies.computeIfAbsent(
-                method, _ -> new Body(code, Routine.nameOf(method), Signature.of(code.values, method)));
+        Shipped code = ship(method.getDeclaringClass().getClassLoader(), salts);
+        Body body = new Body(code, Routine.nameOf(method), Signature.of(code.values, method));
+        bodies.put(method, body);
+        return body;
     }
 
-    private synchronized Shipped ship(ClassLoader loader) {
-        return shipped.computeIfAbsent(
-                loader,
-                _ -> new Shipped(
-                        Bundle.ofClassPath(loader).publish(session.chunks()), new Values(loader, session.chunks())));
+    private synchronized Shipped ship(ClassLoader loader, Salts salts) {
+        Shipped before = shipped.get(loader);
+        if (before != null && before.salts == salts) {
+            return before;
+        }
+        Bundle bundle = (before == null ? Bundle.ofClassPath(loader) : before.bundle).with(salts);
+        bundle.publish(session.chunks());
+        Shipped code =
+                new Shipped(bundle, salts, before == null ? new Values(loader, session.chunks()) : before.values);
+        shipped.put(loader, code);
+        return code;
     }
 }

@@ -41,7 +41,11 @@ final class Questions {
     }
 
     void replied(NodeMessage.Reply reply) {
-        Question question = open.remove(reply.id());
+        Question question = open.get(reply.id());
+        if (question != null && !reply.ok() && question.query.verb().equals(SaltLease.QUERY)) {
+            return; // A call waits for this one, so it waits out an election as the call would.
+        }
+        open.remove(reply.id());
         if (question != null && reply.ok()) {
             question.reply.complete(reply.text());
         } else if (question != null) {

@@ -1,6 +1,7 @@
 package dev.knotwork.code;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.ClassPath;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Library;
@@ -28,7 +29,7 @@ import java.util.jar.Attributes;
  * changed is uploaded once and shared by every version that uses it.
  */
 public final class Bundle {
-    private static final int VERSION = 5;
+    private static final int VERSION = 6;
 
     private static final Attributes.Name SPRING_BOOT_CLASSES = new Attributes.Name("Spring-Boot-Classes");
 
@@ -40,14 +41,16 @@ public final class Bundle {
 
     private final Classes classes;
     private final Surroundings surroundings;
+    private final Salts salts;
     private final Key key;
 
-    private Bundle(Classes classes, Map<Library, URL> origins, Surroundings surroundings) {
+    private Bundle(Classes classes, Map<Library, URL> origins, Surroundings surroundings, Salts salts) {
         this.mainClass = classes.mainClass();
         this.libraries = classes.libraries();
         this.classes = classes;
         this.origins = origins;
         this.surroundings = surroundings;
+        this.salts = salts;
         this.key = Content.keyOf(open());
     }
 
@@ -66,7 +69,8 @@ public final class Bundle {
                 origins,
                 Surroundings.capture(classes.authored().stream()
                         .map(name -> Objects.requireNonNull(classes.bytes(name)))
-                        .toList()));
+                        .toList()),
+                Salts.NONE);
     }
 
     /** What {@code java -jar} would run: the jar, and the libraries that its manifest's Class-Path names. */
@@ -110,10 +114,22 @@ public final class Bundle {
             for (int left = in.readInt(); left > 0; left--) {
                 libraries.add(Library.fetch(in, chunks));
             }
-            return new Bundle(new Classes(mainClass, libraries), Map.of(), Surroundings.read(in));
+            return new Bundle(new Classes(mainClass, libraries), Map.of(), Surroundings.read(in), Salts.read(in));
         } catch (IOException e) {
             throw ClassPath.unreadable("bundle " + key, e);
         }
+    }
+
+    /** The same code, with those of a cluster's salts that name any of its functions. */
+    public Bundle with(Salts all) {
+        Salts own = all.lines().isEmpty()
+                ? all
+                : all.of(classes.functions().stream().map(Symbol::of).toList());
+        return own.equals(salts) ? this : new Bundle(classes, origins, surroundings, own);
+    }
+
+    Salts salts() {
+        return salts;
     }
 
     /** The key that {@link #publish} returns. */
@@ -164,6 +180,7 @@ public final class Bundle {
                 library.write(out);
             }
             surroundings.write(out);
+            salts.write(out);
         }));
     }
 }

@@ -3,6 +3,7 @@ package dev.knotwork.code;
 import dev.knotwork.code.library.ClassPath;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Library;
+import dev.knotwork.guard.runtime.ProgramLoaders;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URL;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 abstract class BundleLoader extends URLClassLoader {
     static {
         registerAsParallelCapable();
+        ProgramLoaders.install();
     }
 
     private final Bundle bundle;

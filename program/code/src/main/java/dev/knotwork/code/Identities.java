@@ -97,6 +97,10 @@ final class Identities {
                     .add(bundle.surroundings().seenBy(function, reads))
                     .add(bundle.surroundings().settingsSeenBy(function, reads))
                     .add(seenByLibraries, catalog.classes.listedIn(ProgramLoader.VOUCHED))
+                    .add(
+                            reach.doubt().compareTo(IdentityScope.CODE) >= 0
+                                    ? bundle.salts()
+                                    : bundle.salts().of(reach.methods.keySet()))
                     .add(beyond.computeIfAbsent(reach.doubt(), this::digestBeyond))
                     .finish();
             return new Finding(identity, scratch, !seenByLibraries.isEmpty());

@@ -32,9 +32,11 @@ public final class Program {
     private final Identities identities;
     private final @Nullable StaticWatch watch;
     private final Map<String, Routine> routines = new ConcurrentHashMap<>();
+    private volatile Key published;
 
     private Program(Bundle bundle, ChunkStore chunks, Dispatcher dispatcher, boolean fetched) {
         this.bundle = bundle;
+        this.published = bundle.key();
         this.classes = bundle.classes();
         Catalog catalog = new Catalog(classes);
         SideEffects effects = new SideEffects(catalog);
@@ -62,8 +64,14 @@ public final class Program {
         return new Program(bundle, chunks, dispatcher, false);
     }
 
+    /** The key under which its calls are sent. */
     public Key bundle() {
-        return bundle.key();
+        return published;
+    }
+
+    /** Makes sure that the cluster has it, as it is with these salts, and sends its later calls under that key. */
+    public void publish(ChunkStore chunks, Salts salts) {
+        published = bundle.with(salts).publish(chunks);
     }
 
     /** Its class loader, which should be the context class loader of a thread that runs its code. */

@@ -1,19 +1,21 @@
 package dev.knotwork.cli.program;
 
+import dev.knotwork.client.SaltLease;
 import dev.knotwork.client.Session;
 import dev.knotwork.code.Bundle;
 import dev.knotwork.code.Program;
+import dev.knotwork.code.Salts;
 import java.nio.file.Path;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A user's jar, loaded in this process, whose {@code @Knot} calls make up one run. */
 final class JarRun {
-    private final Bundle bundle;
     private final Session session;
     private final MainDispatcher dispatcher;
     private final Program program;
-    private volatile boolean published;
+    private final SaltLease salts;
+    private volatile @Nullable Salts published;
 
     JarRun(
             Bundle bundle,
@@ -21,7 +23,7 @@ final class JarRun {
             boolean patient,
             @Nullable Verifier verifier,
             BiConsumer<Integer, Boolean> exit) {
-        this.bundle = bundle;
+        this.salts = new SaltLease(session);
         this.session = session;
         this.dispatcher = new MainDispatcher(session, patient, verifier, this::publish, exit);
         this.program = Program.load(bundle, session.chunks(), dispatcher);
@@ -39,14 +41,19 @@ final class JarRun {
         return dispatcher;
     }
 
+    /** A run keeps the salts of its first call, so that all its answers agree with each other. */
     private void publish() {
-        if (!published) {
-            synchronized (this) {
-                if (!published) {
-                    bundle.publish(session.chunks());
-                    published = true;
-                }
-            }
+        if (published == null) {
+            renew();
+        }
+    }
+
+    /** Makes later calls honour every {@code knotwork drop} so far. It is for a process that serves unrelated calls. */
+    synchronized void renew() {
+        Salts current = salts.current();
+        if (current != published) {
+            program.publish(session.chunks(), current);
+            published = current;
         }
     }
 }

@@ -122,6 +122,7 @@ public final class RunCommand implements Callable<Integer> {
             err.flush();
         }
         MainThread main = new MainThread(run, arguments, status -> exit.complete(new Exit(status, false)));
+        System.setProperty("java.class.path", jar.toString());
         System.setProperty(
                 "sun.java.command",
                 String.join(" ", jar.toString(), String.join(" ", arguments)).strip());

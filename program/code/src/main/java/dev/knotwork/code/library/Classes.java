@@ -205,6 +205,15 @@ public final class Classes {
         return model == null ? List.of() : model.methods();
     }
 
+    /** The {@code @Knot} methods, in order of class. */
+    public List<MethodModel> functions() {
+        return authored.stream()
+                .filter(type -> header(type).usesKnotwork())
+                .flatMap(type -> methods(type).stream())
+                .filter(Classes::isKnot)
+                .toList();
+    }
+
     /** The method that a class itself declares. */
     public @Nullable MethodModel declared(String owner, String name, String descriptor) {
         for (MethodModel method : methods(owner)) {

@@ -38,14 +38,14 @@ public final class Stored {
         return new Key(in.readLong(), in.readLong());
     }
 
-    static void writeTexts(DataOutput out, Collection<String> texts) throws IOException {
+    public static void writeTexts(DataOutput out, Collection<String> texts) throws IOException {
         out.writeInt(texts.size());
         for (String text : texts) {
             out.writeUTF(text);
         }
     }
 
-    static List<String> readTexts(DataInput in) throws IOException {
+    public static List<String> readTexts(DataInput in) throws IOException {
         List<String> texts = new ArrayList<>();
         for (int left = in.readInt(); left > 0; left--) {
             texts.add(in.readUTF());

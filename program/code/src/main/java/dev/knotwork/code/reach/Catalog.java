@@ -43,10 +43,7 @@ public final class Catalog {
 
     /** The authors' functions, in order of class. */
     public List<MethodModel> functions() {
-        return authored.stream()
-                .flatMap(type -> classes.methods(type).stream())
-                .filter(Classes::isKnot)
-                .toList();
+        return classes.functions();
     }
 
     /** Whether a field that code names is a static one, or an enum's, that can change or hold what can. */

@@ -16,7 +16,13 @@ public interface JdkPatch {
 
     /** Every patch, in the order in which they are applied. The write checks are woven in after them. */
     static List<JdkPatch> all() {
-        return List.of(new VmPatch(), new SourcePatch(), new HashPatch(), new CalendarPatch(), new CatchPatch());
+        return List.of(
+                new VmPatch(),
+                new LoaderPatch(),
+                new SourcePatch(),
+                new HashPatch(),
+                new CalendarPatch(),
+                new CatchPatch());
     }
 
     /**

@@ -53,12 +53,21 @@ sealed interface Change {
         }
     }
 
+    /** A function's saved results are dropped: see {@link Salts}. */
+    record Salt(String function, long number) implements Change {
+        @Override
+        public long run() {
+            return 0;
+        }
+    }
+
     /** No less than what it adds to an entry. */
     default int size() {
         return switch (this) {
             case Header header ->
                 64 + 3 * (header.name().length() + header.user().length());
             case Added added -> 24 + added.calls().length;
+            case Salt salt -> 24 + 3 * salt.function().length();
             case Finished _, Epoch _ -> 24;
         };
     }
@@ -80,6 +89,10 @@ sealed interface Change {
                 }
                 case Added added -> PackedTasks.putBytes(out.put((byte) 'A').putLong(added.job()), added.calls());
                 case Finished finished -> out.put((byte) 'F').putLong(finished.job());
+                case Salt salt -> {
+                    PackedTasks.putText(out.put((byte) 'S'), salt.function());
+                    out.putLong(salt.number());
+                }
                 case Epoch epoch -> out.put((byte) 'E').putLong(epoch.number());
             }
         }
@@ -126,6 +139,7 @@ sealed interface Change {
             }
             case 'A' -> new Added(run, in.getLong(), PackedTasks.getBytes(in));
             case 'F' -> new Finished(run, in.getLong());
+            case 'S' -> new Salt(PackedTasks.getText(in), in.getLong());
             case 'E' -> new Epoch(in.getLong());
             default -> throw new IOException("An entry of the control log holds a change of an unknown kind.");
         };

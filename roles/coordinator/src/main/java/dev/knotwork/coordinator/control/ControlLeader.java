@@ -57,7 +57,8 @@ final class ControlLeader implements Endpoint {
                 () -> Stream.concat(fleet.links().stream(), coordinators.links().stream())
                         .toList(),
                 POLL_NANOS);
-        this.queries = new Queries(config.name(), runs, fleet, coordinators, stalls, polls, loop);
+        this.queries =
+                new Queries(config.name(), runs, fleet, coordinators, stalls, new Salts(ledger, writer), polls, loop);
         this.hearingEnd = loop.now() + HEARING_NANOS;
         this.epoch = ledger.epoch();
     }

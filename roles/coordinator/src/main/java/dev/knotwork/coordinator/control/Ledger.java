@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
 
-/** What the control group replicates: the unfinished jobs, the latest runs and the epoch. Any thread may call it. */
+/** What the control group replicates: the unfinished jobs, the latest runs, the salts and the epoch. Any thread may call it. */
 public final class Ledger {
     /** How many runs without jobs are remembered. */
     static final int HISTORY = 300;
@@ -20,6 +20,7 @@ public final class Ledger {
     private final SequencedMap<Long, Change.Header> headers = new LinkedHashMap<>();
 
     private final Map<Long, Map<Long, Change.Added>> jobs = new HashMap<>();
+    private final Map<String, Change.Salt> salts = new LinkedHashMap<>();
     private long epoch;
 
     /** Applies a committed entry, or one of a {@link #snapshot}. */
@@ -33,6 +34,7 @@ public final class Ledger {
                     }
                     forgetOldest();
                 }
+                case Change.Salt salt -> salts.put(salt.function(), salt);
                 case Change.Epoch next -> epoch = next.number();
                 case Change.Added added ->
                     jobs.computeIfAbsent(added.run(), unused -> new LinkedHashMap<>())
@@ -48,8 +50,13 @@ public final class Ledger {
 
     /** Entries that bring an empty ledger to this state. */
     public Stream<byte[]> snapshot() {
-        return Stream.concat(Stream.of(new Change.Epoch(epoch())), contents().stream())
+        return Stream.of(List.of(new Change.Epoch(epoch())), salts(), contents())
+                .<Change>flatMap(List::stream)
                 .map(change -> Change.toEntry(List.of(change)));
+    }
+
+    synchronized List<Change.Salt> salts() {
+        return List.copyOf(salts.values());
     }
 
     synchronized long epoch() {

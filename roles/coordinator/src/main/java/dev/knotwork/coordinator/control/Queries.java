@@ -33,21 +33,36 @@ final class Queries {
     private final Fleet fleet;
     private final Coordinators coordinators;
     private final Stalls stalls;
+    private final Salts salts;
     private final Polls polls;
     private final Loop loop;
 
-    Queries(String name, RunBook runs, Fleet fleet, Coordinators coordinators, Stalls stalls, Polls polls, Loop loop) {
+    Queries(
+            String name,
+            RunBook runs,
+            Fleet fleet,
+            Coordinators coordinators,
+            Stalls stalls,
+            Salts salts,
+            Polls polls,
+            Loop loop) {
         this.name = name;
         this.runs = runs;
         this.fleet = fleet;
         this.coordinators = coordinators;
         this.stalls = stalls;
+        this.salts = salts;
         this.polls = polls;
         this.loop = loop;
     }
 
     void answer(Link hub, Query query) {
         Consumer<Object> reply = answer -> hub.send(new Reply(query.id(), true, json(answer)), 0);
+        if (query.verb().equals("salts")) {
+            // Calls wait for this one, so it is never refused. It is plain text, since clients have no JSON parser.
+            hub.send(new Reply(query.id(), true, salts.list()), 0);
+            return;
+        }
         try {
             if (polls.waiting() >= MAX_WAITING) {
                 throw new KnotworkException("Too many queries are waiting. Try again in a moment.");
@@ -63,6 +78,7 @@ final class Queries {
                     Run run = run(query);
                     polls.then(() -> reply.accept(run.tally.log()));
                 }
+                case "drop" -> salts.drop(query.arguments(), () -> reply.accept(true));
                 case "cancel" -> cancel(run(query), reply);
                 default ->
                     throw new KnotworkException(

@@ -1,0 +1,99 @@
+package dev.knotwork.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.knotwork.Cluster;
+import dev.knotwork.Knot;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** How a cluster loads programs, and drops their results. */
+class ProgramCodeTest {
+    /** Each answer is random, and so shows whether its call ran again. */
+    private static final String MARKS = """
+            package com.acme;
+            import dev.knotwork.Knot;
+            public class Marks {
+                static long mark() { return new java.util.Random().nextLong(); }
+                @Knot static long curve() { return mark(); }
+                @Knot static long value() { return curve() ^ mark(); }
+                @Knot static long other() { return mark(); }
+                public static void main(String[] args) { System.out.println(curve() + "\\n" + value() + "\\n" + other()); }
+            }""";
+
+    private static TestCluster cluster;
+
+    static final class Functions {
+        @Knot
+        static long dropped() {
+            return ThreadLocalRandom.current().nextLong();
+        }
+
+        @Knot
+        static long kept() {
+            return ThreadLocalRandom.current().nextLong();
+        }
+    }
+
+    @BeforeAll
+    static void start() throws IOException {
+        cluster = TestCluster.start("--coordinators", "1", "--workers", "1", "--slots", "2", "--worker-heap", "512m");
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void theSystemLoaderAndTheCommonPoolFindTheProgram() throws Exception {
+        UserProgram program = UserProgram.named("Lookups");
+        try (FileSystem jar = FileSystems.newFileSystem(program.jar())) {
+            Path services = Files.createDirectories(jar.getPath("META-INF/services"));
+            Files.writeString(services.resolve("java.util.function.IntSupplier"), "Lookups$Fee");
+        }
+        assertThat(cluster.run(program)).isEqualTo(program.plainOutput()).contains("[5, 5, 1000, 5, 5, true");
+    }
+
+    @Test
+    void aDropRerunsAFunctionAndItsCallersOnceAndOutlastsARestart() throws Exception {
+        UserProgram program = UserProgram.ofSource("com.acme.Marks", MARKS);
+        List<String> before = cluster.run(program).lines().toList();
+
+        cluster.knotwork("drop", "Marks.curve").await().output();
+        List<String> after = cluster.run(program).lines().toList();
+        assertThat(after.subList(0, 2)).doesNotContainAnyElementsOf(before);
+        assertThat(after.getLast()).isEqualTo(before.getLast());
+
+        cluster.killAll();
+        cluster.restart();
+        String value = cluster.knotwork("call", program.jar(), "com.acme.Marks.value")
+                .await()
+                .output();
+        assertThat(value.strip()).isEqualTo(after.get(1));
+    }
+
+    @Test
+    void aClientThatIsAlreadyConnectedHonoursADrop() throws Exception {
+        try (Cluster client = Cluster.connect(
+                cluster.local().address(), cluster.local().credentials().path())) {
+            long dropped = client.call(Functions::dropped);
+            long kept = client.call(Functions::kept);
+            assertThat(client.call(Functions::dropped)).isEqualTo(dropped);
+
+            cluster.knotwork("drop", "ProgramCodeTest.Functions.dropped")
+                    .await()
+                    .output();
+            assertThat(client.call(Functions::dropped)).isNotEqualTo(dropped);
+            assertThat(client.call(Functions::kept)).isEqualTo(kept);
+        }
+    }
+}
