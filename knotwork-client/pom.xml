@@ -46,6 +46,7 @@
                   <exclude>dev.knotwork:knotwork-api</exclude>
                   <exclude>io.netty:netty-transport-native-epoll</exclude>
                   <exclude>org.jspecify:*</exclude>
+                  <exclude>org.bouncycastle:*</exclude>
                   <exclude>com.google.errorprone:*</exclude>
                 </excludes>
               </artifactSet>

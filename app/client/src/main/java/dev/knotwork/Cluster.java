@@ -222,7 +222,7 @@ public final class Cluster implements AutoCloseable {
         }
 
         public Cluster connect() {
-            Credentials found = credentials == null ? Credentials.find() : Credentials.load(credentials);
+            Credentials found = credentials == null ? Credentials.findExisting() : Credentials.load(credentials);
             return new Cluster(Session.connect(addresses, found, name, notices), waitWhenBusy, notices);
         }
     }

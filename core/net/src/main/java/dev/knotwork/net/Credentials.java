@@ -26,6 +26,7 @@ import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.Function;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -96,9 +97,18 @@ public final class Credentials {
 
     /** Those that {@link #VARIABLE} names, or else this user's own, which are good for a cluster on loopback only. */
     public static Credentials find() {
+        return find(Credentials::userDefault);
+    }
+
+    /** The same, for a client that has no means of making them. A node on this machine would have made them. */
+    public static Credentials findExisting() {
+        return find(home -> load(home.resolve("credentials")));
+    }
+
+    private static Credentials find(Function<Path, Credentials> inHome) {
         String named = System.getenv(VARIABLE);
         return named == null || named.isBlank()
-                ? userDefault(Path.of(System.getProperty("user.home"), ".knotwork"))
+                ? inHome.apply(Path.of(System.getProperty("user.home"), ".knotwork"))
                 : load(Path.of(named));
     }
 

@@ -1,0 +1,59 @@
+package dev.knotwork.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.knotwork.net.Credentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A coordinator on a small file system that really is almost full. Mounting one takes root. */
+class FullDiskTest {
+    private static final long LEFT_BYTES = 20 << 20;
+
+    @Test
+    void newCallsAreRefusedUntilThereIsRoomAgain(@TempDir Path disk) throws Exception {
+        assumeTrue(
+                tool("mount", "-t", "tmpfs", "-o", "size=512m", "tmpfs", disk).status() == 0, "cannot mount");
+        Path dir = disk.resolve("cluster");
+        try (PortLease ports = PortLease.take()) {
+            Object[] shape = {"--coordinators=1", "--workers=1", "--slots=1", "--base-port=" + ports.first()};
+            Command.knotwork(Map.of(), "up", "--dir", dir, shape).await().output();
+            var file = Command.JSON.readTree(dir.resolve("cluster.json").toFile());
+            Map<String, String> cluster = Map.of(
+                    "KNOTWORK_CLUSTER",
+                    file.get("address").asText(),
+                    Credentials.VARIABLE,
+                    file.get("credentials").asText());
+            UserProgram shapes = UserProgram.named("Shapes");
+            Object[] run = {"run", "--no-wait", shapes.jar(), "chain"};
+            assertThat(Command.knotwork(cluster, run, 10).await().output()).isEqualTo(shapes.plainOutput("chain", 10));
+
+            Path ballast = disk.resolve("ballast");
+            tool("fallocate", "-l", Files.getFileStore(disk).getUsableSpace() - LEFT_BYTES, ballast)
+                    .output();
+            await().atMost(Command.LIMIT)
+                    .until(() ->
+                            Command.knotwork(cluster, "health").await().out().contains("short of disk"));
+            Command.Result refused = Command.knotwork(cluster, run, 20).await();
+            assertThat(refused.status()).isNotZero();
+            assertThat(refused.err()).contains("BusyException", "of disk left");
+
+            Files.delete(ballast);
+            Command.knotwork(cluster, "health", "--wait", 60).await().output();
+            assertThat(Command.knotwork(cluster, run, 20).await().output()).isEqualTo(shapes.plainOutput("chain", 20));
+        } finally {
+            Command.knotwork(Map.of(), "down", "--dir", dir).await();
+            tool("umount", "--lazy", disk);
+        }
+    }
+
+    private static Command.Result tool(Object... words) throws IOException, InterruptedException {
+        return Command.start(Map.of(), words).await();
+    }
+}
