@@ -1,5 +1,6 @@
 package dev.knotwork.worker.core;
 
+import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.values.Key;
@@ -73,11 +74,18 @@ public final class Attempt {
     /** It takes the place of one that ran out of memory. */
     private boolean retry;
 
+    /** See {@link #isLost}. */
+    boolean lost;
+
     Attempt(Run run, int depth, @Nullable Call call, @Nullable Task task) {
         this.run = run;
         this.depth = depth;
         this.call = call;
         this.task = task;
+        // A grant that follows a wait, or that bears a loss, was another worker's before.
+        lost = call == null
+                ? Objects.requireNonNull(task).lost()
+                : call.state == Call.State.WAITING || call.suspicion != Suspicion.NONE;
         callee = call == null ? null : call.callee;
         arguments = call == null ? Objects.requireNonNull(task).arguments() : call.arguments;
     }
@@ -106,6 +114,11 @@ public final class Attempt {
     /** How many calls are on the chain that led here, this one included. */
     public int depth() {
         return depth;
+    }
+
+    /** Whether it takes up work that another worker had, which goes before all new work. */
+    public boolean isLost() {
+        return lost;
     }
 
     public boolean isClosed() {
@@ -139,6 +152,7 @@ public final class Attempt {
     void startedFor(Attempt parent) {
         nested = parent.nested || parent.holdsMemory;
         forced = call != null && call.forced;
+        lost |= parent.task != null && parent.lost;
     }
 
     /** Whether it may begin, if it is going to hold so many bytes while it waits. Otherwise it is to be postponed. */

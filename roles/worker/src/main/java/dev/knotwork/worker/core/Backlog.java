@@ -24,7 +24,12 @@ final class Backlog {
         if (!group.listed) {
             group.listed = true;
             group.frame.add(group);
-            levels.computeIfAbsent(group.frame.depth, _ -> new ArrayDeque<>()).add(group);
+            ArrayDeque<MapItems> level = levels.computeIfAbsent(group.frame.depth, _ -> new ArrayDeque<>());
+            if (group.frame.lost) {
+                level.addFirst(group);
+            } else {
+                level.addLast(group);
+            }
         }
         recount(group);
     }

@@ -1,6 +1,7 @@
 package dev.knotwork.worker.core;
 
 import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.worker.core.Call.State;
 import java.util.ArrayDeque;
@@ -41,7 +42,8 @@ final class Loans {
         frame.run.use(-Attempt.BYTES);
         call.frame = null;
         outbox.send(new KeyMessage.Release(call.key(), call.suspicion), call.run);
-        return lend(call, frame.depth - 1);
+        Task task = lend(call, frame.depth - 1);
+        return frame.lost ? task.after(Loss.NO_DEATH) : task;
     }
 
     Task lend(Call call, int depth) {

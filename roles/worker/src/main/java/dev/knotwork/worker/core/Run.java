@@ -4,7 +4,6 @@ import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.values.Prefetch;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -35,7 +34,7 @@ final class Run {
     final ParkedParentDetector surge;
     final Backlog backlog = new Backlog();
     final Postponed postponed;
-    final ArrayDeque<Task> tasks = new ArrayDeque<>();
+    final TaskQueue tasks = new TaskQueue();
     final Set<Attempt> taskFrames = new LinkedHashSet<>();
     private final Engine engine;
     private final Calls calls;
@@ -133,6 +132,10 @@ final class Run {
     void fill() {
         expected = load.ready() + load.blocked();
         surge.update(Math.max(0, held - load.ready() - load.running()), window.callNanos(), outbox.now);
+        // New work may have filled the window, so lost work has one of its own on top.
+        while (tasks.hasLost() && room(1) > -Math.min(window.size, width(1))) {
+            start(tasks.remove());
+        }
         if (postponed.size() > 0) {
             postponed.resume(asking + load.unstarted());
         }

@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jctools.queues.MpmcUnboundedXaddArrayQueue;
 import org.jspecify.annotations.Nullable;
 
-/** One run's strands that need only a slot. Started work goes before new work. The window bounds the queues. */
+/** One run's strands that need only a slot. Lost work goes first, then started work, and then new work. The window bounds the queues. */
 public final class RunLane implements Lane, FairShare.Contender {
     private static final int QUEUE_CHUNK = 256;
 
@@ -31,6 +31,8 @@ public final class RunLane implements Lane, FairShare.Contender {
     volatile boolean listed;
 
     private final Slots slots;
+    private final Queue<Strand> lostTasks = new MpmcUnboundedXaddArrayQueue<>(QUEUE_CHUNK);
+    private final Queue<Strand> lostBodies = new MpmcUnboundedXaddArrayQueue<>(QUEUE_CHUNK);
     private final Queue<Strand> started = new MpmcUnboundedXaddArrayQueue<>(QUEUE_CHUNK);
     private final Queue<Strand> awaited = new MpmcUnboundedXaddArrayQueue<>(QUEUE_CHUNK);
     private final Queue<Strand> others = new MpmcUnboundedXaddArrayQueue<>(QUEUE_CHUNK);
@@ -64,9 +66,9 @@ public final class RunLane implements Lane, FairShare.Contender {
     @Override
     public void start(Attempt frame, boolean isAwaited) {
         if (frame.task() != null) {
-            resume(owner.strandFor(this, frame));
+            queue(frame.isLost() ? lostTasks : started, owner.strandFor(this, frame));
         } else if (!quarantine.holdsBack(frame)) {
-            queue(isAwaited ? awaited : others, owner.strandFor(this, frame));
+            queue(frame.isLost() ? lostBodies : isAwaited ? awaited : others, owner.strandFor(this, frame));
         }
     }
 
@@ -109,9 +111,18 @@ public final class RunLane implements Lane, FairShare.Contender {
     /**
      * Moves the next few steps to the start of an array, and returns how many. Half may be new work, which the threads
      * of the other half can go on with.
+     *
+     * @param reserve the slot is there to keep started work moving, so it takes a lost body only for want of that
      */
-    int take(@Nullable Strand[] hand) {
+    int take(@Nullable Strand[] hand, boolean reserve) {
         int most = handful;
+        if (hasLost()) {
+            int tasks = take(lostTasks, hand, 0, most);
+            int lost = reserve && !started.isEmpty() ? tasks : take(lostBodies, hand, tasks, most);
+            if (lost > 0) {
+                return lost;
+            }
+        }
         int half = Math.ceilDiv(most, 2);
         int resumed = take(started, hand, 0, half);
         int count = take(others, hand, take(awaited, hand, resumed, most), most);
@@ -128,28 +139,39 @@ public final class RunLane implements Lane, FairShare.Contender {
 
     /** Queues again what a slot took and has not run. */
     void putBack(Strand strand) {
-        queue(strand.isBody() && !strand.hasBegun() ? awaited : started, strand);
+        boolean unbegun = strand.isBody() && !strand.hasBegun();
+        queue(!unbegun ? started : strand.frame.isLost() ? lostBodies : awaited, strand);
     }
 
     @Override
     public @Nullable Attempt takeBack() {
-        Strand other = others.poll();
-        Strand strand = other != null ? other : awaited.poll();
+        Strand strand = others.poll();
+        strand = strand != null ? strand : awaited.poll();
+        strand = strand != null ? strand : lostBodies.poll();
         return strand == null ? null : strand.frame;
     }
 
     /** How many more slots it could use, given that some are in short steps and will soon come for more. */
     int slotsWanted(int moving) {
-        int ready = started.size() + awaited.size() + others.size();
+        int ready = lostTasks.size() + started.size() + unstarted();
         return stepsToWakeFor == 1 ? ready : Math.max(0, Math.ceilDiv(ready, stepsToWakeFor) - moving);
     }
 
     boolean hasWork() {
-        return !others.isEmpty() || !started.isEmpty() || !awaited.isEmpty();
+        return !others.isEmpty() || !started.isEmpty() || !awaited.isEmpty() || hasLost();
+    }
+
+    boolean hasLost() {
+        return !lostBodies.isEmpty() || !lostTasks.isEmpty();
+    }
+
+    private int unstarted() {
+        return lostBodies.size() + awaited.size() + others.size();
     }
 
     boolean needsReserve(boolean evenIfRunning) {
-        return (evenIfRunning && !started.isEmpty()) || (hasWork() && counters.total(RUNNING) == 0);
+        return (evenIfRunning && !(started.isEmpty() && lostTasks.isEmpty()))
+                || (hasWork() && counters.total(RUNNING) == 0);
     }
 
     boolean wasQuiet() {
@@ -176,8 +198,8 @@ public final class RunLane implements Lane, FairShare.Contender {
 
     @Override
     public Load load() {
-        int unstarted = awaited.size() + others.size();
-        int ready = unstarted + started.size();
+        int unstarted = unstarted();
+        int ready = unstarted + lostTasks.size() + started.size();
         return new Load(
                 ready,
                 unstarted,

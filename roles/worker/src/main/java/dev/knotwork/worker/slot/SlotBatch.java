@@ -19,8 +19,8 @@ final class SlotBatch {
 
     /** Takes as many steps as suit the lane, and returns the first. Only its slot may call this, when it is empty. */
     @Nullable
-    Strand fillFrom(RunLane lane) {
-        int count = lane.take(taken);
+    Strand fillFrom(RunLane lane, boolean reserve) {
+        int count = lane.take(taken, reserve);
         long sum = 0;
         for (int i = 0; i < count; i++) {
             Strand strand = taken[i];

@@ -365,10 +365,15 @@ public final class Slots {
                 RunLane[] listed = lanes;
                 // A lane that is alone is simply tried, since asking whether it has work costs as much.
                 boolean alone = listed.length == 1 && !reserve;
-                RunLane chosen = fairShare.choose(
-                        listed,
-                        lane -> reserve ? lane.needsReserve(index < regular + OPEN_RESERVES) : alone || lane.hasWork());
-                Strand strand = chosen == null ? null : hand.fillFrom(chosen);
+                RunLane chosen = alone || reserve ? null : fairShare.choose(listed, RunLane::hasLost);
+                if (chosen == null) {
+                    chosen = fairShare.choose(
+                            listed,
+                            lane -> reserve
+                                    ? lane.needsReserve(index < regular + OPEN_RESERVES)
+                                    : alone || lane.hasWork());
+                }
+                Strand strand = chosen == null ? null : hand.fillFrom(chosen, reserve);
                 if (strand != null || chosen == null || alone) {
                     return strand;
                 }

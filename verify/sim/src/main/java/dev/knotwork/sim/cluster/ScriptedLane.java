@@ -17,6 +17,7 @@ final class ScriptedLane implements Lane {
     long share;
 
     private final ArrayDeque<Runnable> started = new ArrayDeque<>();
+    private final ArrayDeque<Attempt> lost = new ArrayDeque<>();
     private final ArrayDeque<Attempt> awaited = new ArrayDeque<>();
     private final ArrayDeque<Attempt> others = new ArrayDeque<>();
     private boolean urgent = true;
@@ -38,7 +39,7 @@ final class ScriptedLane implements Lane {
         if (task != null) {
             resume(() -> forward(frame, Program.idOf(task.arguments())));
         } else {
-            (isAwaited ? awaited : others).add(frame);
+            (frame.isLost() ? lost : isAwaited ? awaited : others).add(frame);
             worker.slots.lanes.add(this);
         }
     }
@@ -78,7 +79,11 @@ final class ScriptedLane implements Lane {
     }
 
     boolean hasWork(boolean forReserve) {
-        return !started.isEmpty() || (awaited.size() + others.size() > 0 && (!forReserve || running == 0));
+        return !started.isEmpty() || (unstarted() > 0 && (!forReserve || running == 0));
+    }
+
+    private int unstarted() {
+        return lost.size() + awaited.size() + others.size();
     }
 
     boolean isOver() {
@@ -90,7 +95,7 @@ final class ScriptedLane implements Lane {
         if (!started.isEmpty()) {
             return started.remove();
         }
-        Attempt frame = (awaited.isEmpty() ? others : awaited).remove();
+        Attempt frame = (!lost.isEmpty() ? lost : awaited.isEmpty() ? others : awaited).remove();
         return () -> Body.run(frame, () -> {});
     }
 
@@ -104,14 +109,14 @@ final class ScriptedLane implements Lane {
 
     @Override
     public @Nullable Attempt takeBack() {
-        Attempt frame = (others.isEmpty() ? awaited : others).poll();
+        Attempt frame = (!others.isEmpty() ? others : awaited.isEmpty() ? lost : awaited).poll();
         worker.frames.remove(frame);
         return frame;
     }
 
     @Override
     public Load load() {
-        int unstarted = awaited.size() + others.size();
+        int unstarted = unstarted();
         return new Load(unstarted + started.size(), unstarted, running, blocked, steps, nanos);
     }
 
