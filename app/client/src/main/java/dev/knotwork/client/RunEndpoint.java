@@ -2,6 +2,7 @@ package dev.knotwork.client;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.CensusResponder;
 import dev.knotwork.protocol.Chunks;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
@@ -28,7 +29,7 @@ public final class RunEndpoint implements Endpoint {
     static final String CLOSED = "The connection to the cluster has been closed.";
 
     private static final String OUTDATED = "This connection was lost for so long that its run ended, and meanwhile"
-            + " `knotwork forget` freed code and Refs that it may name. Connect again, and repeat its calls.";
+            + " the cluster freed code and Refs that it may name. Connect again, and repeat its calls.";
     private static final long SECOND = 1_000_000_000;
 
     /** How long a request waits when the control leader says nothing at all. It covers several elections. */
@@ -44,6 +45,7 @@ public final class RunEndpoint implements Endpoint {
     private final Consumer<String> notices;
     private final Uplink uplink;
     private final Chunks chunks;
+    private final CensusResponder census;
     private final Announcement announcement;
     private final Jobs jobs;
     private final Arrivals arrivals;
@@ -69,6 +71,7 @@ public final class RunEndpoint implements Endpoint {
         this.notices = notices;
         uplink = new Uplink(loop, new Hello(Hello.Role.CLIENT, open.user(), Hello.HUB), seeds, run);
         chunks = new Chunks(loop, uplink);
+        census = new CensusResponder(loop);
         announcement = new Announcement(loop, uplink, open);
         transfers = new Transfers(loop, chunks, announcement::request);
         questions = new Questions(uplink);
@@ -150,6 +153,7 @@ public final class RunEndpoint implements Endpoint {
         questions.failAskedBy(Long.MAX_VALUE, CLOSED);
         transfers.close(CLOSED + " Read a Ref that a call returned before closing it.");
         announcement.close();
+        census.stop();
         left.complete(null);
     }
 
@@ -165,6 +169,7 @@ public final class RunEndpoint implements Endpoint {
     @Override
     public void closed(Link closed, String reason) {
         uplink.closed();
+        census.stop();
         outage.begin("The cluster cannot be reached (" + reason + ").", loop.now());
         boolean hopeless = reason.startsWith(Link.REFUSED) || loop.now() - startedAt >= CONNECT_NANOS;
         if (++failedLinks >= seeds.size() && hopeless) {
@@ -174,7 +179,12 @@ public final class RunEndpoint implements Endpoint {
 
     @Override
     public void received(Link from, Message message) {
+        census.received(message);
         switch (message) {
+            case NodeMessage.Census round -> {
+                census.answer(from, round, false);
+                uplink.received(from, round);
+            }
             case WorkMessage.Answer answer when answer.run() == run -> answer(answer);
             case KeyMessage about -> {
                 shardHeardAt = loop.now();

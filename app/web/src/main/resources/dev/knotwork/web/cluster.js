@@ -12,7 +12,7 @@ const STALLED_SECONDS = 3;
 
 let functions = new Map();
 
-export function showCoordinators({ coordinators, shards, controlLeader }) {
+export function showCoordinators({ coordinators, shards, controlLeader, diskForecast, retentionSeconds }) {
   const rows = coordinators.map(node => {
     const [kind, state] = !node.up ? ['unavailable', 'down'] : node.catchingUp ? ['degraded', 'catching up'] : ['healthy', 'voting'];
     const led = shards.filter(shard => node.name && shard.leader === node.name);
@@ -27,7 +27,15 @@ export function showCoordinators({ coordinators, shards, controlLeader }) {
         h('small.quiet', `${bytes(node.freeDiskBytes)} free`),
       ]));
   });
-  show('coordinators', table(['Name', 'State', 'Leads', 'Disk'], rows));
+  show('coordinators',
+    table(['Name', 'State', 'Leads', 'Disk'], rows),
+    h('small.quiet', `${describeDisks(diskForecast)} Results are kept ${retentionSeconds ? `for ${time(retentionSeconds)}` : 'forever'}.`));
+}
+
+function describeDisks(forecast) {
+  if (!forecast) return 'The disks are not filling.';
+  if (forecast.secondsLeft === 0) return `The disk of ${forecast.coordinator} is too full for new calls.`;
+  return `At ${bytes(forecast.bytesPerSecond)}/s, the disks will last ${time(forecast.secondsLeft)}.`;
 }
 
 export function showStalled({ stalled, runs }) {

@@ -20,6 +20,7 @@ export function bytes(n) {
 
 export function time(seconds) {
   const whole = Math.round(seconds);
+  if (whole >= 259_200) return `${count(whole / 86_400)} days`;
   if (whole >= 36_000) return `${count(whole / 3600)} h`;
   if (whole >= 3600) return `${count(Math.floor(whole / 3600))} h ${Math.floor(whole / 60) % 60} min`;
   if (whole >= 600) return `${Math.floor(whole / 60)} min`;

@@ -88,7 +88,9 @@ final class MadeUpCluster implements Source {
                                 "Curves.fit" + usersText,
                                 hot.get(0).key(),
                                 41),
-                        new Status.Stall(SMALL, "Model.hedge" + usersText, "Model.greeks", key(random), 3.2)));
+                        new Status.Stall(SMALL, "Model.hedge" + usersText, "Model.greeks", key(random), 3.2)),
+                7 * 86_400,
+                new Status.DiskForecast("coordinator-4", 4_000_000, 150_000));
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.knotwork.protocol;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.content.HeldNames;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,16 +49,19 @@ public final class Chunks implements ChunkStore {
 
     @Override
     public CompletableFuture<byte[]> read(Key key) {
+        HeldNames.hold(key);
         return start(key, transfer -> transfer.read = true).thenCompose(transfer -> transfer.saved);
     }
 
     @Override
     public CompletableFuture<Boolean> has(Key key) {
+        HeldNames.hold(key);
         return start(receiptOf(key), _ -> {}).thenCompose(transfer -> transfer.found);
     }
 
     @Override
     public CompletableFuture<?> write(Key key, byte[] chunk) {
+        HeldNames.hold(key);
         return start(key, transfer -> {
                     transfer.asked = transfer.upload != null;
                     transfer.upload = chunk;

@@ -2,6 +2,7 @@ package dev.knotwork.protocol;
 
 import dev.knotwork.values.Key;
 import java.util.List;
+import java.util.stream.Gatherers;
 
 /** Finding the way around a cluster, and watching it. */
 public sealed interface NodeMessage extends Message {
@@ -25,19 +26,50 @@ public sealed interface NodeMessage extends Message {
     /**
      * Down, from a shard or the control group: I lead, and have applied all that is committed. Repeat your state.
      *
-     * @param epoch the control leader's is the cluster's. A shard serves no hub of an earlier one.
-     * @param latestEpoch a shard has not prepared for any later one, so a hub of such must take it for deposed
+     * @param epoch the last census that succeeded, or that the shard has been fenced for
+     * @param latestEpoch the last census that began, or that the shard has retired for
      */
     record Leading(long term, long epoch, long latestEpoch) implements NodeMessage {}
 
     /**
-     * Down, first on a hub's link to a worker or a client: the hub's epoch. Up, first on a link from one that may hold
-     * names of content: the epoch that they are from. An epoch ends when {@code forget} is about to free content, which
-     * it does only while no run is open.
+     * The number of a {@link Census}. Down, first on a hub's link to a worker or a client: the last that the hub joined.
+     * Up, first on a link from one that may hold names of content: the last that it answered. From the control leader, and
+     * on from a hub: the census under way is over.
      */
     record Epoch(long number) implements NodeMessage {}
 
-    /** Down, from a hub, which then closes the link: your epoch is over, so the content that you know may be gone. */
+    /**
+     * From the control leader to hubs, and on to shards, workers and clients: say which content you hold, because the rest
+     * of what is old will be freed. It is answered with any number of Holding, and then with Counted.
+     */
+    record Census(long epoch, int round) implements NodeMessage {
+        public static final int FIRST = 1;
+        public static final int LAST = 2;
+    }
+
+    /** Up to the control leader: names of content that must stay. */
+    record Holding(long epoch, List<Key> names) implements NodeMessage {
+        private static final int MAX_NAMES = 8192;
+
+        public static List<Holding> of(long epoch, List<Key> names) {
+            return names.stream()
+                    .gather(Gatherers.windowFixed(MAX_NAMES))
+                    .map(some -> new Holding(epoch, some))
+                    .toList();
+        }
+    }
+
+    /** @param whole false if something may have been missed, which fails the census */
+    record Counted(long epoch, int round, boolean whole) implements NodeMessage {
+        public boolean answers(Census census) {
+            return epoch == census.epoch() && round == census.round();
+        }
+    }
+
+    /** From a hub to the control leader: the run's client has left for good, so no census need wait for it. */
+    record Departed(long run) implements NodeMessage {}
+
+    /** Down, from a hub, which then closes the link: you have missed a census, so the content that you know may be gone. */
     record Outdated() implements NodeMessage {}
 
     /** Up, from a hub to a shard that said Leading: that was all of my state. */

@@ -12,7 +12,7 @@ public sealed interface RunMessage extends Message {
      */
     record Open(long run, String name, String user) implements RunMessage {}
 
-    /** Down, in answer to Open: the epoch will not end while the run is open, so its client may store content. */
+    /** Down, in answer to Open: no census will succeed without this client, so it may store content. */
     record Opened(long run) implements RunMessage {}
 
     /**

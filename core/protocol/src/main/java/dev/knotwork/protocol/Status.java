@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param runs the open runs. The query {@code runs} gives an array of these, with the latest ended runs too.
  * @param hotKeys the keys most asked for in the last minute or two, hottest first
  * @param stalled some of the waits that have lasted over a second, longest first
+ * @param retentionSeconds the standing rule for how long results are kept, or 0 if they are kept forever
+ * @param diskForecast null if no coordinator's disk is filling
  */
 public record Status(
         String controlLeader,
@@ -20,7 +22,9 @@ public record Status(
         List<Worker> workers,
         List<Run> runs,
         List<HotKey> hotKeys,
-        List<Stall> stalled) {
+        List<Stall> stalled,
+        long retentionSeconds,
+        @Nullable DiskForecast diskForecast) {
 
     /**
      * The name is empty, and the sizes are 0, if it has not been heard from.
@@ -31,11 +35,23 @@ public record Status(
             String name, String address, boolean up, boolean catchingUp, long freeDiskBytes, long totalDiskBytes) {
         private static final long MAX_RESERVE_BYTES = 4L << 30;
 
-        /** Accepted calls need room to finish in: a twentieth of the disk, or 4 GB on a large one. */
         public boolean lacksDisk() {
-            return freeDiskBytes < Math.min(totalDiskBytes / 20, MAX_RESERVE_BYTES);
+            return freeDiskBytes < reserveBytes();
+        }
+
+        /** Accepted calls need room to finish in: a twentieth of the disk, or 4 GB on a large one. */
+        public long reserveBytes() {
+            return Math.min(totalDiskBytes / 20, MAX_RESERVE_BYTES);
         }
     }
+
+    /**
+     * The disk that will run short first.
+     *
+     * @param bytesPerSecond how fast its free space has fallen over the last ten minutes, whatever took it
+     * @param secondsLeft until new calls are refused for lack of disk, at that rate
+     */
+    public record DiskForecast(String coordinator, long bytesPerSecond, long secondsLeft) {}
 
     /**
      * @param leader the name of the coordinator that leads it, or empty if none is known to

@@ -85,7 +85,7 @@ public final class Uplink {
         }
     }
 
-    /** This process may come to know names of content from now on, so only a hub of the present epoch may take it. */
+    /** This process may come to know names of content from now on, so no hub may take it once it has missed a census. */
     public void bindToEpoch() {
         bound = true;
     }
@@ -123,6 +123,7 @@ public final class Uplink {
                 from.close();
             }
             case NodeMessage.Epoch hubs when !bound -> epoch = hubs.number();
+            case NodeMessage.Census census when census.round() == NodeMessage.Census.LAST -> epoch = census.epoch();
             case NodeMessage.Alarm _ -> waryUntil = loop.now() + Silences.WARY_NANOS;
             case NodeMessage.Pace pace -> from.pace(pace.nanos());
             default -> {}

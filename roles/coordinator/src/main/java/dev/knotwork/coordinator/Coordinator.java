@@ -4,11 +4,12 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.coordinator.control.Control;
 import dev.knotwork.coordinator.control.ControlConfig;
+import dev.knotwork.coordinator.forget.Leaders;
+import dev.knotwork.coordinator.forget.RetentionRule;
 import dev.knotwork.coordinator.shard.Shard;
 import dev.knotwork.net.Listener;
 import dev.knotwork.net.SocketLoop;
 import dev.knotwork.protocol.Endpoint;
-import dev.knotwork.protocol.EpochReply;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Status;
@@ -19,16 +20,15 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +44,7 @@ public final class Coordinator implements AutoCloseable {
     private final SequencedMap<String, Replica.Factory> groups = new LinkedHashMap<>();
     private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
     private @Nullable Listener listener;
+    private volatile @Nullable RetentionRule retention;
     private volatile @Nullable Replication replication;
 
     private Coordinator(CoordinatorConfig config) throws IOException {
@@ -73,6 +74,9 @@ public final class Coordinator implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        if (retention != null) {
+            retention.close();
+        }
         if (listener != null) {
             listener.close();
         }
@@ -122,10 +126,12 @@ public final class Coordinator implements AutoCloseable {
             Control control = new Control(
                     loop, new ControlConfig(config.name(), config.coordinators(), config.shards(), heapBytes / 4));
             groups.put("control", (dir, group) -> new ControlReplica(dir, group, loop, control));
-            LongFunction<Optional<EpochReply>> beginEpoch =
-                    number -> CompletableFuture.supplyAsync(() -> control.beginEpoch(number), loop)
-                            .join();
-            addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, replicas, beginEpoch));
+            addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, replicas, control, loop));
+            retention = new RetentionRule(
+                    () -> CompletableFuture.supplyAsync(control::retention, loop)
+                            .join(),
+                    new Leaders(
+                            config.coordinators(), config.shards(), config.credentials(), Duration.ZERO, LOG::debug));
             return control;
         });
     }

@@ -1,8 +1,9 @@
 package dev.knotwork.coordinator;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.knotwork.coordinator.control.CensusResult;
+import dev.knotwork.coordinator.control.Control;
 import dev.knotwork.protocol.Endpoint;
-import dev.knotwork.protocol.EpochReply;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
@@ -10,31 +11,51 @@ import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Query;
 import dev.knotwork.protocol.NodeMessage.Reply;
 import dev.knotwork.store.forget.ShardOrder;
+import dev.knotwork.values.Key;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.LongFunction;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The {@link Hello#OPERATOR} service. A query is {@code epoch NUMBER}, or the name of an {@link ShardOrder}, a shard's number
- * and the order as JSON. It carries out one at a time, and keeps nothing between them.
+ * The {@link Hello#OPERATOR} service. It carries out one query at a time, which is one of these:
+ *
+ * <ul>
+ *   <li>The name of a {@link ShardOrder}, a shard's number, and the order as JSON.
+ *   <li>{@code census NUMBER OFFSET}, which takes that census if the offset is 0, and gives a page of its {@link
+ *       CensusResult}. An empty page is the last.
+ *   <li>{@code retain SECONDS}, which sets the standing rule.
+ * </ul>
  */
 final class Orders implements Endpoint {
     private static final Logger LOG = LoggerFactory.getLogger(Orders.class);
     private static final ObjectMapper JSON = new ObjectMapper();
+    private static final int NAMES_PER_PAGE = 8192;
+
+    /** Longer than a census may take. */
+    private static final int CONTROL_SECONDS = 20;
 
     private final Loop loop;
     private final Map<Integer, ShardReplica> shards;
-    private final LongFunction<Optional<EpochReply>> beginEpoch;
+    private final Control control;
+    private final Loop controlLoop;
     private boolean busy;
 
-    Orders(Loop loop, Map<Integer, ShardReplica> shards, LongFunction<Optional<EpochReply>> beginEpoch) {
+    // The census whose pages are being fetched.
+    private long censusNumber;
+    private List<Key> names = List.of();
+
+    Orders(Loop loop, Map<Integer, ShardReplica> shards, Control control, Loop controlLoop) {
         this.loop = loop;
         this.shards = shards;
-        this.beginEpoch = beginEpoch;
+        this.control = control;
+        this.controlLoop = controlLoop;
     }
 
     @Override
@@ -68,8 +89,11 @@ final class Orders implements Endpoint {
     }
 
     private Optional<?> answer(String verb, List<String> arguments) throws IOException {
-        if (verb.equals("epoch")) {
-            return beginEpoch.apply(Long.parseLong(arguments.getFirst()));
+        if (verb.equals("census")) {
+            return census(Long.parseLong(arguments.getFirst()), Integer.parseInt(arguments.getLast()));
+        } else if (verb.equals("retain")) {
+            Duration age = Duration.ofSeconds(Long.parseLong(arguments.getFirst()));
+            return askControl(() -> control.retain(age));
         }
         int number = Integer.parseInt(arguments.getFirst());
         ShardReplica shard = shards.get(number);
@@ -86,6 +110,32 @@ final class Orders implements Endpoint {
                     step.freedContentBytes());
         }
         return Optional.of(answer);
+    }
+
+    private Optional<CensusResult> census(long number, int offset) {
+        if (offset == 0 && number != censusNumber) {
+            Optional<CensusResult> result = askControl(() -> control.takeCensus(number));
+            if (result.isEmpty() || result.get().obstacle() != null) {
+                return result;
+            }
+            censusNumber = number;
+            names = result.get().names();
+        } else if (number != censusNumber) {
+            return Optional.of(CensusResult.failed("the control leader has changed"));
+        }
+        List<Key> page = names.subList(offset, Math.min(names.size(), offset + NAMES_PER_PAGE));
+        if (page.isEmpty()) {
+            censusNumber = 0;
+            names = List.of();
+        }
+        return Optional.of(new CensusResult(page, null));
+    }
+
+    private <T> Optional<T> askControl(Supplier<Optional<CompletableFuture<T>>> request) {
+        return CompletableFuture.supplyAsync(request, controlLoop)
+                .join()
+                .map(answer ->
+                        answer.orTimeout(CONTROL_SECONDS, TimeUnit.SECONDS).join());
     }
 
     private static Class<?> typeOf(String verb) throws IOException {

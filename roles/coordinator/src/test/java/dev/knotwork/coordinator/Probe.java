@@ -6,10 +6,14 @@ import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.Census;
+import dev.knotwork.protocol.NodeMessage.Counted;
+import dev.knotwork.protocol.NodeMessage.Holding;
 import dev.knotwork.protocol.NodeMessage.Poll;
 import dev.knotwork.protocol.NodeMessage.Polled;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage.Tasks;
+import dev.knotwork.values.Key;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,6 +22,9 @@ final class Probe implements Endpoint {
     private final List<Message> heard = new ArrayList<>();
     final Link link;
     boolean closed;
+
+    /** What it tells a census, or null to leave that unanswered. */
+    List<Key> holds = List.of();
 
     Probe(Loop loop, Address hub, Hello hello) {
         link = loop.connect(hub, hello);
@@ -50,6 +57,8 @@ final class Probe implements Endpoint {
         heard.add(message);
         if (message instanceof Poll poll) {
             send(new Polled(poll.id()));
+        } else if (message instanceof Census census && holds != null) {
+            send(new Holding(census.epoch(), holds), new Counted(census.epoch(), census.round(), true));
         }
     }
 

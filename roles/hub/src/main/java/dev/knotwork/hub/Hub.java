@@ -12,9 +12,13 @@ import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Alarm;
+import dev.knotwork.protocol.NodeMessage.Census;
+import dev.knotwork.protocol.NodeMessage.Counted;
+import dev.knotwork.protocol.NodeMessage.Departed;
 import dev.knotwork.protocol.NodeMessage.Directory;
 import dev.knotwork.protocol.NodeMessage.Epoch;
 import dev.knotwork.protocol.NodeMessage.Following;
+import dev.knotwork.protocol.NodeMessage.Holding;
 import dev.knotwork.protocol.NodeMessage.HubReport;
 import dev.knotwork.protocol.NodeMessage.Leading;
 import dev.knotwork.protocol.NodeMessage.Leaving;
@@ -70,6 +74,7 @@ public final class Hub implements Endpoint {
     private final Alarms alarms;
     private final Relays relays;
     private final EpochGate gate;
+    private final HubCensus census;
     private final Referrals referrals;
     private @Nullable Directory directory;
     private long nextReport;
@@ -87,6 +92,7 @@ public final class Hub implements Endpoint {
         this.alarms = new Alarms(control, shards, workers);
         this.relays = new Relays(control, workers, worker -> isBlocked() || workers.isLate(worker));
         this.gate = new EpochGate(control);
+        this.census = new HubCensus(control, shards, claims, gate);
         this.referrals = new Referrals(config, control, workers, clients);
     }
 
@@ -108,6 +114,7 @@ public final class Hub implements Endpoint {
             return;
         }
         gate.opened(link);
+        census.opened(link);
         if (directory != null) {
             link.send(directory, 0);
         }
@@ -135,10 +142,12 @@ public final class Hub implements Endpoint {
         if (hello.service() != Hello.HUB) {
             fromAbove(link, upstream(hello), message);
         } else if (message instanceof Epoch theirs) {
-            if (!gate.admits(theirs)) {
+            if (!gate.admits(theirs, census.awaits(link))) {
                 workers.leaving(link);
                 gate.refuse(link, theirs, loop.now());
             }
+        } else if (message instanceof Holding || message instanceof Counted) {
+            census.fromBelow(link, message);
         } else if (hello.role() == Role.WORKER) {
             fromWorker(link, message);
         } else if (!fromClient(link, message)) {
@@ -153,6 +162,9 @@ public final class Hub implements Endpoint {
     @Override
     public void closed(Link link, String reason) {
         Hello hello = link.hello();
+        if (hello.service() == Hello.HUB) {
+            census.closed(link, loop.now());
+        }
         if (hello.service() != Hello.HUB) {
             outages.closed(link, reason, loop.now());
             if (hello.service() < shards.count() && upstream(hello).closed(link)) {
@@ -252,6 +264,9 @@ public final class Hub implements Endpoint {
             }
             case Query query -> clients.query(client, query);
             case RunMessage run -> {
+                if (run instanceof RunMessage.Close) {
+                    control.send(new Departed(run.run()), 0);
+                }
                 return clients.received(client, run);
             }
             default -> {
@@ -267,6 +282,12 @@ public final class Hub implements Endpoint {
             return;
         }
         switch (message) {
+            case Counted counted when link == upstream.leader() -> census.fromShard(upstream, counted);
+            case Leading leading
+            when upstream != control && gate.isStale(leading) -> {
+                upstream.following(link);
+                link.close();
+            }
             case Leading leading when upstream == control || gate.mayUse(leading) -> upstream.leading(link, leading);
             case Leading unused -> upstream.following(link);
             case Following unused -> upstream.following(link);
@@ -286,6 +307,8 @@ public final class Hub implements Endpoint {
             case WorkMessage work -> relays.fromControl(work);
             case RunMessage run -> clients.route(run.run(), run);
             case Alarm unused -> workers.beWary();
+            case Census round -> census.begin(round, loop.now());
+            case Epoch settled -> endCensus(gate.settle(settled.number()));
             case Reply reply -> clients.reply(reply);
             case Move move -> {
                 workers.moveOne(move.hub(), loop.now());
@@ -316,18 +339,24 @@ public final class Hub implements Endpoint {
     private void newShardLeader(int shard) {
         claims.repeat(shard);
         shards.get(shard).send(new Repeated(), 0);
+        census.newShardLeader(shards.get(shard));
     }
 
     private void newControlLeader() {
-        if (gate.newLeader(loop.now())) {
-            startOver();
-        }
+        endCensus(gate.newLeader(loop.now()));
         report();
         clients.newLeader();
         relays.newLeader();
     }
 
-    /** Drops all that may name content, in a new epoch. That includes what is on its way here on any link. */
+    private void endCensus(boolean missed) {
+        if (missed) {
+            startOver();
+        }
+        census.end();
+    }
+
+    /** Drops all that may name content, after a census that it missed. That includes what is on its way here on any link. */
     private void startOver() {
         workers.closeAll();
         clients.closeAll();

@@ -23,9 +23,11 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
 import dev.knotwork.values.Keyed;
 import dev.knotwork.values.Prefetch;
+import dev.knotwork.values.content.Content;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the requests of a hub's workers and clients, so that a key's shard sees the hub as one waiter. */
@@ -150,6 +152,19 @@ final class HubClaims extends Claims<HubClaims.Merged> {
                 }
             }
         }
+    }
+
+    void clearCache() {
+        cache.clear();
+    }
+
+    /** The content that is named by the values that wait here to be saved. */
+    List<Key> namesInUnsaved() {
+        return all().stream()
+                .flatMap(merged -> Stream.ofNullable(merged.commit))
+                .flatMap(commit -> Content.namedBy(commit.value()).stream())
+                .distinct()
+                .toList();
     }
 
     /** Drops every value, saved or not. The links of all waiters must have been closed. */

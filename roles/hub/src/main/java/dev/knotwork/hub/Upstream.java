@@ -81,6 +81,16 @@ final class Upstream {
         }
     }
 
+    /** Has any other member that claims to lead say so afresh, before it can be chosen. */
+    void closeOtherCandidates() {
+        for (Link link : List.copyOf(terms.keySet())) {
+            if (link != leader) {
+                terms.remove(link);
+                link.close();
+            }
+        }
+    }
+
     void opened(Link link) {
         open.add(link);
     }

@@ -7,6 +7,7 @@ import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.Uplink;
+import dev.knotwork.values.content.HeldNames;
 import dev.knotwork.worker.call.Heap;
 import dev.knotwork.worker.call.Programs;
 import dev.knotwork.worker.call.Stopped;
@@ -90,6 +91,7 @@ final class SlotEngine implements Engine, RunLane.Owner, Slots.Witness {
 
     /** Ends a frame from a thread that is no strand. */
     private void finish(Attempt frame, byte[] outcome) {
+        HeldNames.holdNamesIn(outcome);
         inbox.post(Inbox.NO_SLOT, new Inbox.Finished(frame, outcome), true);
     }
 

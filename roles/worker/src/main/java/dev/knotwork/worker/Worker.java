@@ -1,8 +1,10 @@
 package dev.knotwork.worker;
 
 import dev.knotwork.protocol.Absence;
+import dev.knotwork.protocol.CensusResponder;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
@@ -23,13 +25,20 @@ import org.slf4j.LoggerFactory;
 public final class Worker implements Endpoint {
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
 
+    /** After this long without a message about a key, a pause for a census is unlikely to delay a call. */
+    private static final long IDLE_NANOS = 500_000_000;
+
     private final Loop loop;
     private final Uplink uplink;
     private final Scheduler scheduler;
+    private final CensusResponder census;
+    private long lastWorkAt;
+    private boolean hasWork;
     private final Absence hub = new Absence("link to a hub", LOG::warn, LOG::info);
 
     public Worker(Loop loop, WorkerConfig config) {
         this.loop = loop;
+        census = new CensusResponder(loop);
         Hello hello = new Hello(Hello.Role.WORKER, config.name(), Hello.HUB);
         uplink = new Uplink(
                 loop, hello, config.cluster(), ThreadLocalRandom.current().nextLong());
@@ -55,9 +64,13 @@ public final class Worker implements Endpoint {
 
     @Override
     public void received(Link link, Message message) {
-        if (message instanceof NodeMessage.Outdated) {
+        census.received(message);
+        hasWork |= message instanceof KeyMessage;
+        if (message instanceof NodeMessage.Census round) {
+            census.answer(link, round, !hasWork && loop.now() - lastWorkAt >= IDLE_NANOS);
+        } else if (message instanceof NodeMessage.Outdated) {
             // Names of content are in caches, in running calls and in the programs' static fields.
-            LOG.info("Starting again with empty memory, because forget is freeing content");
+            LOG.info("Starting again with empty memory, because content was freed while this worker was out of reach");
             Restart.after(Restart.PLANNED);
         } else if (message instanceof WorkMessage.Runs open && !open.runs().isEmpty()) {
             uplink.bindToEpoch();
@@ -67,12 +80,17 @@ public final class Worker implements Endpoint {
 
     @Override
     public void closed(Link link, String reason) {
+        census.stop();
         hub.missing(loop.now(), reason);
         scheduler.closed(link, reason);
     }
 
     @Override
     public long tick(long now) {
+        if (hasWork) {
+            hasWork = false;
+            lastWorkAt = now;
+        }
         hub.tick(now);
         return scheduler.tick(now);
     }

@@ -12,7 +12,9 @@ import dev.knotwork.store.Trees.Tree;
 import dev.knotwork.store.forget.Forget;
 import dev.knotwork.store.forget.ShardOrder;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Content;
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -65,6 +67,20 @@ class ForgetTest {
         assertThat(shards.get(OLD)).isNull();
         assertWhole(shards, shards.get(YOUNG));
         assertThat(shards.records()).isEqualTo(1 + 4);
+    }
+
+    @Test
+    void whatACensusReportsStaysToAnyDepthEvenIfTheFirstCensusFails() throws IOException {
+        Iterator<Boolean> succeeds = List.of(false, true).iterator();
+        shards.quiet = succeeds::next;
+        shards.retries = 1;
+        shards.held = Content.namedBy(old);
+        new Trees(shards).encode(tree(8, List.of()));
+
+        assertThat(shards.forget(0).swept()).isTrue();
+
+        assertWhole(shards, old);
+        assertThat(shards.records()).isEqualTo(7);
     }
 
     @Test

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -39,6 +40,8 @@ final class Shards implements Forgetting.Cluster, ChunkStore, AutoCloseable {
     Event afterEntry = _ -> {};
     Event onShutOut = _ -> {};
     BooleanSupplier quiet = () -> true;
+    List<Key> held = List.of();
+    int retries;
     long now = 1;
 
     /** Small enough for many steps, and for a page to end at each name. */
@@ -191,12 +194,17 @@ final class Shards implements Forgetting.Cluster, ChunkStore, AutoCloseable {
     }
 
     @Override
-    public boolean beginEpoch(long ticket) {
+    public Optional<List<Key>> takeCensus(long ticket) {
         if (ticket > epoch && quiet.getAsBoolean()) {
             epoch = ticket;
             cache.clear();
         }
-        return epoch == ticket;
+        return epoch == ticket ? Optional.of(held) : Optional.empty();
+    }
+
+    @Override
+    public boolean pauseToRetry(Duration tried) {
+        return retries-- > 0;
     }
 
     @Override

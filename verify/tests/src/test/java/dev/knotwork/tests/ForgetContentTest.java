@@ -86,20 +86,23 @@ class ForgetContentTest {
         try (Cluster client = connect()) {
             client.call(() -> Functions.table(2));
             client.call(() -> Functions.table(3));
+            // No census succeeds for some seconds after this, which holds the forgetting between its steps.
+            cluster.kill(cluster.status().controlLeader());
             forget = Command.start(
                     cluster.environment(),
                     List.of("bash", "-c", "set -o pipefail; \"$@\" | tee \"$0\"", printed),
                     Jvm.command(),
                     List.of("forget", "--older-than=0s", "--wait=5m"));
-            await().atMost(Command.LIMIT).until(() -> Files.readString(printed).contains("is open"));
-            // Its child comes from the worker's cache, so the content is not stored again.
+            await().atMost(Command.LIMIT).until(() -> Files.size(printed) > 0);
+            // As a rule its child comes from the worker's cache, so the content is not stored again.
             young = client.call(() -> Functions.marked(4, 2)).mark();
         }
 
-        cluster.kill("coordinator-2");
+        cluster.restart();
+        cluster.kill(cluster.status().shards().getLast().leader());
         assertThat(forget.await().output())
                 .contains("which newer results or runs name")
-                .doesNotContain("Freed 0 B", "Kept 0 B");
+                .doesNotContain("Kept 0 B");
 
         cluster.killAll();
         cluster.restart();
@@ -111,11 +114,12 @@ class ForgetContentTest {
     }
 
     @Test
-    void aConnectedClientKeepsItsRefs() throws Exception {
+    void aConnectedClientKeepsItsRefsAndNoOthers() throws Exception {
         try (Cluster client = connect()) {
             Ref<long[]> unread = client.call(() -> Functions.table(5));
+            client.call(() -> Functions.hash(Functions.table(6)));
 
-            assertThat(forget()).contains("Run " + client.runId(), "Freed 0 B");
+            assertThat(forget()).contains("which newer results or runs name").doesNotContain("Freed 0 B");
             cluster.killAll();
             cluster.restart();
 

@@ -7,7 +7,9 @@ import dev.knotwork.cli.common.Span;
 import dev.knotwork.cli.node.NodeCommand;
 import dev.knotwork.cli.text.Units;
 import dev.knotwork.client.Session;
+import dev.knotwork.coordinator.forget.Leaders;
 import dev.knotwork.net.Credentials;
+import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.store.forget.Forgetting;
 import dev.knotwork.store.forget.ShardOrder.Step;
@@ -16,7 +18,9 @@ import java.io.PrintWriter;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -28,7 +32,7 @@ import picocli.CommandLine.Spec;
         header = "Frees the disk that old results take.",
         description =
                 "A call whose result is forgotten runs again when it is next made. Old code, Refs and large values"
-                        + " that no newer result names go too, if no run is open. Runs may start and go on meanwhile, and it"
+                        + " that no newer result names and no process holds go too. Runs may start and go on meanwhile, and it"
                         + " is safe to interrupt and to repeat. It needs a node's credentials.")
 @SuppressWarnings("NullAway.Init")
 public final class ForgetCommand implements Callable<Integer> {
@@ -50,20 +54,20 @@ public final class ForgetCommand implements Callable<Integer> {
             names = "--wait",
             paramLabel = "TIME",
             converter = Span.class,
-            description = "How long to wait for a moment with no run open, such as 4h. Default: 0s.")
+            description =
+                    "How much longer than 20 seconds to wait for a client that is out of reach, such as 4h. Default: 0s.")
     private Duration wait = Duration.ZERO;
 
     @Override
     public Integer call() {
-        Credentials credentials = NodeCommand.nodeCredentials();
-        Status status;
-        try (Session session = Replies.connect(cluster)) {
-            status = Replies.ask(session, Status.class, "status");
-        }
         PrintWriter out = spec.commandLine().getOut();
+        Leaders leaders = leaders(cluster, wait, line -> {
+            out.println(line);
+            out.flush();
+        });
         Forgetting.Outcome outcome;
         try {
-            outcome = Forgetting.run(new Leaders(status, credentials, wait, out), age, new SecureRandom());
+            outcome = Forgetting.run(leaders, age, new SecureRandom());
         } catch (IOException e) {
             throw new KnotworkException(
                     e.getMessage() + ". Nothing is harmed. Check `knotwork status`, and run this again.", e);
@@ -75,7 +79,18 @@ public final class ForgetCommand implements Callable<Integer> {
                 + Units.bytes(total.keptContentBytes())
                 + (outcome.swept()
                         ? ", which newer results or runs name."
-                        : ", which an open run may name. To free that too, give --wait a time in which all runs end."));
+                        : ", all of it, because " + leaders.obstacle() + ". To try for longer, give --wait."));
         return 0;
+    }
+
+    static Leaders leaders(ClusterOptions cluster, Duration wait, Consumer<String> progress) {
+        Credentials credentials = NodeCommand.nodeCredentials();
+        try (Session session = Replies.connect(cluster)) {
+            Status status = Replies.ask(session, Status.class, "status");
+            List<Address> coordinators = status.coordinators().stream()
+                    .map(coordinator -> Address.parse(coordinator.address()))
+                    .toList();
+            return new Leaders(coordinators, status.shards().size(), credentials, wait, progress);
+        }
     }
 }

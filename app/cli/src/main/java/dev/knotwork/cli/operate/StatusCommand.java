@@ -41,6 +41,8 @@ public final class StatusCommand implements Runnable {
             table.print(out);
             out.println();
         }
+        out.println(RetainCommand.describe(status.retentionSeconds()) + " " + disks(status.diskForecast()));
+        out.println();
         if (status.runs().isEmpty()) {
             out.println("No runs are open.");
         } else {
@@ -50,6 +52,17 @@ public final class StatusCommand implements Runnable {
             out.println();
             stalls(status.stalled()).print(out);
         }
+    }
+
+    private static String disks(Status.@Nullable DiskForecast forecast) {
+        if (forecast == null) {
+            return "The disks are not filling.";
+        }
+        if (forecast.secondsLeft() == 0) {
+            return "The disk of " + forecast.coordinator() + " is too full for new calls.";
+        }
+        return "At the present rate of " + Units.bytes(forecast.bytesPerSecond()) + "/s, the disks will last "
+                + Units.time((double) forecast.secondsLeft()) + " (" + forecast.coordinator() + " first).";
     }
 
     private static Table coordinators(Status status) {

@@ -15,6 +15,9 @@ public final class Units {
     }
 
     public static String time(double seconds) {
+        if (seconds >= 172_800) {
+            return scaled(seconds / 86_400, "days");
+        }
         if (seconds >= 120) {
             return seconds >= 7200 ? scaled(seconds / 3600, "h") : scaled(seconds / 60, "min");
         }

@@ -118,6 +118,11 @@ public final class Library {
         Stored.writeKey(out, indexKey());
     }
 
+    /** The content that a bundle must name, so that it stays stored. */
+    public List<Key> parts() {
+        return List.of(id.archive, indexKey());
+    }
+
     /** Uploads those that the store lacks. Asking about all of them takes one round trip, and reads no jar. */
     public static void publish(List<Library> libraries, ChunkStore chunks) throws IOException {
         List<CompletableFuture<Boolean>> stored = libraries.stream()

@@ -14,12 +14,18 @@ import java.util.zip.CRC32C;
  * <p>An entry is a version byte, any number of changes, and a CRC-32C of both.
  */
 sealed interface Change {
-    byte VERSION = 2;
+    /** Format 3 only adds kinds of change to format 2, so both are read alike. */
+    byte VERSION = 3;
+
+    byte OLDEST_VERSION = 2;
 
     /** The most bytes of changes in one entry. */
     int MAX_BYTES = Group.MAX_ENTRY_BYTES - 16;
 
-    long run();
+    /** The run that it concerns, or 0. */
+    default long run() {
+        return 0;
+    }
 
     /**
      * What is kept of a run beside its jobs. Cancelling it drops them.
@@ -45,21 +51,16 @@ sealed interface Change {
 
     record Finished(long run, long job) implements Change {}
 
-    /** An epoch begins. It is written only while no run is open. */
-    record Epoch(long number) implements Change {
-        @Override
-        public long run() {
-            return 0;
-        }
-    }
+    /** A census has succeeded. */
+    record Epoch(long number) implements Change {}
+
+    record CensusBegun(long number) implements Change {}
+
+    /** The standing rule for how long results are kept, or 0 for no rule. */
+    record Retention(long seconds) implements Change {}
 
     /** A function's saved results are dropped: see {@link Salts}. */
-    record Salt(String function, long number) implements Change {
-        @Override
-        public long run() {
-            return 0;
-        }
-    }
+    record Salt(String function, long number) implements Change {}
 
     /** No less than what it adds to an entry. */
     default int size() {
@@ -68,7 +69,7 @@ sealed interface Change {
                 64 + 3 * (header.name().length() + header.user().length());
             case Added added -> 24 + added.calls().length;
             case Salt salt -> 24 + 3 * salt.function().length();
-            case Finished _, Epoch _ -> 24;
+            case Finished _, Epoch _, CensusBegun _, Retention _ -> 24;
         };
     }
 
@@ -93,6 +94,8 @@ sealed interface Change {
                     PackedTasks.putText(out.put((byte) 'S'), salt.function());
                     out.putLong(salt.number());
                 }
+                case CensusBegun begun -> out.put((byte) 'B').putLong(begun.number());
+                case Retention rule -> out.put((byte) 'R').putLong(rule.seconds());
                 case Epoch epoch -> out.put((byte) 'E').putLong(epoch.number());
             }
         }
@@ -107,7 +110,7 @@ sealed interface Change {
             throw new IOException("An entry of the control log is corrupt.");
         }
         byte version = in.get();
-        if (version != VERSION) {
+        if (version < OLDEST_VERSION || version > VERSION) {
             throw new IOException(
                     "The control log has format " + version + ", and this release reads " + VERSION + ".");
         }
@@ -140,6 +143,8 @@ sealed interface Change {
             case 'A' -> new Added(run, in.getLong(), PackedTasks.getBytes(in));
             case 'F' -> new Finished(run, in.getLong());
             case 'S' -> new Salt(PackedTasks.getText(in), in.getLong());
+            case 'B' -> new CensusBegun(in.getLong());
+            case 'R' -> new Retention(in.getLong());
             case 'E' -> new Epoch(in.getLong());
             default -> throw new IOException("An entry of the control log holds a change of an unknown kind.");
         };

@@ -1,7 +1,6 @@
 package dev.knotwork.coordinator.control;
 
 import dev.knotwork.coordinator.member.MemberEndpoint;
-import dev.knotwork.protocol.EpochReply;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
@@ -9,7 +8,9 @@ import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Leading;
 import dev.knotwork.protocol.NodeMessage.Polled;
 import dev.knotwork.replication.Group;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * One coordinator's member of the control group. While it leads, it accepts top-level calls and deals them out, passes
@@ -32,18 +33,38 @@ public final class Control extends MemberEndpoint<ControlLeader> {
         begin(term, new ControlLeader(loop, config, coordinators, group, ledger));
     }
 
-    /** See {@link EpochReply}. It is empty unless this member leads. Call it on the loop's thread. */
-    public Optional<EpochReply> beginEpoch(long number) {
-        return Optional.ofNullable(leader()).map(leader -> leader.beginEpoch(number, () -> shutOutAllBut(number)));
+    /** See {@link CensusTaker#take}. It is empty unless this member leads. Call it on the loop's thread. */
+    public Optional<CompletableFuture<CensusResult>> takeCensus(long number) {
+        return Optional.ofNullable(leader()).map(leader -> leader.census().take(number, loop.now()));
+    }
+
+    /** How long results are kept, if that is limited and this member leads. Call it on the loop's thread. */
+    public Optional<Duration> retention() {
+        return Optional.ofNullable(leader())
+                .map(leader -> Duration.ofSeconds(leader.retentionSeconds()))
+                .filter(Duration::isPositive);
+    }
+
+    /**
+     * Sets that, where zero is no limit. It is empty unless this member leads, and never completes if the lead is lost.
+     * Call it on the loop's thread.
+     */
+    public Optional<CompletableFuture<Boolean>> retain(Duration age) {
+        return Optional.ofNullable(leader()).map(leader -> {
+            CompletableFuture<Boolean> durable = new CompletableFuture<>();
+            leader.retain(age.toSeconds(), () -> durable.complete(true));
+            return durable;
+        });
     }
 
     @Override
     protected Leading greeting(ControlLeader leader, long term) {
-        return new Leading(term, leader.epoch(), leader.epoch());
+        return new Leading(term, leader.census().epoch(), leader.census().latest());
     }
 
     @Override
     public void follow() {
+        Optional.ofNullable(leader()).ifPresent(leader -> leader.census().abandon());
         coordinators.watch(false);
         super.follow();
     }

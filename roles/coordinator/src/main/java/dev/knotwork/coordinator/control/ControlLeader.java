@@ -2,11 +2,13 @@ package dev.knotwork.coordinator.control;
 
 import dev.knotwork.coordinator.member.Appends;
 import dev.knotwork.protocol.Endpoint;
-import dev.knotwork.protocol.EpochReply;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Alarm;
+import dev.knotwork.protocol.NodeMessage.Counted;
+import dev.knotwork.protocol.NodeMessage.Departed;
+import dev.knotwork.protocol.NodeMessage.Holding;
 import dev.knotwork.protocol.NodeMessage.HubReport;
 import dev.knotwork.protocol.NodeMessage.Polled;
 import dev.knotwork.protocol.NodeMessage.Query;
@@ -39,10 +41,8 @@ final class ControlLeader implements Endpoint {
     private final Polls polls;
     private final Queries queries;
     private final long hearingEnd;
-    private long epoch;
-
-    /** The next epoch is on its way to disk, so no run may open. Each client asks again once it has begun. */
-    private boolean endingEpoch;
+    private final Ledger ledger;
+    private final CensusTaker census;
 
     /** When this turn of the loop began, or -1 between turns. It saves reading the clock for every answer. */
     private long turn = -1;
@@ -57,40 +57,31 @@ final class ControlLeader implements Endpoint {
                 () -> Stream.concat(fleet.links().stream(), coordinators.links().stream())
                         .toList(),
                 POLL_NANOS);
-        this.queries =
-                new Queries(config.name(), runs, fleet, coordinators, stalls, new Salts(ledger, writer), polls, loop);
+        this.queries = new Queries(
+                config.name(), runs, fleet, coordinators, stalls, new Salts(ledger, writer), polls, ledger, loop);
         this.hearingEnd = loop.now() + HEARING_NANOS;
-        this.epoch = ledger.epoch();
+        this.ledger = ledger;
+        this.census = new CensusTaker(ledger, writer, fleet, runs, hearingEnd);
     }
 
-    long epoch() {
-        return epoch;
+    CensusTaker census() {
+        return census;
     }
 
-    /** Starts to make a later epoch durable, if no run is open, and runs an action once it has begun. */
-    EpochReply beginEpoch(long number, Runnable then) {
-        // The runs of clients without jobs are not in the ledger, so a new leader gives them time to come back.
-        boolean quiet = runs.isQuiet() && loop.now() >= hearingEnd + RunBook.LINGER_NANOS;
-        if (quiet && number > epoch && !endingEpoch) {
-            endingEpoch = true;
-            writer.write(List.of(new Change.Epoch(number)), () -> {
-                epoch = number;
-                endingEpoch = false;
-                then.run();
-            });
-        }
-        return new EpochReply(
-                epoch,
-                runs.all()
-                        .filter(Run::isActive)
-                        .map(run -> run.status(loop.now()))
-                        .toList());
+    long retentionSeconds() {
+        return ledger.retentionSeconds();
+    }
+
+    /** Sets the standing rule, and runs an action once that is durable. */
+    void retain(long seconds, Runnable then) {
+        writer.write(List.of(new Change.Retention(seconds)), then);
     }
 
     @Override
     public void opened(Link hub) {
         fleet.opened(hub);
         runs.opened(hub);
+        census.hubOpened();
     }
 
     @Override
@@ -104,7 +95,6 @@ final class ControlLeader implements Endpoint {
             case Demand demand -> runs.withDealer(demand.run(), dealer -> dealer.demand(link, demand, now));
             case Tasks tasks -> runs.withDealer(tasks.run(), dealer -> dealer.given(link, tasks.tasks(), now));
             case Scatter scatter -> fleet.scatter(scatter);
-            case RunMessage _ when endingEpoch -> {}
             case RunMessage run -> runs.received(link, run, now);
             case Stalled stalled -> stalled.edges().forEach(edge -> stalls.add(link, edge, now));
             case Report report -> {
@@ -114,6 +104,9 @@ final class ControlLeader implements Endpoint {
             case HubReport report -> fleet.reported(link, report);
             case Alarm alarm -> fleet.tellAll(alarm);
             case Polled polled -> polls.polled(link, polled.id());
+            case Holding holding -> census.received(holding);
+            case Counted counted -> census.received(link, counted);
+            case Departed departed -> runs.departed(departed.run());
             case Query query -> queries.answer(link, query);
             default -> {}
         }
@@ -126,6 +119,7 @@ final class ControlLeader implements Endpoint {
             fleet.tellAll(new Alarm());
         }
         runs.closed(link);
+        census.hubClosed(loop.now());
         polls.closed(link);
     }
 
@@ -136,7 +130,7 @@ final class ControlLeader implements Endpoint {
     @Override
     public long tick(long now) {
         turn = -1;
-        long next = writer.tick(now);
+        long next = Math.min(census.tick(now), writer.tick(now));
         if (now < hearingEnd) {
             return Math.min(next, hearingEnd);
         }

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The control leader's view of the coordinators, through a link to each member of each shard. */
 final class Coordinators implements Endpoint {
@@ -32,9 +33,12 @@ final class Coordinators implements Endpoint {
     private final Set<Link> links = new LinkedHashSet<>();
     private final Map<Link, ShardReport> reports = new LinkedHashMap<>();
     private final Map<Address, String> names = new HashMap<>();
+    private final DiskForecast disks = new DiskForecast();
+    private final Loop loop;
     private long nextPoll;
 
     Coordinators(Loop loop, String name, List<Address> addresses, int shards) {
+        this.loop = loop;
         this.addresses = addresses;
         this.dialers = IntStream.range(0, shards)
                 .mapToObj(
@@ -62,6 +66,7 @@ final class Coordinators implements Endpoint {
         Address address = dialer(link).addressOf(link);
         if (message instanceof ShardReport report && address != null) {
             reports.put(link, report);
+            disks.note(report.coordinator(), loop.now());
             names.put(address, report.coordinator().name());
         }
     }
@@ -94,6 +99,10 @@ final class Coordinators implements Endpoint {
                 .findFirst()
                 .map(host -> "coordinator " + host.name() + " has only " + (host.freeDiskBytes() >> 20)
                         + " MB of disk left, so free some or give it a larger one");
+    }
+
+    Status.@Nullable DiskForecast diskForecast() {
+        return disks.soonest(coordinators());
     }
 
     List<Status.Coordinator> coordinators() {

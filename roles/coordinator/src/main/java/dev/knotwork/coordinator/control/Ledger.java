@@ -22,6 +22,8 @@ public final class Ledger {
     private final Map<Long, Map<Long, Change.Added>> jobs = new HashMap<>();
     private final Map<String, Change.Salt> salts = new LinkedHashMap<>();
     private long epoch;
+    private long latestCensus;
+    private long retentionSeconds;
 
     /** Applies a committed entry, or one of a {@link #snapshot}. */
     public synchronized void apply(ByteBuffer entry) throws IOException {
@@ -36,6 +38,8 @@ public final class Ledger {
                 }
                 case Change.Salt salt -> salts.put(salt.function(), salt);
                 case Change.Epoch next -> epoch = next.number();
+                case Change.CensusBegun begun -> latestCensus = begun.number();
+                case Change.Retention rule -> retentionSeconds = rule.seconds();
                 case Change.Added added ->
                     jobs.computeIfAbsent(added.run(), unused -> new LinkedHashMap<>())
                             .put(added.job(), added);
@@ -50,7 +54,13 @@ public final class Ledger {
 
     /** Entries that bring an empty ledger to this state. */
     public Stream<byte[]> snapshot() {
-        return Stream.of(List.of(new Change.Epoch(epoch())), salts(), contents())
+        return Stream.of(
+                        List.of(
+                                new Change.Epoch(epoch()),
+                                new Change.CensusBegun(latestCensus()),
+                                new Change.Retention(retentionSeconds())),
+                        salts(),
+                        contents())
                 .<Change>flatMap(List::stream)
                 .map(change -> Change.toEntry(List.of(change)));
     }
@@ -61,6 +71,14 @@ public final class Ledger {
 
     synchronized long epoch() {
         return epoch;
+    }
+
+    synchronized long latestCensus() {
+        return Math.max(epoch, latestCensus);
+    }
+
+    synchronized long retentionSeconds() {
+        return retentionSeconds;
     }
 
     /** Each run's header, followed by its unfinished jobs in the order of their acceptance. */

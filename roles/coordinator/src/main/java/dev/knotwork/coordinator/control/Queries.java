@@ -35,6 +35,7 @@ final class Queries {
     private final Stalls stalls;
     private final Salts salts;
     private final Polls polls;
+    private final Ledger ledger;
     private final Loop loop;
 
     Queries(
@@ -45,7 +46,9 @@ final class Queries {
             Stalls stalls,
             Salts salts,
             Polls polls,
+            Ledger ledger,
             Loop loop) {
+        this.ledger = ledger;
         this.name = name;
         this.runs = runs;
         this.fleet = fleet;
@@ -127,7 +130,9 @@ final class Queries {
                 fleet.workers(),
                 active.stream().map(this::status).toList(),
                 hotKeys(),
-                stalls.longest(ids::contains));
+                stalls.longest(ids::contains),
+                ledger.retentionSeconds(),
+                coordinators.diskForecast());
     }
 
     private List<Status.HotKey> hotKeys() {

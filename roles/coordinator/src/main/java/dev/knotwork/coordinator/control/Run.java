@@ -33,6 +33,9 @@ final class Run {
 
     long expected;
 
+    /** Its client has said that it is leaving. */
+    boolean departed;
+
     private final String name;
     private final String user;
     private final Backlog cluster;
@@ -84,6 +87,11 @@ final class Run {
 
     boolean isActive() {
         return !isCancelled() && (!clientHubs.isEmpty() || !jobs.isEmpty());
+    }
+
+    /** Whether it is open, and its client is out of reach but may come back. */
+    boolean awaitsClient() {
+        return dealer != null && clientHubs.isEmpty() && !departed;
     }
 
     void tell(Message message) {

@@ -16,6 +16,8 @@ import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.OpenRun;
 import dev.knotwork.protocol.WorkMessage.Runs;
 import dev.knotwork.protocol.relay.Silences;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Envelope;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -84,9 +87,22 @@ final class RunBook {
         return backlog.calls() > 0;
     }
 
-    /** Whether no run is open, so that no client and no job names any content. */
-    boolean isQuiet() {
-        return open.isEmpty() && all().noneMatch(Run::isActive);
+    /** Adds the code and the content that the accepted calls name. */
+    void addNamesInJobs(Set<Key> names) {
+        open.values().stream()
+                .flatMap(run -> run.jobs.values().stream())
+                .flatMap(job -> job.tasks.stream())
+                .forEach(task -> {
+                    names.add(task.bundle());
+                    names.addAll(Envelope.names(task.arguments()));
+                });
+    }
+
+    void departed(long id) {
+        Run run = find(id);
+        if (run != null) {
+            run.departed = true;
+        }
     }
 
     void opened(Link hub) {

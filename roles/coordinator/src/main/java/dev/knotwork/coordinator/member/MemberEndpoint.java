@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
     private final Set<Link> hubs = new LinkedHashSet<>();
 
-    /** The epoch in which each hub was greeted. What it sends on that link may be from then. */
+    /** The epoch in which each hub was greeted, or the last census that it joined. What it sends on that link may be from then. */
     private final Map<Link, Long> epochs = new HashMap<>();
 
     private @Nullable L leader;
@@ -79,15 +79,22 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
 
     protected abstract Leading greeting(L leader, long term);
 
-    /** Closes the links that are from another epoch than this one. */
-    protected final void shutOutAllBut(long epoch) {
-        hubs.stream().filter(hub -> epochs.getOrDefault(hub, epoch) != epoch).forEach(Link::close);
+    /** The hub has joined a census, so its link outlasts the start of that epoch. */
+    protected final void advance(Link hub, long epoch) {
+        epochs.merge(hub, epoch, Math::max);
+    }
+
+    /** The links that are from before an epoch. */
+    protected final List<Link> linksBefore(long epoch) {
+        return hubs.stream()
+                .filter(hub -> epochs.getOrDefault(hub, epoch) < epoch)
+                .toList();
     }
 
     protected final void begin(long term, L leader) {
         this.term = term;
         this.leader = leader;
-        shutOutAllBut(greeting(leader, term).epoch());
+        linksBefore(greeting(leader, term).epoch()).forEach(Link::close);
         hubs.forEach(this::greet);
     }
 

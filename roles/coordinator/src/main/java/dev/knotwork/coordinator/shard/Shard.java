@@ -1,10 +1,13 @@
 package dev.knotwork.coordinator.shard;
 
 import dev.knotwork.coordinator.member.MemberEndpoint;
+import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.Census;
+import dev.knotwork.protocol.NodeMessage.Counted;
 import dev.knotwork.protocol.NodeMessage.Leading;
 import dev.knotwork.protocol.NodeMessage.Poll;
 import dev.knotwork.protocol.NodeMessage.Polled;
@@ -51,10 +54,28 @@ public final class Shard extends MemberEndpoint<ShardLeader> {
         begin(term, new ShardLeader(loop, group, results, calendar, new ReclaimGracePeriod(loop.now(), hubsChangedAt)));
     }
 
-    /** Drops the links of an earlier epoch, and all that is not yet appended. Call it on the loop's thread. */
+    /**
+     * Drops the links of hubs that missed the census, and their values that are not yet appended. Hubs that joined it have
+     * reported what theirs name, so as a rule nothing happens. Call it on the loop's thread.
+     */
     public void shutOutOldHubs() {
-        if (leader() != null) {
+        ShardLeader leader = leader();
+        if (leader != null
+                && (leader.mayHoldOrphans()
+                        || !linksBefore(leader.marks().epoch()).isEmpty())) {
             leadAfresh.run();
+        }
+    }
+
+    /** The answer follows every value that was read before the shard retired. */
+    private void count(Link hub, Census census) {
+        ShardLeader leader = leader();
+        if (leader != null && hub.hello().role() == Hello.Role.HUB) {
+            boolean retired = leader.marks().ticket() >= census.epoch();
+            if (retired) {
+                advance(hub, census.epoch());
+            }
+            hub.send(new Counted(census.epoch(), census.round(), retired), 0);
         }
     }
 
@@ -75,6 +96,8 @@ public final class Shard extends MemberEndpoint<ShardLeader> {
             if (message instanceof Poll poll) {
                 link.send(report(), 0);
                 link.send(new Polled(poll.id()), 0);
+            } else if (message instanceof Census census) {
+                count(link, census);
             } else if (message instanceof KeyMessage about && about.key().shard(count) != number) {
                 // The hub has the wrong number of shards, until the control leader tells it better.
                 link.close();

@@ -56,6 +56,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     private final SequencedMap<Key, Mark> suspects = new LinkedHashMap<>();
 
     private boolean heard;
+    private boolean orphans;
 
     ShardLeader(Loop loop, Group group, Results results, InstantSource calendar, ReclaimGracePeriod hearing) {
         this.loop = loop;
@@ -67,6 +68,11 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
 
     long results() {
         return results.count();
+    }
+
+    /** Whether values of a hub that has gone may still wait to be saved. */
+    boolean mayHoldOrphans() {
+        return orphans;
     }
 
     Marks marks() {
@@ -120,6 +126,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     /** A hub's workers outlive it, and will repeat what they hold through another. */
     @Override
     public void closed(Link link, String reason) {
+        orphans = true;
         hearing.lost(link);
         if (Silences.isQuiet(link)) {
             silences.beWary();
@@ -131,6 +138,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     @Override
     public long tick(long now) {
         long next = Math.min(silences.tick(now), Math.min(super.tick(now), committer.tick(now)));
+        orphans = orphans && committer.bytes() > 0;
         heard = heard || now >= hearing.end();
         if (mayGrant() && !ungranted.isEmpty()) {
             List<Pending> waiting = List.copyOf(ungranted);

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.content.HeldNames;
 import dev.knotwork.values.content.Seal;
 import java.util.concurrent.CompletableFuture;
 
@@ -15,13 +16,16 @@ final class CachedChunks implements ChunkStore {
             .weigher((Key _, byte[] chunk) -> 100 + chunk.length)
             .executor(Runnable::run)
             .build();
+    private final Runnable release = durable::invalidateAll;
 
     CachedChunks(ChunkStore cluster) {
         this.cluster = cluster;
+        HeldNames.onRelease(release);
     }
 
     @Override
     public CompletableFuture<byte[]> read(Key key) {
+        HeldNames.hold(key);
         byte[] chunk = durable.getIfPresent(key);
         if (chunk != null) {
             return CompletableFuture.completedFuture(chunk);
@@ -39,11 +43,13 @@ final class CachedChunks implements ChunkStore {
 
     @Override
     public CompletableFuture<Boolean> has(Key key) {
+        HeldNames.hold(key);
         return durable.getIfPresent(key) != null ? CompletableFuture.completedFuture(true) : cluster.has(key);
     }
 
     @Override
     public CompletableFuture<?> write(Key key, byte[] chunk) {
+        HeldNames.hold(key);
         if (durable.getIfPresent(key) != null) {
             return CompletableFuture.completedFuture(chunk);
         }

@@ -7,6 +7,7 @@ import dev.knotwork.protocol.Task;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
 import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.content.HeldNames;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.slot.RunLane;
@@ -45,6 +46,8 @@ public final class Programs {
     private final KeyCache<Outcome> results =
             new KeyCache<>(Heap.RESULT_CACHE_BYTES, outcome -> 80 + 3 * outcome.bytes.length);
 
+    private final Runnable release = results::clear;
+
     private final Cache<Key, Loading> loaded = Caffeine.newBuilder()
             .maximumSize(MOST_PROGRAMS)
             .expireAfterAccess(Duration.ofMinutes(30))
@@ -60,6 +63,7 @@ public final class Programs {
 
     public Programs(ChunkStore chunks) {
         this.chunks = new CachedChunks(chunks);
+        HeldNames.onRelease(release);
     }
 
     /** See {@link Program#findings}. There are none for a program that is not loaded. Any thread may call it. */

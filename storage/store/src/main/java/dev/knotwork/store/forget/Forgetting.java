@@ -12,8 +12,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.Gatherers;
 
 /**
  * One forgetting, over all the shards of a cluster. It may stop at any point, and another may overtake it.
@@ -24,10 +26,11 @@ import java.util.random.RandomGenerator;
  * <ol>
  *   <li>Every shard retires what is old. From then on no old result hands out a name, and whoever writes old content
  *       is not told that it is there, and so makes a new copy.
- *   <li>At a moment when no run is open, the cluster begins an epoch. A process from an earlier one is shut out until
- *       it has dropped all that it knew. Any name in use now comes from something that is not retired.
- *   <li>Retired content that is named by something not retired is copied, and so is retired no longer, until no shard
- *       has more to copy. The rest is beyond anybody's reach for good.
+ *   <li>A census learns every name that a process or an accepted call holds, and begins an epoch. A process that missed
+ *       it is shut out until it has dropped all that it knew. Any name in use now was reported, or comes from something that
+ *       is not retired.
+ *   <li>Retired content that was reported, or is named by something not retired, is copied, and so is retired no longer,
+ *       until no shard has more to copy. The rest is beyond anybody's reach for good.
  * </ol>
  */
 public final class Forgetting {
@@ -38,8 +41,11 @@ public final class Forgetting {
         /** Has the shard's leader carry out an order, through a {@link Forget}. */
         <A> A give(int shard, ShardOrder<A> order) throws IOException;
 
-        /** Begins an epoch if no run is open. Returns whether it is known to have begun. */
-        boolean beginEpoch(long ticket) throws IOException;
+        /** Takes a census. Gives the names that are in use, or nothing unless it is known to have succeeded. */
+        Optional<List<Key>> takeCensus(long ticket) throws IOException;
+
+        /** After a census has failed: waits a little, and says whether to try another. */
+        boolean pauseToRetry(Duration tried);
 
         /** Told of each step, for showing progress. */
         default void stepped(int shard, Step step) {}
@@ -48,8 +54,10 @@ public final class Forgetting {
     /** @param swept whether it could tell which content is named by nothing */
     public record Outcome(long before, boolean swept, Step total) {}
 
+    private static final int NAMES_PER_ORDER = 8192;
+
     private final Cluster cluster;
-    private final long ticket;
+    private long ticket;
 
     private Forgetting(Cluster cluster, long ticket) {
         this.cluster = cluster;
@@ -61,9 +69,9 @@ public final class Forgetting {
         List<State> states = giveAll(cluster, new ShardOrder.Look());
         long now = states.stream().mapToLong(State::now).min().orElseThrow();
         long before = Math.max(now - age.toMillis(), highest(states, Marks::retiredBefore));
-        // The low half tells apart two that start together.
+        // The low half tells apart two that start together, and leaves room for counting up.
         long ticket = ((highest(states, Marks::ticket) >> Integer.SIZE) + 1) << Integer.SIZE
-                | Integer.toUnsignedLong(random.nextInt());
+                | random.nextInt(Integer.MAX_VALUE);
         return new Forgetting(cluster, ticket).forget(before);
     }
 
@@ -72,9 +80,21 @@ public final class Forgetting {
         if (states.stream().allMatch(state -> state.retiredBytes() == 0)) {
             return new Outcome(before, true, Step.NONE);
         }
-        boolean swept = cluster.beginEpoch(ticket);
+        long start = System.nanoTime();
+        Optional<List<Key>> held = cluster.takeCensus(ticket);
+        while (held.isEmpty() && cluster.pauseToRetry(Duration.ofNanos(System.nanoTime() - start))) {
+            // Some processes may have answered the census that failed, so the next needs another number.
+            states = giveAll(cluster, new ShardOrder.Retire(++ticket, before));
+            held = cluster.takeCensus(ticket);
+        }
+        boolean swept = held.isPresent();
         if (swept) {
             giveAll(cluster, new ShardOrder.Fence(ticket));
+            for (List<Key> some : held.get().stream()
+                    .gather(Gatherers.windowFixed(NAMES_PER_ORDER))
+                    .toList()) {
+                keep(some);
+            }
             keepWhatIsNamed();
         }
         // An earlier sweep may have stopped between two shards. A manifest that it left must not outlive its chunks.
@@ -98,14 +118,17 @@ public final class Forgetting {
             more = false;
             for (int shard = 0; shard < places.length; shard++) {
                 ShardOrder.Page page = cluster.give(shard, new ShardOrder.Trace(ticket, places[shard]));
-                Map<Integer, List<Key>> homes =
-                        page.names().stream().collect(groupingBy(name -> name.shard(places.length)));
-                for (var home : homes.entrySet()) {
-                    cluster.give(home.getKey(), new ShardOrder.Keep(ticket, home.getValue()));
-                }
+                keep(page.names());
                 places[shard] = page.next();
-                more |= !page.last() || !homes.isEmpty();
+                more |= !page.last() || !page.names().isEmpty();
             }
+        }
+    }
+
+    private void keep(List<Key> names) throws IOException {
+        Map<Integer, List<Key>> homes = names.stream().collect(groupingBy(name -> name.shard(cluster.shards())));
+        for (var home : homes.entrySet()) {
+            cluster.give(home.getKey(), new ShardOrder.Keep(ticket, home.getValue()));
         }
     }
 

@@ -1,4 +1,4 @@
-package dev.knotwork.cli.operate;
+package dev.knotwork.coordinator.forget;
 
 import dev.knotwork.net.Credentials;
 import dev.knotwork.net.SocketLoop;

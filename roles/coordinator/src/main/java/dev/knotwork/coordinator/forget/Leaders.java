@@ -1,0 +1,137 @@
+package dev.knotwork.coordinator.forget;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.knotwork.coordinator.control.CensusResult;
+import dev.knotwork.net.Credentials;
+import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.NodeMessage.Reply;
+import dev.knotwork.store.forget.Forget;
+import dev.knotwork.store.forget.Forgetting;
+import dev.knotwork.store.forget.ShardOrder;
+import dev.knotwork.values.Key;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/** Takes the orders of a {@link Forgetting} to whichever coordinators lead. */
+public final class Leaders implements Forgetting.Cluster {
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    /** Covers several elections. */
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    /** Covers an election, and the wait for a lost process after it. */
+    private static final Duration CENSUS_PATIENCE = Duration.ofSeconds(20);
+
+    private static final String CONTROL = "the control group";
+    private static final Duration PAUSE = Duration.ofMillis(500);
+
+    private final List<Address> coordinators;
+    private final int shards;
+    private final Credentials credentials;
+    private final Duration wait;
+    private final Consumer<String> progress;
+
+    /** Which coordinator last answered for each group. */
+    private final Map<String, Integer> latest = new HashMap<>();
+
+    private String obstacle = "";
+
+    /**
+     * @param wait how much longer than usual to try for a census
+     * @param progress takes lines for the operator
+     */
+    public Leaders(
+            List<Address> coordinators, int shards, Credentials credentials, Duration wait, Consumer<String> progress) {
+        this.coordinators = coordinators;
+        this.shards = shards;
+        this.credentials = credentials;
+        this.wait = wait;
+        this.progress = progress;
+    }
+
+    /** Sets the standing rule, where zero is none, and returns once that is durable. */
+    public void retain(Duration age) throws IOException {
+        ask(CONTROL, "retain", List.of("" + age.toSeconds()));
+    }
+
+    /** Why the last census that failed did so. */
+    public String obstacle() {
+        return obstacle;
+    }
+
+    @Override
+    public int shards() {
+        return shards;
+    }
+
+    @Override
+    public <A> A give(int shard, ShardOrder<A> order) throws IOException {
+        List<String> arguments = List.of("" + shard, JSON.writeValueAsString(order));
+        return JSON.readValue(ask("shard " + shard, order.getClass().getSimpleName(), arguments), order.answerType());
+    }
+
+    @Override
+    public Optional<List<Key>> takeCensus(long ticket) throws IOException {
+        List<Key> names = new ArrayList<>();
+        while (true) {
+            String reply = ask(CONTROL, "census", List.of("" + ticket, "" + names.size()));
+            CensusResult page = JSON.readValue(reply, CensusResult.class);
+            if (page.obstacle() != null) {
+                if (!page.obstacle().equals(obstacle)) {
+                    obstacle = page.obstacle();
+                    progress.accept("Waiting to learn which content is in use, because " + obstacle + ".");
+                }
+                return Optional.empty();
+            } else if (page.names().isEmpty()) {
+                return Optional.of(names);
+            }
+            names.addAll(page.names());
+        }
+    }
+
+    @Override
+    public boolean pauseToRetry(Duration tried) {
+        LockSupport.parkNanos(PAUSE.toNanos());
+        return tried.compareTo(wait.plus(CENSUS_PATIENCE)) < 0;
+    }
+
+    @Override
+    public void stepped(int shard, ShardOrder.Step step) {
+        progress.accept(String.format(Locale.ROOT, "Shard %d: %,d results", shard, step.results()));
+    }
+
+    /** Asks each coordinator in turn, until the one that leads the group has answered. */
+    private String ask(String group, String verb, List<String> arguments) throws IOException {
+        Map<Address, String> refusals = new LinkedHashMap<>();
+        int first = latest.getOrDefault(group, 0);
+        for (long start = System.nanoTime();
+                since(start).compareTo(PATIENCE) < 0 && !Thread.currentThread().isInterrupted(); ) {
+            for (int i = first; i < first + coordinators.size(); i++) {
+                Address coordinator = coordinators.get(i % coordinators.size());
+                Reply reply = Order.give(coordinator, credentials, verb, arguments);
+                if (reply.ok()) {
+                    latest.put(group, i % coordinators.size());
+                    return reply.text();
+                } else if (reply.text().equals(Forget.OVERTAKEN)) {
+                    throw new IOException(Forget.OVERTAKEN);
+                }
+                refusals.put(coordinator, reply.text());
+            }
+            LockSupport.parkNanos(PAUSE.toNanos());
+        }
+        throw new IOException("No coordinator could act for " + group + ": " + refusals);
+    }
+
+    private static Duration since(long start) {
+        return Duration.ofNanos(System.nanoTime() - start);
+    }
+}

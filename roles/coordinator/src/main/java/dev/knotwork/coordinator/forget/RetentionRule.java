@@ -1,0 +1,92 @@
+package dev.knotwork.coordinator.forget;
+
+import dev.knotwork.store.forget.Forgetting;
+import dev.knotwork.store.forget.ShardOrder;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries out the standing rule for how long results are kept. Every coordinator has one, and the control leader's does
+ * what the {@code forget} command would, again and again.
+ *
+ * <p>The rule keeps the disks from filling. It is off until an operator sets it, because a forgotten result must be
+ * computed again, and only the operator knows which reruns matter. Set it when {@code status} says that the disks will not
+ * last. See journal/census.md.
+ */
+public final class RetentionRule implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RetentionRule.class);
+
+    /** With this many passes in the rule's age, a result outlasts that age by an eighth at most. */
+    private static final int PASSES_PER_AGE = 8;
+
+    private static final Duration LEAST_PAUSE = Duration.ofSeconds(5);
+    private static final Duration MOST_PAUSE = Duration.ofHours(6);
+
+    /** A pass that failed is repeated this soon. Somebody else's unfinished forgetting is left alone for as long. */
+    private static final Duration RETRY = Duration.ofSeconds(30);
+
+    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("retention").daemon().factory());
+    private final Supplier<Optional<Duration>> rule;
+    private final Leaders leaders;
+    private Duration age = Duration.ZERO;
+    private long dueAt;
+    private boolean deferred;
+
+    /** @param rule gives the age, if one is set and this coordinator leads the control group */
+    public RetentionRule(Supplier<Optional<Duration>> rule, Leaders leaders) {
+        this.rule = rule;
+        this.leaders = leaders;
+        var _ = thread.scheduleWithFixedDelay(this::check, 1, 1, TimeUnit.SECONDS);
+    }
+
+    private void check() {
+        try {
+            Duration before = age;
+            age = rule.get().orElse(Duration.ZERO);
+            if (!age.isZero() && (!age.equals(before) || System.nanoTime() - dueAt >= 0)) {
+                pass();
+            }
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("The retention rule could not be carried out, and will be tried again: {}", e.toString());
+            pause(RETRY);
+        }
+    }
+
+    private void pass() throws IOException {
+        deferred = !deferred && isUnfinished();
+        if (deferred) {
+            pause(RETRY);
+            return;
+        }
+        Forgetting.Outcome outcome = Forgetting.run(leaders, age, new SecureRandom());
+        if (!outcome.swept()) {
+            LOG.warn("The retention rule freed results but no content, because {}", leaders.obstacle());
+        }
+        pause(Duration.ofMillis(
+                Math.clamp(age.toMillis() / PASSES_PER_AGE, LEAST_PAUSE.toMillis(), MOST_PAUSE.toMillis())));
+    }
+
+    /** The last shard is cut last. */
+    private boolean isUnfinished() throws IOException {
+        return leaders.give(leaders.shards() - 1, new ShardOrder.Look()).retiredBytes() > 0;
+    }
+
+    private void pause(Duration time) {
+        dueAt = System.nanoTime() + time.toNanos();
+    }
+
+    /** A forgetting may stop at any point, so this does not wait for one. */
+    @Override
+    public void close() {
+        thread.shutdownNow();
+    }
+}
