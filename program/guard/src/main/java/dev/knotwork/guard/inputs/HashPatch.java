@@ -2,13 +2,16 @@ package dev.knotwork.guard.inputs;
 
 import static java.lang.classfile.ClassFile.ACC_PUBLIC;
 import static java.lang.constant.ConstantDescs.CD_Class;
+import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_int;
 
 import dev.knotwork.guard.jdk.JdkPatch;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.instruction.ArrayLoadInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.MethodTypeDesc;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 public final class HashPatch implements JdkPatch {
     /** Stands for the time at which the JVM started, from which the JDK derives the order. Any number would do. */
     private static final long SEED = 1;
+
+    /** An iterator looks for its first entry in its constructor. */
+    private static final Set<String> TRAVERSALS =
+            Set.of("<init>", "nextNode", "forEach", "forEachRemaining", "tryAdvance", "keysToArray", "valuesToArray");
 
     @Override
     public @Nullable ClassTransform transformOf(String className) {
@@ -33,8 +40,20 @@ public final class HashPatch implements JdkPatch {
                         code -> code.aload(0)
                                 .invokestatic(Emit.INPUTS, "hashOfClass", MethodTypeDesc.of(CD_int, CD_Class))
                                 .ireturn()));
-            default -> null;
+            default -> className.matches("java/util/HashMap(\\$.*)?") ? traversals() : null;
         };
+    }
+
+    /** Lets {@code Inputs.bucket} choose each bucket that a traversal visits. */
+    private static ClassTransform traversals() {
+        MethodTypeDesc bucket = MethodTypeDesc.of(CD_int, CD_Object.arrayType(), CD_int);
+        return ClassTransform.transformingMethodBodies(
+                method -> TRAVERSALS.contains(method.methodName().stringValue()), (code, element) -> {
+                    if (element instanceof ArrayLoadInstruction) {
+                        code.swap().dup_x1().swap().invokestatic(Emit.INPUTS, "bucket", bucket);
+                    }
+                    code.with(element);
+                });
     }
 
     private static ClassTransform replacing(String method, BiConsumer<CodeBuilder, InvokeInstruction> replacement) {

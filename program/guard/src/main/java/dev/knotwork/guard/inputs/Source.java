@@ -124,6 +124,8 @@ public enum Source {
     /** The JVM makes one of these whenever an initializer fails, whatever that threw. */
     FAILED_INITIALIZER("java/lang/ExceptionInInitializerError.<init>"),
 
+    MISSING_CLASS("java/lang/NoClassDefFoundError.<init>(Ljava/lang/String;)"),
+
     /** The JDK has caught a {@code VirtualMachineError}, or a thread has died of any throwable. */
     CAUGHT("java/lang/Thread.dispatchUncaughtException");
 

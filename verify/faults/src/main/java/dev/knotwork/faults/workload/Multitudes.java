@@ -77,7 +77,7 @@ public final class Multitudes {
     }
 
     /** Every other level shares a child with its neighbour. A tree has about 13,000 distinct calls, half of them leaves. */
-    @Knot
+    @Knot(acceptFirstAnswer = true) // It reads its worker's name, for the record alone.
     static long deep(World world, boolean onCluster, int depth, long id) {
         if (depth == 0) {
             if (onCluster) {

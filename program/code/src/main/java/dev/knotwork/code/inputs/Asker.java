@@ -1,0 +1,116 @@
+package dev.knotwork.code.inputs;
+
+import java.lang.StackWalker.Option;
+import java.lang.StackWalker.StackFrame;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The code of a program that has led the JDK to an input, as the stack shows it.
+ *
+ * @param jdk the JDK's frames, from the input down to the program's
+ * @param frame the program's nearest frame
+ * @param own whether the program's authors wrote that, and not a third party
+ * @param inLogger whether a logger asks for itself. What it reads ends up in the log, and in no result.
+ * @param inInitializer whether it works for a class initializer of the same party
+ * @param ownFrame the authors' nearest frame, which is the line to show them
+ */
+record Asker(
+        Machine machine,
+        List<StackFrame> jdk,
+        StackFrame frame,
+        boolean own,
+        boolean inLogger,
+        boolean inInitializer,
+        @Nullable StackFrame ownFrame) {
+    private static final StackWalker STACK =
+            StackWalker.getInstance(Set.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_HIDDEN_FRAMES));
+
+    /** A name only has to contain one, since fat jars move libraries under a prefix. */
+    private static final List<String> LOGGERS = List.of(
+            "ch.qos.logback.",
+            "org.slf4j.",
+            "org.apache.logging.",
+            "org.apache.log4j.",
+            "org.apache.commons.logging.",
+            "org.jboss.logging.",
+            "org.tinylog.",
+            "com.google.common.flogger.",
+            "java.util.logging.",
+            "jdk.internal.logger.");
+
+    private static final List<String> REFLECTION =
+            List.of("java.lang.invoke.", "java.lang.reflect.", "jdk.internal.reflect.");
+
+    /** Returns null if the JDK asks for one of its own initializers, or Knotwork asks for itself. */
+    static @Nullable Asker find() {
+        return STACK.walk(Asker::among);
+    }
+
+    private static @Nullable Asker among(Stream<StackFrame> stack) {
+        Iterator<StackFrame> frames = stack.dropWhile(Asker::isHandler).iterator();
+        List<StackFrame> jdk = new ArrayList<>();
+        while (frames.hasNext()) {
+            StackFrame frame = frames.next();
+            Class<?> type = frame.getDeclaringClass();
+            Machine machine = Machine.of(type.getClassLoader());
+            if (machine != null) {
+                return in(machine, jdk, frame, frames);
+            }
+            if (type.getModule().isNamed()
+                    ? isInitializer(frame)
+                    : type.getClassLoader() == Asker.class.getClassLoader()) {
+                return null;
+            }
+            jdk.add(frame);
+        }
+        return null;
+    }
+
+    private static Asker in(Machine machine, List<StackFrame> jdk, StackFrame nearest, Iterator<StackFrame> rest) {
+        boolean own = machine.host.isOwn(nearest.getClassName());
+        boolean inLogger = jdk.stream().anyMatch(Asker::isLogger);
+        boolean inInitializer = false;
+        StackFrame ownFrame = null;
+        for (StackFrame frame = nearest; frame != null && !inLogger; frame = rest.hasNext() ? rest.next() : null) {
+            boolean isOwn = machine.host.isOwn(frame.getClassName());
+            if (isOwn && ownFrame == null && !frame.getDeclaringClass().isHidden()) {
+                ownFrame = frame;
+            }
+            inLogger = !own && !isOwn && ownFrame == null && isLogger(frame);
+            inInitializer |= isInitializer(frame) && (own || (!isOwn && ownFrame == null));
+        }
+        return new Asker(machine, jdk, nearest, own, inLogger, inInitializer, ownFrame);
+    }
+
+    /** Whether the program itself made the call, with only such classes of the JDK and reflection in between. */
+    boolean isDirect(Predicate<String> classes) {
+        return jdk.stream()
+                .map(StackFrame::getClassName)
+                .allMatch(name -> classes.test(name) || REFLECTION.stream().anyMatch(name::startsWith));
+    }
+
+    /** Where it is, as in {@code "at Model.rate(Model.java:12)"}. */
+    String place() {
+        StackFrame shown = ownFrame == null ? frame : ownFrame;
+        return "at " + shown.toStackTraceElement() + (own || shown == frame ? "" : ", through " + frame.getClassName());
+    }
+
+    private static boolean isHandler(StackFrame frame) {
+        String name = frame.getClassName();
+        return name.startsWith(Asker.class.getPackageName()) || name.startsWith(InputHandler.HOOKS.getName());
+    }
+
+    private static boolean isInitializer(StackFrame frame) {
+        return frame.getMethodName().equals("<clinit>");
+    }
+
+    private static boolean isLogger(StackFrame frame) {
+        return LOGGERS.stream().anyMatch(frame.getClassName()::contains);
+    }
+}

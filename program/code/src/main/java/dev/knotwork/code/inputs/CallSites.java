@@ -1,0 +1,154 @@
+package dev.knotwork.code.inputs;
+
+import static java.lang.constant.ConstantDescs.CD_void;
+
+import dev.knotwork.guard.inputs.Source;
+import dev.knotwork.guard.runtime.Inputs;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.constantpool.MethodRefEntry;
+import java.lang.classfile.constantpool.PoolEntry;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.DynamicCallSiteDesc;
+import java.lang.constant.MethodHandleDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+
+/**
+ * Catches, in a program's classes, the two inputs that cannot be caught in the JDK because the JVM has its own code for
+ * them.
+ *
+ * <p>One is the last bits of {@link Math}. A class that names such a method is taken to read it. Where the worker's
+ * method gives what the user's gives, as it does on the same kind of processor, the calls stay as they are and cost
+ * nothing. Otherwise they go to {@link StrictMath} if that is what the user's gives, or else are refused.
+ *
+ * <p>The other is {@code System.currentTimeMillis}, which is allowed as a stopwatch. It is taken for today's date
+ * where it goes straight into a date, and in Joda-Time, which has no other use for it.
+ */
+public final class CallSites {
+    private static final ClassDesc SELF = ClassDesc.of(CallSites.class.getName());
+    private static final ClassDesc MATH = ClassDesc.of(Math.class.getName());
+    private static final ClassDesc STRICT_MATH = ClassDesc.of(StrictMath.class.getName());
+    private static final String STOPWATCH = "currentTimeMillis";
+    private static final String JODA_CLOCK = "org/joda/time/DateTimeUtils$SystemMillisProvider";
+    private static final Pattern DATES = Pattern.compile(
+            "java/(util/(Date|.*Calendar)|sql/.*|time/Instant)\\.(<init>|setTime|setTimeInMillis|ofEpochMilli)\\(J\\).*");
+
+    private static final Map<MathFunction, String> FINGERPRINTS = new ConcurrentHashMap<>();
+
+    private record Target(ClassDesc owner, String name) {}
+
+    private CallSites() {}
+
+    /** Returns the same array if the class needs no change. */
+    public static byte[] adapt(Machine machine, ClassFile files, byte[] bytes) {
+        ClassModel model = files.parse(bytes);
+        Map<String, Target> redirected = new HashMap<>();
+        boolean usesStopwatch = false;
+        for (PoolEntry constant : model.constantPool()) {
+            if (constant instanceof MethodRefEntry method) {
+                String name = method.name().stringValue();
+                usesStopwatch |= name.equals(STOPWATCH);
+                MathFunction function = method.owner().matches(MATH) ? MathFunction.named(name) : null;
+                if (function != null) {
+                    machine.note(function.entry());
+                    String theirs = machine.environment.get(function.entry());
+                    if (!theirs.equals(FINGERPRINTS.computeIfAbsent(function, MathFunction::fingerprint))) {
+                        boolean strict = theirs.equals(MathFunction.STRICT);
+                        redirected.put(name, strict ? new Target(STRICT_MATH, name) : new Target(SELF, "otherMath"));
+                    }
+                }
+            }
+        }
+        if (redirected.isEmpty() && !usesStopwatch) {
+            return bytes;
+        }
+        boolean isClock = model.thisClass().asInternalName().endsWith(JODA_CLOCK);
+        return files.transformClass(
+                model,
+                ClassTransform.transformingMethodBodies(CodeTransform.ofStateful(() -> edits(redirected, isClock))));
+    }
+
+    private static CodeTransform edits(Map<String, Target> redirected, boolean isClock) {
+        return new CodeTransform() {
+            private boolean afterStopwatch;
+
+            @Override
+            public void accept(CodeBuilder code, CodeElement element) {
+                if (element instanceof InvokeInstruction call) {
+                    String called = call.owner().asInternalName() + "." + call.name() + call.type();
+                    boolean stopwatch = called.equals("java/lang/System." + STOPWATCH + "()J");
+                    if (stopwatch
+                            ? isClock
+                            : afterStopwatch && DATES.matcher(called).matches()) {
+                        code.invokestatic(SELF, "readingClock", MethodTypeDesc.of(CD_void));
+                    }
+                    afterStopwatch = stopwatch;
+                    Target target = call.owner().matches(MATH)
+                            ? redirected.get(call.name().stringValue())
+                            : null;
+                    if (target != null) {
+                        code.invokestatic(target.owner, target.name, call.typeSymbol());
+                        return;
+                    }
+                } else if (element instanceof Instruction) {
+                    afterStopwatch = false;
+                }
+                if (element instanceof InvokeDynamicInstruction site && !redirected.isEmpty()) {
+                    code.invokedynamic(DynamicCallSiteDesc.of(
+                            site.bootstrapMethod(),
+                            site.name().stringValue(),
+                            site.typeSymbol(),
+                            site.bootstrapArgs().stream()
+                                    .map(argument -> redirect(argument, redirected))
+                                    .toArray(ConstantDesc[]::new)));
+                } else {
+                    code.with(element);
+                }
+            }
+        };
+    }
+
+    private static ConstantDesc redirect(ConstantDesc constant, Map<String, Target> redirected) {
+        if (constant instanceof DirectMethodHandleDesc handle && handle.owner().equals(MATH)) {
+            Target target = redirected.get(handle.methodName());
+            if (target != null) {
+                return MethodHandleDesc.ofMethod(handle.kind(), target.owner, target.name, handle.invocationType());
+            }
+        }
+        return constant;
+    }
+
+    /** These three are for adapted code alone. */
+    public static void readingClock() {
+        Inputs.report(Source.CLOCK.ordinal(), null, null);
+    }
+
+    public static double otherMath(double x, double y) {
+        return otherMath(x);
+    }
+
+    public static double otherMath(double x) {
+        Asker asker = Asker.find();
+        if (asker == null) {
+            throw new IllegalStateException("Only a program's code may call this");
+        }
+        throw asker.machine()
+                .refuse(
+                        asker,
+                        "calls a method of Math whose last bits differ between your processor and the worker's",
+                        "Use StrictMath, or run the program on the workers' kind of processor.");
+    }
+}

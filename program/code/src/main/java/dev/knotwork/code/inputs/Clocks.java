@@ -1,0 +1,25 @@
+package dev.knotwork.code.inputs;
+
+import static dev.knotwork.code.inputs.InputHandler.PROCEED;
+
+import dev.knotwork.guard.inputs.Source;
+import java.util.regex.Pattern;
+
+/** Tells a read of today's date, which is refused, from the clocks that the JDK and libraries read for themselves. */
+final class Clocks {
+    private static final Pattern INSTANTS = Pattern.compile("java\\.(time\\.(Clock|Instant).*|util\\.Date)");
+    private static final Pattern DATES = Pattern.compile("java\\.(time\\..*|util\\.(Date|.*Calendar))");
+
+    private Clocks() {}
+
+    static Object check(Asker asker, Source source) {
+        // A library that notes when it was loaded, or when an object was made, does not compute with that.
+        boolean timestamp = !asker.own()
+                && (asker.inInitializer() || asker.frame().getMethodName().equals("<init>"))
+                && source == Source.CLOCK
+                && asker.isDirect(INSTANTS.asMatchPredicate());
+        return timestamp || (source == Source.CLOCK && !asker.isDirect(DATES.asMatchPredicate()))
+                ? PROCEED
+                : asker.machine().outside(asker, "reads today's date");
+    }
+}

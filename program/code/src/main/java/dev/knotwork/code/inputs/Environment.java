@@ -1,0 +1,76 @@
+package dev.knotwork.code.inputs;
+
+import dev.knotwork.code.classfile.Digest;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@code main} sees of its machine, as text by name. It travels with a program's code, but is no part of any
+ * function's identity: see {@link Stamps}.
+ *
+ * <p>Properties and variables may be secrets, so their entries hold a digest, or only {@link #UNTOLD}.
+ */
+public record Environment(SortedMap<String, String> entries) {
+    static final String ZONE = "zone";
+    static final String ZONE_RULES = "zone rules";
+    static final String LOCALE = "locale";
+    static final String FORMAT_LOCALE = "format locale";
+    static final String DISPLAY_LOCALE = "display locale";
+    static final String CHARSET = "charset";
+    static final String LINE_SEPARATOR = "line separator";
+    static final String CORES = "cores";
+    static final String PARALLELISM = "parallelism";
+    static final String PROVIDERS = "security providers";
+
+    /** These three begin the names of a family of entries. */
+    static final String MATH = "Math.";
+
+    static final String PROPERTY = "system property ";
+    static final String VARIABLE = "environment variable ";
+
+    /** Stands for every property that the user has set, for code that lists them. */
+    static final String ALL_PROPERTIES = "all system properties";
+
+    /** The value of an entry that is set, and of which nothing more is told. */
+    static final String UNTOLD = "?";
+
+    public static Environment read(DataInput in) throws IOException {
+        SortedMap<String, String> entries = new TreeMap<>();
+        for (int left = in.readInt(); left > 0; left--) {
+            entries.put(in.readUTF(), in.readUTF());
+        }
+        return new Environment(entries);
+    }
+
+    public void write(DataOutput out) throws IOException {
+        out.writeInt(entries.size());
+        for (Map.Entry<String, String> entry : entries.entrySet()) {
+            out.writeUTF(entry.getKey());
+            out.writeUTF(entry.getValue());
+        }
+    }
+
+    /** An entry that every environment has. */
+    String get(String name) {
+        return Objects.requireNonNull(entries.get(name), name);
+    }
+
+    boolean has(String name) {
+        return entries.containsKey(name);
+    }
+
+    /** Whether a property or variable is known to have this value, where null means that it is not set. */
+    boolean agrees(String name, @Nullable String value) {
+        return value == null ? !has(name) : digest(name, value).equals(entries.get(name));
+    }
+
+    static String digest(String name, String value) {
+        return new Digest().add(name, value).finish().toString();
+    }
+}

@@ -1,0 +1,147 @@
+package dev.knotwork.code.inputs;
+
+import dev.knotwork.code.classfile.Digest;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.constantpool.PoolEntry;
+import java.lang.classfile.constantpool.StringEntry;
+import java.nio.charset.Charset;
+import java.security.Provider;
+import java.security.Security;
+import java.time.zone.ZoneRulesProvider;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TimeZone;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the {@link Environment} of the process that makes top-level calls. It needs no patched JDK. */
+public final class EnvironmentProbe {
+    /** Stands for a default zone that a program has built by hand, and that no name brings back. */
+    static final String UNNAMED_ZONE = "";
+
+    /** Variables that libraries often read, and that hold no secret. */
+    private static final Set<String> USUAL_VARIABLES = Set.of("HOME", "LANG", "LC_ALL", "PATH", "TMPDIR", "TZ", "USER");
+
+    private static final Pattern SECRET = Pattern.compile("(?i)pass|secret|token|key|credential");
+    private static final String PARALLELISM = "java.util.concurrent.ForkJoinPool.common.parallelism";
+
+    /** The strings in the program's own code, among which are the names of the settings that it reads. */
+    private final Set<String> named = new HashSet<>();
+
+    /** @param summary all that a running program can change, in a form that is quick to take and to compare */
+    private record Reading(List<Object> summary, Environment environment) {}
+
+    private volatile @Nullable Reading last;
+
+    /** @param ownClasses the class files that the program's authors wrote */
+    public EnvironmentProbe(Iterable<byte[]> ownClasses) {
+        for (byte[] file : ownClasses) {
+            for (PoolEntry constant : ClassFile.of().parse(file).constantPool()) {
+                if (constant instanceof StringEntry text) {
+                    named.add(text.stringValue());
+                }
+            }
+        }
+    }
+
+    /** The environment as it is now. It is the same object for as long as nothing changes. */
+    public Environment read() {
+        List<Object> summary = List.of(
+                TimeZone.getDefault(),
+                Locale.getDefault(),
+                Locale.getDefault(Locale.Category.FORMAT),
+                Locale.getDefault(Locale.Category.DISPLAY),
+                Arrays.asList(Security.getProviders()).size(),
+                fingerprintOfProperties());
+        Reading known = last;
+        if (known == null || !known.summary.equals(summary)) {
+            Environment now = capture();
+            last = known =
+                    new Reading(summary, known != null && known.environment.equals(now) ? known.environment : now);
+        }
+        return known.environment;
+    }
+
+    /** Any new value is another object, whatever its text hashes to. */
+    private static long fingerprintOfProperties() {
+        long[] sum = {0};
+        System.getProperties()
+                .forEach((name, value) -> sum[0] += (long) name.hashCode() * (2L * System.identityHashCode(value) + 1));
+        return sum[0];
+    }
+
+    private Environment capture() {
+        SortedMap<String, String> entries = new TreeMap<>();
+        TimeZone zone = TimeZone.getDefault();
+        entries.put(Environment.ZONE, nameOf(zone));
+        entries.put(Environment.ZONE_RULES, zoneRulesHere());
+        entries.put(Environment.LOCALE, Locale.getDefault().toLanguageTag());
+        entries.put(
+                Environment.FORMAT_LOCALE,
+                Locale.getDefault(Locale.Category.FORMAT).toLanguageTag());
+        entries.put(
+                Environment.DISPLAY_LOCALE,
+                Locale.getDefault(Locale.Category.DISPLAY).toLanguageTag());
+        entries.put(Environment.CHARSET, Charset.defaultCharset().name());
+        entries.put(Environment.LINE_SEPARATOR, System.lineSeparator());
+        int cores = Runtime.getRuntime().availableProcessors();
+        entries.put(Environment.CORES, Integer.toString(cores));
+        // Asking the common pool would build it, and main may yet want to set the property.
+        entries.put(Environment.PARALLELISM, Integer.toString(Math.max(1, Integer.getInteger(PARALLELISM, cores - 1))));
+        entries.put(Environment.PROVIDERS, namesOf(Security.getProviders()));
+        for (MathFunction function : MathFunction.values()) {
+            entries.put(function.entry(), function.fingerprint());
+        }
+        captureProperties(entries);
+        System.getenv().forEach((name, value) -> {
+            String entry = Environment.VARIABLE + name;
+            boolean told = named.contains(name) || USUAL_VARIABLES.contains(name);
+            entries.put(entry, told ? Environment.digest(entry, value) : Environment.UNTOLD);
+        });
+        return new Environment(entries);
+    }
+
+    private void captureProperties(SortedMap<String, String> entries) {
+        Digest all = new Digest();
+        for (String name :
+                System.getProperties().stringPropertyNames().stream().sorted().toList()) {
+            String value = System.getProperty(name);
+            String entry = Environment.PROPERTY + name;
+            if (value == null) {
+                continue;
+            }
+            if (Settings.isPublic(name)) {
+                entries.put(entry, value);
+            } else {
+                boolean told = named.contains(name)
+                        || Settings.isStartUp(name)
+                        || !(Settings.describesMachine(name)
+                                || SECRET.matcher(name).find());
+                entries.put(entry, told ? Environment.digest(entry, value) : Environment.UNTOLD);
+            }
+            if (!Settings.describesMachine(name)) {
+                all.add(name, entries.get(entry));
+            }
+        }
+        entries.put(Environment.ALL_PROPERTIES, all.finish().toString());
+    }
+
+    static String nameOf(TimeZone zone) {
+        TimeZone named = TimeZone.getTimeZone(zone.getID());
+        return named.getID().equals(zone.getID()) && named.hasSameRules(zone) ? zone.getID() : UNNAMED_ZONE;
+    }
+
+    static String zoneRulesHere() {
+        return ZoneRulesProvider.getVersions("UTC").lastKey();
+    }
+
+    static String namesOf(Provider[] providers) {
+        return Arrays.stream(providers).map(Provider::getName).collect(Collectors.joining(", "));
+    }
+}

@@ -1,0 +1,76 @@
+package dev.knotwork.code.inputs;
+
+import dev.knotwork.KnotworkException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a program's passing faults from lasting, as a saved fallback value or as a class that stays broken. */
+public final class Faults {
+    /** How the JVM's message begins when a class is used whose initializer failed before. */
+    private static final String BROKEN_CLASS = "Could not initialize class ";
+
+    private static final Pattern BROKEN_JDK_CLASS = Pattern.compile(BROKEN_CLASS + "(java|javax|jdk|sun)\\..*");
+    private static final Pattern EXHAUSTION = Pattern.compile("(OutOfMemory|StackOverflow)Error");
+    private static final Set<Faults> ALL = Collections.newSetFromMap(new WeakHashMap<>());
+
+    private final Machine machine;
+    private volatile boolean spoiled;
+
+    Faults(Machine machine) {
+        this.machine = machine;
+        synchronized (ALL) {
+            ALL.add(this);
+        }
+    }
+
+    /** Whether one of the program's initializers has failed. The JVM never runs it again in the same class loader. */
+    public boolean isSpoiled() {
+        return spoiled;
+    }
+
+    /** Whether a class of the JDK is broken for want of memory or stack, which only a new JVM can mend. */
+    public static boolean hasBrokenJdk(Throwable thrown) {
+        return thrown instanceof NoClassDefFoundError
+                && BROKEN_JDK_CLASS.matcher(String.valueOf(thrown.getMessage())).matches()
+                && EXHAUSTION.matcher(String.valueOf(thrown.getCause())).find();
+    }
+
+    /** Libraries try optional classes and do without them. The authors' code gets no fallback, as it would be saved. */
+    void initializerFailed(@Nullable Asker asker, @Nullable Object reason) {
+        spoiled = true;
+        if (asker != null && asker.own()) {
+            machine.host.stick(new KnotworkException("A class initializer failed, " + asker.place() + ": " + reason));
+        }
+    }
+
+    void classNotFound(Asker asker, @Nullable Object message) {
+        if (message instanceof String text && text.startsWith(BROKEN_CLASS)) {
+            initializerFailed(asker, text);
+        }
+    }
+
+    /** A pool's thread no longer shows whose task it ran. The error's trace may, and if not, every program is told. */
+    static void caughtByJdk(@Nullable Machine machine, @Nullable Object thrown) {
+        if (!(thrown instanceof VirtualMachineError error)) {
+            return;
+        }
+        if (machine != null) {
+            machine.host.stick(error);
+            return;
+        }
+        List<Machine.Host> all;
+        synchronized (ALL) {
+            all = ALL.stream().map(faults -> faults.machine.host).toList();
+        }
+        List<Machine.Host> named = all.stream()
+                .filter(host ->
+                        Arrays.stream(error.getStackTrace()).anyMatch(frame -> host.isOwn(frame.getClassName())))
+                .toList();
+        (named.isEmpty() ? all : named).forEach(host -> host.stick(error));
+    }
+}

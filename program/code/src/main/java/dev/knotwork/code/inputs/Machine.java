@@ -1,0 +1,171 @@
+package dev.knotwork.code.inputs;
+
+import static dev.knotwork.code.inputs.InputHandler.PROCEED;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.guard.inputs.Source;
+import dev.knotwork.guard.runtime.Scope;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The machine as one program sees it on a worker. A read gets what {@code main} would get, and is noted in the
+ * program's {@link Stamps}, or else it is refused. A change stays within the program, or else it is refused.
+ */
+public final class Machine {
+    /** The class loader of a program. */
+    public interface Owner {
+        /** Null in the process that runs {@code main}, whose machine is the real one. */
+        @Nullable
+        Machine machine();
+    }
+
+    /** What it needs to know about its program. */
+    public interface Host {
+        /** Whether the program's authors wrote a class. */
+        boolean isOwn(String className);
+
+        /** Whether a file holds the program's classes or resources. */
+        boolean isProgramFile(Path file);
+
+        /** Whether the function that this thread works for is declared to accept its first answer. */
+        boolean acceptsFirstAnswer();
+
+        /** This thread goes through a hash table in an order that an enum decides. Returns whether to reverse it. */
+        boolean traversing(Class<?> type);
+
+        /** Makes this thread's call fail, whether or not its code catches the failure. */
+        void stick(Throwable failure);
+    }
+
+    final Host host;
+    final Environment environment;
+    final Defaults defaults;
+    final Faults faults;
+    final Registries registries = new Registries(this);
+
+    private final Stamps stamps;
+    private final Settings settings = new Settings(this);
+    private final FileAccess files = new FileAccess(this);
+
+    /** @throws KnotworkException if the two JVMs were started with settings that change the JDK's answers */
+    public Machine(Host host, Environment environment) {
+        Settings.checkStartUp(environment);
+        this.host = host;
+        this.environment = environment;
+        this.stamps = new Stamps(environment);
+        this.defaults = new Defaults(this);
+        this.faults = new Faults(this);
+        InputHandler.install();
+    }
+
+    /** The machine of a program's loader, or of one that the program has made. */
+    static @Nullable Machine of(@Nullable ClassLoader loader) {
+        for (ClassLoader next = loader; next != null; next = next.getParent()) {
+            if (next instanceof Owner owner) {
+                return owner.machine();
+            }
+        }
+        return null;
+    }
+
+    public Stamps stamps() {
+        return stamps;
+    }
+
+    public Faults faults() {
+        return faults;
+    }
+
+    @Nullable
+    Object answer(Asker asker, Source source, @Nullable Object first, @Nullable Object second) {
+        return switch (source) {
+            case ZONE, ZONE_RULES, LOCALE, CHARSET, LINE_SEPARATOR, CORES, PARALLELISM, STREAM_PARTS ->
+                asker.inLogger() ? PROCEED : defaults.read(asker, source, first);
+            case SET_ZONE, SET_LOCALE -> defaults.set(asker, source, first, second);
+            case PROPERTY -> settings.property(asker, (String) first, (String) second);
+            case PROPERTIES -> settings.properties(asker);
+            case SET_PROPERTY -> settings.setProperty(asker, (String) first, (String) second);
+            case VARIABLE -> settings.variable(asker, (String) first);
+            case VARIABLES -> settings.variables(asker);
+            case READ_FILE, WRITE_FILE, OPEN_FILE, CREATE_FILE, LIST_FOLDER, MEASURE_FILE ->
+                first == null ? PROCEED : files.check(asker, source, first, second);
+            case NETWORK -> outside(asker, "uses the network");
+            case HOST_NAME -> asker.inInitializer() && !asker.own() ? PROCEED : outside(asker, "reads the host's name");
+            case PROCESS -> outside(asker, "starts a process");
+            case STANDARD_INPUT -> outside(asker, "reads standard input");
+            case CLOCK, TODAY -> Clocks.check(asker, source);
+            case PROVIDERS -> registries.checkProviders(asker);
+            case PROVIDER_LIST, DRIVERS, DRIVERS_LOADED -> registries.field(source, first, second != null);
+            case NATIVE_LIBRARY -> registries.nativeLibrary(Objects.requireNonNull(first));
+            case SET_PROVIDERS -> asker.own() && !asker.inInitializer() ? refuseChange(asker) : PROCEED;
+            case SET_SECURITY_PROPERTY -> Registries.isSecurityProperty(first, second) ? null : refuseChange(asker);
+            case SET_OUTPUT -> asker.inInitializer() || asker.inLogger() ? null : refuseChange(asker);
+            case SET_OTHER -> asker.inLogger() ? null : refuseChange(asker);
+            // A hook would keep the program in memory, and run when the worker ends, not when the program does.
+            case SHUTDOWN_HOOK -> asker.isDirect("java.lang.Runtime"::equals) ? null : PROCEED;
+            case FAILED_INITIALIZER -> {
+                faults.initializerFailed(asker, first);
+                yield PROCEED;
+            }
+            case MISSING_CLASS -> {
+                faults.classNotFound(asker, first);
+                yield PROCEED;
+            }
+            case CAUGHT -> PROCEED;
+        };
+    }
+
+    /** Notes that the program has read an entry of its environment. */
+    void note(String entry) {
+        stamps.note(entry);
+    }
+
+    /** Refuses a read of something that can change between two runs, unless that is the function's own business. */
+    Object outside(Asker asker, String deed) {
+        if (asker.inLogger() || host.acceptsFirstAnswer()) {
+            return PROCEED;
+        }
+        throw refuse(
+                asker,
+                deed,
+                "Its saved result would not follow a change there. Read it in main and pass it as an argument, or write"
+                        + " @Knot(acceptFirstAnswer = true) to keep the first result for good.");
+    }
+
+    /** Refuses a read of something that this worker cannot give as {@code main} sees it. */
+    Object differing(Asker asker, String what) {
+        if (host.acceptsFirstAnswer()) {
+            return PROCEED;
+        }
+        throw refuse(
+                asker,
+                "reads " + what,
+                "The worker cannot see there what your process sees. Read it in main, and pass it as an argument.");
+    }
+
+    Object refuseChange(Asker asker) {
+        var call = asker.jdk().getFirst();
+        throw refuse(
+                asker,
+                "calls " + call.getDeclaringClass().getSimpleName() + "." + call.getMethodName(),
+                "That would change the worker's JVM for other calls and programs. Do it in main, or pass the value to"
+                        + " the code that needs it.");
+    }
+
+    KnotworkException refuse(Asker asker, String deed, String advice) {
+        return refuse(culprit() + " " + deed + ", " + asker.place() + ". " + advice);
+    }
+
+    static String culprit() {
+        Scope scope = Scope.current();
+        return scope == null ? "A @Knot function" : scope.label();
+    }
+
+    KnotworkException refuse(String message) {
+        KnotworkException refusal = new KnotworkException(message);
+        host.stick(refusal);
+        return refusal;
+    }
+}

@@ -1,0 +1,233 @@
+package dev.knotwork.code.inputs;
+
+import static dev.knotwork.code.inputs.InputHandler.PROCEED;
+
+import dev.knotwork.KnotworkException;
+import java.util.AbstractMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A program's system properties and environment variables on a worker.
+ *
+ * <p>Their values may be secrets, so they stay in the user's process. One that is not set there is not set here. One
+ * that is set there is given if the worker's own has the same digest, and is refused if not.
+ *
+ * <p>Third parties are trusted with the properties that describe a machine, and get the worker's. They read those to
+ * find a temporary folder or to choose native code, and some read them all at start-up, the working folder included.
+ */
+final class Settings {
+    private static final Pattern MACHINE = Pattern.compile("(java|jdk|sun|com\\.sun|native|std(in|out|err)|io\\.netty"
+            + "|knotwork|picocli)\\..*|os\\.(name|arch|version)|user\\.(name|home|dir)|(file|path)\\.separator");
+
+    /** These hold no secret, so their values travel. */
+    private static final Pattern PUBLIC = Pattern.compile(
+            "line\\.separator|file\\.encoding|user\\.(timezone|language|country|region|script|variant)");
+
+    /** The JDK reads these once for itself, and then gives other answers. */
+    private static final List<String> START_UP = List.of(
+            "java.locale.providers",
+            "java.locale.useOldISOCodes",
+            "java.time.zone.DefaultZoneRulesProvider",
+            "java.util.Arrays.useLegacyMergeSort",
+            "java.util.PropertyResourceBundle.encoding",
+            "java.util.currency.data",
+            "jdk.calendar.japanese.supplemental.era");
+
+    private static final Set<String> ACCESSORS =
+            Set.of("java.lang.System", "java.lang.Boolean", "java.lang.Integer", "java.lang.Long");
+
+    private final Machine machine;
+
+    /** The properties that the program has set or cleared on this worker. */
+    private final Map<String, Optional<String>> changed = new ConcurrentHashMap<>();
+
+    Settings(Machine machine) {
+        this.machine = machine;
+    }
+
+    static boolean describesMachine(String property) {
+        return MACHINE.matcher(property).matches();
+    }
+
+    static boolean isPublic(String property) {
+        return PUBLIC.matcher(property).matches();
+    }
+
+    static void checkStartUp(Environment environment) {
+        for (String name : START_UP) {
+            String entry = Environment.PROPERTY + name;
+            if (!environment.agrees(entry, System.getProperty(name))) {
+                throw new KnotworkException("The " + entry + " changes what the JDK computes, and has another value on"
+                        + " the worker than in your process. Start both with the same.");
+            }
+        }
+    }
+
+    /** Whether a property's digest is to be told even though it describes a machine. */
+    static boolean isStartUp(String property) {
+        return START_UP.contains(property);
+    }
+
+    @Nullable
+    Object property(Asker asker, @Nullable String name, @Nullable String fallback) {
+        if (name == null || name.isEmpty()) {
+            return PROCEED;
+        }
+        boolean direct = asker.isDirect(ACCESSORS::contains);
+        boolean own = direct && asker.own();
+        String entry = Environment.PROPERTY + name;
+        Optional<String> set = changed.get(name);
+        if (set != null && !own) {
+            return set.orElse(fallback);
+        }
+        // The JDK looks for dozens of properties that nobody sets.
+        boolean forItself = !direct && (isPublic(name) || !machine.environment.has(entry));
+        if (asker.inLogger() || forItself || (!own && describesMachine(name))) {
+            return PROCEED;
+        }
+        machine.note(entry);
+        String value;
+        if (set != null) {
+            value = set.orElse(null);
+        } else if (isPublic(name) || !machine.environment.has(entry)) {
+            return machine.environment.entries().getOrDefault(entry, fallback);
+        } else {
+            value = System.getProperty(name);
+        }
+        if (!machine.environment.agrees(entry, value)) {
+            machine.differing(asker, "the " + entry);
+        }
+        return value == null ? fallback : value;
+    }
+
+    /** A library may set a property for itself. The authors' code may set one only in a class initializer. */
+    @Nullable
+    Object setProperty(Asker asker, @Nullable String name, @Nullable String value) {
+        if (name == null || name.isEmpty()) {
+            return PROCEED;
+        }
+        String entry = Environment.PROPERTY + name;
+        boolean isSetByMain = machine.environment.has(entry);
+        boolean same = isPublic(name)
+                ? Objects.equals(value, machine.environment.entries().get(entry))
+                : machine.environment.agrees(entry, value);
+        if (!asker.inLogger() && (asker.own() || !describesMachine(name))) {
+            machine.note(entry);
+            if (!same && (isSetByMain || (asker.own() && !asker.inInitializer()))) {
+                machine.refuseChange(asker);
+            }
+        }
+        Optional<String> before = changed.put(name, Optional.ofNullable(value));
+        return before == null ? null : before.orElse(null);
+    }
+
+    /** A copy, whose look-ups and changes go through {@code System}. Listing it counts as reading all of it. */
+    Object properties(Asker asker) {
+        if (!asker.isDirect(ACCESSORS::contains)) {
+            return PROCEED;
+        }
+        if (!asker.inLogger()) {
+            machine.note(Environment.ALL_PROPERTIES);
+        }
+        Properties copy = new ProgramProperties();
+        for (String name : System.getProperties().stringPropertyNames()) {
+            if (asker.inLogger() || describesMachine(name)) {
+                copy.putIfAbsent(name, System.getProperty(name));
+            }
+        }
+        changed.forEach((name, value) -> value.ifPresent(text -> copy.putIfAbsent(name, text)));
+        for (String entry : machine.environment.entries().keySet()) {
+            String name =
+                    entry.startsWith(Environment.PROPERTY) ? entry.substring(Environment.PROPERTY.length()) : null;
+            if (name != null && !describesMachine(name) && !asker.inLogger()) {
+                if (property(asker, name, null) instanceof String value) {
+                    copy.putIfAbsent(name, value);
+                }
+            }
+        }
+        return copy;
+    }
+
+    @Nullable
+    Object variable(Asker asker, @Nullable String name) {
+        if (name == null || asker.inLogger() || !asker.isDirect(ACCESSORS::contains)) {
+            return PROCEED;
+        }
+        String entry = Environment.VARIABLE + name;
+        machine.note(entry);
+        if (!machine.environment.has(entry)) {
+            return machine.host.acceptsFirstAnswer() ? PROCEED : null;
+        }
+        return machine.environment.agrees(entry, System.getenv(name))
+                ? PROCEED
+                : machine.differing(asker, "the " + entry);
+    }
+
+    /** A map whose look-ups go through {@code System}. No worker has all the variables of a user's shell. */
+    Object variables(Asker asker) {
+        if (asker.inLogger() || machine.host.acceptsFirstAnswer() || !asker.isDirect(ACCESSORS::contains)) {
+            return PROCEED;
+        }
+        return new AbstractMap<String, String>() {
+            @Override
+            public @Nullable String get(Object name) {
+                return System.getenv((String) name);
+            }
+
+            @Override
+            public boolean containsKey(Object name) {
+                return get(name) != null;
+            }
+
+            @Override
+            public @Nullable String getOrDefault(Object name, @Nullable String fallback) {
+                String value = get(name);
+                return value == null ? fallback : value;
+            }
+
+            @Override
+            public Set<Entry<String, String>> entrySet() {
+                throw machine.refuse(asker, "lists the environment variables", "Read them in main, and pass them on.");
+            }
+        };
+    }
+
+    private static final class ProgramProperties extends Properties {
+        private static final long serialVersionUID = 1;
+
+        @Override
+        public @Nullable String getProperty(String name) {
+            return System.getProperty(name);
+        }
+
+        @Override
+        public synchronized @Nullable Object get(Object name) {
+            return name instanceof String text ? getProperty(text) : null;
+        }
+
+        @Override
+        public synchronized @Nullable Object put(Object name, Object value) {
+            super.put(name, value);
+            return System.setProperty(name.toString(), value.toString());
+        }
+
+        @Override
+        public synchronized void putAll(Map<?, ?> others) {
+            others.forEach(this::put);
+        }
+
+        @Override
+        public synchronized @Nullable Object remove(Object name) {
+            super.remove(name);
+            return System.clearProperty(name.toString());
+        }
+    }
+}
