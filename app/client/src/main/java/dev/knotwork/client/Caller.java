@@ -3,6 +3,7 @@ package dev.knotwork.client;
 import dev.knotwork.code.Bundle;
 import dev.knotwork.code.Salts;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Signature;
 import dev.knotwork.values.form.Values;
@@ -23,9 +24,14 @@ import org.jspecify.annotations.Nullable;
 /** Makes a session's calls out of the lambdas of a program that has not been woven. */
 public final class Caller {
     /** The code of one class loader, which is durable on the cluster. */
-    private record Shipped(Bundle bundle, Salts salts, Values values) {}
+    private record Shipped(Bundle bundle, Salts salts, Values values, StaticChecks statics) {}
 
     private record Body(Shipped code, String name, Signature signature) {
+        /** The same, named with the fingerprint of the static state that it reads, as that is now. */
+        Body now() {
+            return new Body(code, code.statics.withFingerprint(name), signature);
+        }
+
         Call call(@Nullable Object[] arguments) {
             return new Call(code.bundle.key(), name, signature, arguments);
         }
@@ -46,7 +52,7 @@ public final class Caller {
     /** Sends a lambda that takes nothing. */
     public Call submit(Serializable supplier) {
         Lambda lambda = Lambda.read(supplier);
-        Call call = bodyOf(lambda).call(lambda.captured());
+        Call call = bodyOf(lambda).now().call(lambda.captured());
         session.submit(call);
         return call;
     }
@@ -58,7 +64,8 @@ public final class Caller {
             boolean patient,
             BiConsumer<? super T, @Nullable Object> results) {
         Lambda lambda = Lambda.read(function);
-        ItemCalls calls = new ItemCalls(bodyOf(lambda), lambda);
+        Body body = bodyOf(lambda).now();
+        ItemCalls calls = new ItemCalls(body, lambda);
         if (items instanceof Collection<?> collection) {
             session.expect(collection.size());
         }
@@ -80,6 +87,7 @@ public final class Caller {
             sent.add(new Sent<>(item, call));
         }
         deliver(sent, 0, results);
+        body.code.statics.checkStillMatches(body.name);
     }
 
     /** Hands over the results that are ready, and waits for more until at most {@code keep} calls are left. */
@@ -150,8 +158,9 @@ public final class Caller {
         }
         Bundle bundle = (before == null ? Bundle.ofClassPath(loader) : before.bundle).with(salts);
         bundle.publish(session.chunks());
-        Shipped code =
-                new Shipped(bundle, salts, before == null ? new Values(loader, session.chunks()) : before.values);
+        Shipped code = before == null
+                ? new Shipped(bundle, salts, new Values(loader, session.chunks()), bundle.staticsIn(loader))
+                : new Shipped(bundle, salts, before.values, before.statics);
         shipped.put(loader, code);
         return code;
     }

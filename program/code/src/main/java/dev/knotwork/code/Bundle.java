@@ -6,7 +6,8 @@ import dev.knotwork.code.library.ClassPath;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Library;
 import dev.knotwork.code.library.Stored;
-import dev.knotwork.code.state.Surroundings;
+import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Content;
@@ -21,7 +22,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.jar.Attributes;
 
 /**
@@ -40,16 +40,14 @@ public final class Bundle {
     private final Map<Library, URL> origins;
 
     private final Classes classes;
-    private final Surroundings surroundings;
     private final Salts salts;
     private final Key key;
 
-    private Bundle(Classes classes, Map<Library, URL> origins, Surroundings surroundings, Salts salts) {
+    private Bundle(Classes classes, Map<Library, URL> origins, Salts salts) {
         this.mainClass = classes.mainClass();
         this.libraries = classes.libraries();
         this.classes = classes;
         this.origins = origins;
-        this.surroundings = surroundings;
         this.salts = salts;
         this.key = Content.keyOf(open());
     }
@@ -63,14 +61,7 @@ public final class Bundle {
                 origins.putIfAbsent(found.library(), found.origin().toUri().toURL());
             }
         }
-        Classes classes = new Classes(mainClass, libraries);
-        return new Bundle(
-                classes,
-                origins,
-                Surroundings.capture(classes.authored().stream()
-                        .map(name -> Objects.requireNonNull(classes.bytes(name)))
-                        .toList()),
-                Salts.NONE);
+        return new Bundle(new Classes(mainClass, libraries), origins, Salts.NONE);
     }
 
     /** What {@code java -jar} would run: the jar, and the libraries that its manifest's Class-Path names. */
@@ -114,7 +105,7 @@ public final class Bundle {
             for (int left = in.readInt(); left > 0; left--) {
                 libraries.add(Library.fetch(in, chunks));
             }
-            return new Bundle(new Classes(mainClass, libraries), Map.of(), Surroundings.read(in), Salts.read(in));
+            return new Bundle(new Classes(mainClass, libraries), Map.of(), Salts.read(in));
         } catch (IOException e) {
             throw ClassPath.unreadable("bundle " + key, e);
         }
@@ -125,7 +116,7 @@ public final class Bundle {
         Salts own = all.lines().isEmpty()
                 ? all
                 : all.of(classes.functions().stream().map(Symbol::of).toList());
-        return own.equals(salts) ? this : new Bundle(classes, origins, surroundings, own);
+        return own.equals(salts) ? this : new Bundle(classes, origins, own);
     }
 
     Salts salts() {
@@ -152,6 +143,11 @@ public final class Bundle {
         return mainClass;
     }
 
+    /** Looks at the static state of its classes, as a loader of this process has them. */
+    public StaticChecks staticsIn(ClassLoader loader) {
+        return new StaticChecks(new Catalog(classes), loader);
+    }
+
     /** In the order in which they are searched. */
     List<Library> libraries() {
         return libraries;
@@ -167,10 +163,6 @@ public final class Bundle {
         return classes;
     }
 
-    Surroundings surroundings() {
-        return surroundings;
-    }
-
     private InputStream open() {
         return new ByteArrayInputStream(Stored.bytes(out -> {
             out.writeInt(VERSION);
@@ -179,7 +171,6 @@ public final class Bundle {
             for (Library library : libraries) {
                 library.write(out);
             }
-            surroundings.write(out);
             salts.write(out);
         }));
     }

@@ -3,48 +3,36 @@ package dev.knotwork.code;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.reach.Catalog;
-import dev.knotwork.code.reach.Reach;
-import dev.knotwork.code.state.Races;
-import dev.knotwork.code.state.SideEffects;
-import dev.knotwork.code.weave.Bottlenecks;
+import dev.knotwork.code.statics.StaticReads;
 import dev.knotwork.values.Key;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a function's identity covers, or why the function is refused.
  *
  * @param identity null if it is refused
+ * @param statics the authors' static fields that it reads, and that can change or hold what can
  */
-public record Explanation(String function, @Nullable Key identity, String text) {
+public record Explanation(String function, @Nullable Key identity, String text, List<String> statics) {
     /** Explains each function of a bundle, without running any of its code. */
     public static List<Explanation> of(Bundle bundle) {
         Catalog catalog = new Catalog(bundle.classes());
         Identities identities = new Identities(bundle, catalog);
         return identities.functions().stream()
-                .map(function -> of(function, identities))
+                .map(function -> of(function, identities, catalog))
                 .toList();
     }
 
-    /** A sentence for each function and branch of a bundle that is kept from running in parallel, with the cause. */
-    public static List<String> hints(Bundle bundle) {
-        Catalog catalog = new Catalog(bundle.classes());
-        SideEffects effects = new SideEffects(catalog);
-        Races races = new Races(catalog);
-        return Stream.concat(
-                        catalog.functions().stream()
-                                .flatMap(function ->
-                                        races.hint(function, new Reach(catalog, List.of(function))).stream()),
-                        catalog.authored.stream().flatMap(type -> Bottlenecks.in(catalog, effects, type).stream()))
-                .toList();
-    }
-
-    private static Explanation of(Symbol function, Identities identities) {
+    private static Explanation of(Symbol function, Identities identities, Catalog catalog) {
         try {
-            return new Explanation(function.label(), identities.of(function), identities.explain(function));
+            List<String> statics = StaticReads.of(catalog, function).stream()
+                    .filter(field -> catalog.authored.contains(field.owner()))
+                    .map(Symbol::label)
+                    .toList();
+            return new Explanation(function.label(), identities.of(function), identities.explain(function), statics);
         } catch (KnotworkException refusal) {
-            return new Explanation(function.label(), null, String.valueOf(refusal.getMessage()));
+            return new Explanation(function.label(), null, String.valueOf(refusal.getMessage()), List.of());
         }
     }
 }

@@ -1,7 +1,6 @@
 package dev.knotwork.code;
 
 import dev.knotwork.code.classfile.Symbol;
-import dev.knotwork.code.hooks.Scratch;
 import dev.knotwork.values.Key;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -12,12 +11,8 @@ import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
 
-/**
- * All that is kept of a function's analysis.
- *
- * @param guarded whether its libraries may ask the program's {@code SettingGuard}
- */
-record Finding(Key identity, Scratch scratch, boolean guarded) {
+/** All that is kept of a function's analysis. */
+record Finding(Key identity) {
     /** Only a process of the same build may read it. */
     static byte[] encode(Map<Symbol, Finding> findings) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
@@ -27,8 +22,6 @@ record Finding(Key identity, Scratch scratch, boolean guarded) {
                 out.writeUTF(entry.getKey().toString());
                 out.writeLong(finding.identity.high());
                 out.writeLong(finding.identity.low());
-                out.writeUTF(finding.scratch.name());
-                out.writeBoolean(finding.guarded);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -40,12 +33,7 @@ record Finding(Key identity, Scratch scratch, boolean guarded) {
         Map<Symbol, Finding> findings = new HashMap<>();
         try (DataInputStream in = new DataInputStream(new ByteArrayInputStream(bytes))) {
             while (in.available() > 0) {
-                findings.put(
-                        Symbol.parse(in.readUTF()),
-                        new Finding(
-                                new Key(in.readLong(), in.readLong()),
-                                Scratch.valueOf(in.readUTF()),
-                                in.readBoolean()));
+                findings.put(Symbol.parse(in.readUTF()), new Finding(new Key(in.readLong(), in.readLong())));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

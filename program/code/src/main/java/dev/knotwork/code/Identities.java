@@ -1,35 +1,28 @@
 package dev.knotwork.code;
 
-import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.code.classfile.IdentityScope;
 import dev.knotwork.code.classfile.Symbol;
-import dev.knotwork.code.flow.Origin;
-import dev.knotwork.code.hooks.Scratch;
 import dev.knotwork.code.library.Domain;
 import dev.knotwork.code.library.Library;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.Reach;
 import dev.knotwork.code.reach.Shapes;
-import dev.knotwork.code.state.Races;
-import dev.knotwork.code.state.SettingGuard;
-import dev.knotwork.code.state.SharedState;
+import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.values.Key;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.MethodModel;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Gives each function of a bundle its identity, or refuses it. docs/reruns.md states the rules. */
+/** Gives each function of a bundle its identity. docs/reruns.md states the rules. */
 final class Identities {
     /** Changes with the rules, so that no result is trusted that weaker ones let through. */
-    private static final int VERSION = 9;
+    private static final int VERSION = 10;
 
     private static final ClassFile WITHOUT_DEBUG_INFORMATION = ClassFile.of(
             ClassFile.ConstantPoolSharingOption.NEW_POOL,
@@ -37,22 +30,14 @@ final class Identities {
             ClassFile.LineNumbersOption.DROP_LINE_NUMBERS,
             ClassFile.StackMapsOption.DROP_STACK_MAPS);
 
-    final SettingGuard guard;
-
     private final Bundle bundle;
     private final Catalog catalog;
-    private final SharedState state;
-    private final Races races;
     private final Map<IdentityScope, Key> beyond = new EnumMap<>(IdentityScope.class);
     private final Map<Symbol, Finding> known = new ConcurrentHashMap<>();
-    private final Map<Symbol, String> refusals = new HashMap<>();
 
     Identities(Bundle bundle, Catalog catalog) {
         this.bundle = bundle;
         this.catalog = catalog;
-        this.state = new SharedState(catalog, !bundle.mainClass().isEmpty());
-        this.races = new Races(catalog);
-        this.guard = new SettingGuard(catalog, bundle.surroundings(), state);
     }
 
     Key of(Symbol function) {
@@ -80,45 +65,18 @@ final class Identities {
     }
 
     private Finding analyse(Symbol function) {
-        String refusal = refusals.get(function);
-        if (refusal != null) {
-            throw new KnotworkException(refusal);
-        }
         MethodModel method = Objects.requireNonNull(catalog.classes.resolve(function));
         Reach reach = new Reach(catalog, List.of(method));
-        try {
-            state.check(method, reach);
-            Set<Origin.Root> reads = state.readByAuthors(reach);
-            Scratch scratch = races.scratchOf(method, reach);
-            Set<String> seenByLibraries = guard.seenByLibraries(reach);
-            Key identity = new Digest()
-                    .add(VERSION, Runtime.version().feature(), function, Shapes.genericType(method))
-                    .add(catalog.facts(method).digest, reach.digest())
-                    .add(bundle.surroundings().seenBy(function, reads))
-                    .add(bundle.surroundings().settingsSeenBy(function, reads))
-                    .add(seenByLibraries, catalog.classes.listedIn(ProgramLoader.VOUCHED))
-                    .add(
-                            reach.doubt().compareTo(IdentityScope.CODE) >= 0
-                                    ? bundle.salts()
-                                    : bundle.salts().of(reach.methods.keySet()))
-                    .add(beyond.computeIfAbsent(reach.doubt(), this::digestBeyond))
-                    .finish();
-            return new Finding(identity, scratch, !seenByLibraries.isEmpty());
-        } catch (KnotworkException refused) {
-            // A million calls must not each repeat the analysis.
-            refusals.put(function, String.valueOf(refused.getMessage()));
-            throw refused;
-        }
-    }
-
-    /** What {@link Races} says of a function. */
-    Scratch scratchOf(Symbol function) {
-        return findingOf(function).scratch();
-    }
-
-    /** Whether a function's libraries may ask the {@link #guard}. */
-    boolean isGuarded(Symbol function) {
-        return findingOf(function).guarded();
+        return new Finding(new Digest()
+                .add(VERSION, Runtime.version().feature(), function, Shapes.genericType(method))
+                .add(catalog.facts(method).digest, reach.digest())
+                .add(catalog.classes.listedIn(StaticChecks.VOUCHED))
+                .add(
+                        reach.doubt().compareTo(IdentityScope.CODE) >= 0
+                                ? bundle.salts()
+                                : bundle.salts().of(reach.methods.keySet()))
+                .add(beyond.computeIfAbsent(reach.doubt(), this::digestBeyond))
+                .finish());
     }
 
     /** The authors' functions, in order of class. */

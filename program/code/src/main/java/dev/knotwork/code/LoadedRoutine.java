@@ -9,7 +9,6 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.hooks.Routine;
-import dev.knotwork.code.hooks.Scratch;
 import dev.knotwork.code.weave.Emit;
 import dev.knotwork.code.weave.Weaver;
 import dev.knotwork.values.Key;
@@ -34,7 +33,6 @@ final class LoadedRoutine implements Routine {
 
     // Made on first use. Threads that race make equal values, except for the attachment, which is made under a lock.
     private volatile @Nullable Key identity;
-    private volatile @Nullable Scratch scratch;
     private volatile @Nullable Signature signature;
     private volatile Hooks.@Nullable Body body;
     private volatile @Nullable Object attachment;
@@ -77,16 +75,6 @@ final class LoadedRoutine implements Routine {
     }
 
     @Override
-    public Scratch scratch() {
-        Scratch known = scratch;
-        if (known == null) {
-            identity();
-            scratch = known = program.identities().scratchOf(method);
-        }
-        return known;
-    }
-
-    @Override
     public void checkStatics() {
         program.checkStatics(method);
     }
@@ -104,7 +92,7 @@ final class LoadedRoutine implements Routine {
     public @Nullable Object runBody(@Nullable Object[] arguments) throws Throwable {
         Hooks.Body known = body;
         if (known == null) {
-            body = known = guard(generateBody());
+            body = known = generateBody();
         }
         return known.run(arguments);
     }
@@ -121,19 +109,6 @@ final class LoadedRoutine implements Routine {
             attachment = known = program.programLoader().dispatcher().attach(this);
         }
         return known;
-    }
-
-    private Hooks.Body guard(Hooks.Body plain) {
-        if (!program.identities().isGuarded(method)) {
-            return plain;
-        }
-        return arguments -> {
-            try {
-                return plain.run(arguments);
-            } finally {
-                program.identities().guard.checkUntripped();
-            }
-        };
     }
 
     private Method reflect() {
@@ -153,7 +128,6 @@ final class LoadedRoutine implements Routine {
 
     /** A hidden class in the method's nest calls it directly, and shows in no stack trace. */
     private Hooks.Body generateBody() {
-        identity(); // A client's lambda has no key, but must be refused for the same reasons as a function.
         try {
             Class<?> owner = owner();
             byte[] bytes = ClassFile.of().build(ClassDesc.ofInternalName(method.owner() + "$Body"), out -> {

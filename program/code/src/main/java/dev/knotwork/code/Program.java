@@ -5,10 +5,8 @@ import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.library.Classes;
-import dev.knotwork.code.live.Captures;
-import dev.knotwork.code.live.StaticWatch;
 import dev.knotwork.code.reach.Catalog;
-import dev.knotwork.code.state.SideEffects;
+import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.code.weave.Weaver;
 import dev.knotwork.guard.runtime.StaticState;
 import dev.knotwork.values.Key;
@@ -18,7 +16,6 @@ import java.lang.classfile.MethodModel;
 import java.lang.reflect.AccessFlag;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A bundle, loaded and woven so that its calls go to a dispatcher. Programs share no classes or static state, and one
@@ -30,7 +27,8 @@ public final class Program {
     private final ProgramLoader loader;
     private final Values values;
     private final Identities identities;
-    private final @Nullable StaticWatch watch;
+    private final StaticChecks statics;
+    private final boolean runsMain;
     private final Map<String, Routine> routines = new ConcurrentHashMap<>();
     private volatile Key published;
 
@@ -39,18 +37,15 @@ public final class Program {
         this.published = bundle.key();
         this.classes = bundle.classes();
         Catalog catalog = new Catalog(classes);
-        SideEffects effects = new SideEffects(catalog);
         this.identities = new Identities(bundle, catalog);
-        this.watch = fetched ? null : new StaticWatch(catalog);
         this.loader = new ProgramLoader(
                 bundle,
                 fetched ? StaticState.Place.WORKER : StaticState.Place.MAIN,
-                new Weaver(classes, effects, fetched),
-                identities.guard,
-                watch,
-                Captures.mayBeInAccessOrder(classes),
+                catalog,
                 dispatcher,
                 this::routine);
+        this.runsMain = !fetched;
+        this.statics = new StaticChecks(catalog, loader);
         this.values = new Values(loader, chunks, true);
     }
 
@@ -88,6 +83,9 @@ public final class Program {
         Routine known = routines.get(name);
         if (known != null) {
             return known;
+        }
+        if (StaticChecks.hasFingerprint(name)) {
+            return routine(statics.verify(name));
         }
         Symbol named = Symbol.parse(name);
         MethodModel method = classes.isBundled(named.owner()) ? classes.resolve(named) : null;
@@ -141,8 +139,11 @@ public final class Program {
     }
 
     void checkStatics(Symbol function) {
-        if (watch != null) {
-            watch.check(function);
+        if (runsMain) {
+            statics.checkUnchanged(function, loader.staticState().changedFields());
+        }
+        if (loader.hasBound) {
+            statics.checkUnbound(function);
         }
     }
 

@@ -1,11 +1,8 @@
 package dev.knotwork.code;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.knotwork.code.classfile.Symbol;
-import dev.knotwork.code.hooks.Routine;
-import dev.knotwork.code.hooks.Scratch;
 import dev.knotwork.values.Key;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -30,49 +27,23 @@ class FindingTest {
     @Test
     void anAdoptedFindingReplacesTheAnalysis() {
         Program program = onWorker(Sample.of("@Knot static Object f() { return 1; }"));
-        program.adopt(Finding.encode(Map.of(Symbol.parse(F), new Finding(new Key(1, 2), Scratch.KEPT, false))));
+        program.adopt(Finding.encode(Map.of(Symbol.parse(F), new Finding(new Key(1, 2)))));
 
         assertThat(program.routine(F).identity()).isEqualTo(new Key(1, 2));
-        assertThat(program.routine(F).scratch()).isEqualTo(Scratch.KEPT);
     }
 
     @Test
-    void keysScratchAndRefusalsAreTheSameWhetherOrNotTheyWereFoundBefore() {
+    void keysAreTheSameWhetherOrNotTheyWereFoundBefore() {
         Program parent = onWorker(Sample.of("""
-                static final int[] BUFFER = {0}; static int rate;
-                @Knot static Object f() { BUFFER[0] = 1; return BUFFER[0]; }
-                @Knot static int later() { return 2; }
-                @Knot static int refused() { return rate; }
-                static void main() { rate = 2; }"""));
+                @Knot static Object f() { return 1; }
+                @Knot static int later() { return 2; }"""));
         Key identity = parent.routine(F).identity();
-        assertThatThrownBy(parent.routine("Model.refused()I")::identity).hasMessageContaining("Model.rate");
 
         Program heir = heirOf(parent);
 
         assertThat(Finding.decode(heir.findings())).containsOnlyKeys(Symbol.parse(F));
         assertThat(heir.routine(F).identity()).isEqualTo(identity);
-        assertThat(heir.routine(F).scratch()).isEqualTo(Scratch.BRIEF);
         assertThat(heir.routine("Model.later()I").identity())
                 .isEqualTo(parent.routine("Model.later()I").identity());
-        assertThatThrownBy(heir.routine("Model.refused()I")::identity).hasMessageContaining("Model.rate");
-    }
-
-    @Test
-    void aLibraryThatSwallowsItsRefusalIsStillCaught() throws Exception {
-        Sample library = Sample.compile("""
-                package org.other; public class Model {
-                    public static long rate() {
-                        try { return Long.getLong("other.rate", 1L); } catch (RuntimeException e) { return 0; }
-                    }
-                }""");
-        Program parent = onWorker(library.linkedTo("""
-                @Knot static Object f() { return org.other.Model.rate(); }
-                static void main() { System.setProperty("other.rate", "2"); }"""));
-        parent.routine(F).identity();
-
-        Routine function = heirOf(parent).routine(F);
-
-        assertThatThrownBy(() -> function.runBody(new Object[0]))
-                .hasMessageContaining("the system property other.rate, which Model.main() can change");
     }
 }

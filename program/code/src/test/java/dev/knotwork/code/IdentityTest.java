@@ -1,7 +1,6 @@
 package dev.knotwork.code;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.values.Key;
@@ -63,25 +62,6 @@ class IdentityTest {
     }
 
     @Test
-    void aPropertyCountsAndMustBeTheSameOnTheWorker() throws Exception {
-        Sample sample = Sample.of("static final int RATE = Integer.getInteger(\"sample.rate\", 1);"
-                + " @Knot static int f() { return RATE; } static class Other { @Knot static void g() {} }");
-        Key unset = identity(sample, "f");
-        Program worker;
-        try {
-            System.setProperty("sample.rate", "2");
-            assertThat(identity(sample, "f")).isNotEqualTo(unset);
-            MemoryChunks chunks = new MemoryChunks();
-            worker = Program.load(sample.bundle().publish(chunks), chunks, new Recorder());
-        } finally {
-            System.clearProperty("sample.rate");
-        }
-        assertThatThrownBy(worker.routine("Model.f()I")::identity)
-                .hasMessageContaining("Model.f() reads the system property sample.rate");
-        assertThat(worker.routine("Model$Other.g()V").identity()).isNotNull();
-    }
-
-    @Test
     void aLoggerThatIsOnlyWrittenToDoesNotCount() throws Exception {
         Sample library = Sample.compile("""
                 package org.slf4j;
@@ -123,13 +103,13 @@ class IdentityTest {
                 static int count() { return Model.class.getMethods().length; }
                 @Knot static int plain() { return 1; }
                 @Knot static int wide() { return count(); }
-                @Knot static int refused() { return rate; }
+                @Knot static int reads() { return rate; }
                 static void main() { rate = 2; }""");
         assertThat(Explanation.of(sample.bundle()))
                 .satisfiesExactly(
                         plain -> assertThat(plain.text()).startsWith("Only the code"),
                         wide -> assertThat(wide.text()).endsWith("Model.wide() -> Model.count() -> Class.getMethods()"),
-                        refused -> assertThat(refused.identity()).isNull());
+                        reads -> assertThat(reads.statics()).containsExactly("Model.rate"));
     }
 
     @Test

@@ -1,22 +1,25 @@
 package dev.knotwork.code;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.knotwork.Fork;
 import dev.knotwork.Knotwork;
+import dev.knotwork.code.branch.Batch;
+import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.TailCall;
 import dev.knotwork.values.call.Arguments;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
-import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
 
 /** Runs every call at once on the caller's thread, and notes how it arrived. */
 class Recorder implements Dispatcher {
     final List<String> events = new ArrayList<>();
     int locks;
     int initializers;
+    private Sequence sequence;
 
     @Override
     public Object attach(Routine routine) {
@@ -36,13 +39,51 @@ class Recorder implements Dispatcher {
     }
 
     @Override
-    public List<Object> map(Collection<?> items, Function<Object, ?> function, boolean deferring) {
-        return Knotwork.map(items, item -> finish(function.apply(item), deferring));
+    public boolean mayBranch() {
+        return true;
     }
 
     @Override
-    public Fork<?> fork(Supplier<?> branch, boolean deferring) {
-        return Knotwork.fork(() -> finish(branch.get(), deferring));
+    public void map(Batch batch) {
+        for (int index = 0; index < batch.size(); index++) {
+            assertThat(batch.accept(finish(batch.run(index), batch.isDeferring())))
+                    .isTrue();
+        }
+    }
+
+    @Override
+    public Fork<?> fork(Batch batch) {
+        return Knotwork.fork(() -> finish(batch.run(0), batch.isDeferring()));
+    }
+
+    @Override
+    public Sequence sequence() {
+        return sequence;
+    }
+
+    @Override
+    public void setSequence(Sequence next) {
+        sequence = next;
+    }
+
+    @Override
+    public void await(BooleanSupplier condition) {
+        assertThat(condition.getAsBoolean()).isTrue();
+    }
+
+    @Override
+    public boolean canStartOver() {
+        return true;
+    }
+
+    @Override
+    public RuntimeException conflict(String message) {
+        return new IllegalStateException(message);
+    }
+
+    @Override
+    public void notice(String message) {
+        events.add(message);
     }
 
     private Object finish(Object result, boolean deferring) {

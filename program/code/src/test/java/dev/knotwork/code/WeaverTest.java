@@ -4,17 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.knotwork.Fork;
 import dev.knotwork.Knot;
 import dev.knotwork.KnotworkException;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -128,21 +123,9 @@ class WeaverTest {
                 static final ThreadLocal<Integer> LOCAL = ThreadLocal.withInitial(() -> 0);
                 static final ScopedValue<Integer> SCOPE = ScopedValue.newInstance();
                 static Object test() { var xs = List.of(1, 2); %s }""".formatted(statements));
-        Recorder elsewhere = new Recorder() {
-            @Override
-            public List<Object> map(Collection<?> items, Function<Object, ?> function, boolean deferring) {
-                return CompletableFuture.supplyAsync(() -> super.map(items, function, deferring))
-                        .join();
-            }
-
-            @Override
-            public Fork<?> fork(Supplier<?> branch, boolean deferring) {
-                return CompletableFuture.supplyAsync(() -> super.fork(branch, deferring))
-                        .join();
-            }
-        };
-        assertThat(Sample.test(sample.load(elsewhere).loader())).isEqualTo(sample.plain());
-        assertThat(elsewhere.events).map(event -> event.substring(0, 4)).containsExactly(arrivals.split(" "));
+        Recorder recorder = new Recorder();
+        assertThat(Sample.test(sample.load(recorder).loader())).isEqualTo(sample.plain());
+        assertThat(recorder.events).map(event -> event.substring(0, 4)).containsExactly(arrivals.split(" "));
     }
 
     @Test

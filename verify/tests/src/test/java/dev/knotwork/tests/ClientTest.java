@@ -2,7 +2,6 @@ package dev.knotwork.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import dev.knotwork.Cluster;
 import dev.knotwork.Knot;
@@ -212,7 +211,7 @@ class ClientTest {
         for (String moment : List.of("before", "during", "after")) {
             assertThat(cluster.knotwork("run", bumps.jar(), moment).await().err())
                     .as(moment)
-                    .contains("Bumps.rate(int) reads the field Bumps.CURVES, and your process has changed");
+                    .contains("Bumps.rate(int) reads the field Bumps.CURVES, which your process has changed");
         }
     }
 
@@ -245,22 +244,17 @@ class ClientTest {
     }
 
     @Test
-    void aLongRunAndExplainNameASerialMap() throws Exception {
+    void aMapWhoseCallsGoOneAtATimeIsNamed() throws Exception {
         UserProgram program = UserProgram.ofSource("Serial", """
                 public class Serial {
-                    @dev.knotwork.Knot static int same(int n) { return n; }
+                    @dev.knotwork.Knot static int next(int n) { java.util.concurrent.locks.LockSupport.parkNanos(300_000_000); return n + 1; }
                     public static void main(String[] args) throws Exception {
                         int[] sum = {0};
-                        dev.knotwork.Knotwork.map(java.util.List.of(1, 2), n -> sum[0] += same(n));
-                        System.in.read();
+                        dev.knotwork.Knotwork.map(java.util.Collections.nCopies(9, 0), n -> sum[0] = next(sum[0]));
                     }
                 }""");
-        String hint = "The map in Serial.main(String[]) at line 5 makes its calls one at a time";
-        Command run = cluster.knotwork("run", program.jar());
-        assertThat(cluster.knotwork("explain", program.jar()).await().output()).contains(hint);
-        await().atMost(Command.LIMIT).until(() -> run.errSoFar().contains(hint));
-        run.process().getOutputStream().close();
-        assertThat(run.await().err()).containsOnlyOnce(hint);
+        assertThat(cluster.knotwork("run", program.jar()).await().err())
+                .containsOnlyOnce("The map at Serial.main(Serial.java:5) made its calls one at a time");
     }
 
     @Test

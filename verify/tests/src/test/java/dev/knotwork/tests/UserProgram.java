@@ -25,13 +25,22 @@ public record UserProgram(Path jar, String mainClass) {
 
     /** Compiles the text of one source file. */
     public static UserProgram ofSource(String mainClass, String source) throws IOException {
+        return compile(mainClass, source, API.toString());
+    }
+
+    /** The same for a program that may use a {@code Cluster}. */
+    public static UserProgram ofClient(String mainClass, String source) throws IOException {
+        return compile(mainClass, source, System.getProperty("java.class.path"));
+    }
+
+    private static UserProgram compile(String mainClass, String source, String classPath) throws IOException {
         Path dir = Files.createTempDirectory(Files.createDirectories(Path.of("target/programs")), mainClass)
                 .toAbsolutePath();
         Path file = dir.resolve(mainClass.substring(mainClass.lastIndexOf('.') + 1) + ".java");
         String classes = dir.resolve("classes").toString();
         Path jar = dir.resolve("app.jar");
         Files.writeString(file, source);
-        run("javac", "-proc:none", "-cp", API.toString(), "-d", classes, file.toString());
+        run("javac", "-proc:none", "-cp", classPath, "-d", classes, file.toString());
         run("jar", "--create", "--file", jar.toString(), "--main-class", mainClass, "-C", classes, ".");
         return new UserProgram(jar, mainClass);
     }

@@ -17,8 +17,8 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "explain",
         header = "Shows which edits make each function of a jar run again, and why.",
-        description = "It also names the functions and lambdas that cannot run in parallel."
-                + " It needs no cluster, and exits with 1 if a function would be refused.")
+        description = "It also names the static fields that each one reads, which main must leave alone."
+                + " It needs no cluster.")
 @SuppressWarnings("NullAway.Init")
 public final class ExplainCommand implements Callable<Integer> {
     @Spec
@@ -39,8 +39,10 @@ public final class ExplainCommand implements Callable<Integer> {
             out.println(
                     Table.printable(each.function()) + "  " + Objects.requireNonNullElse(each.identity(), "refused"));
             out.println("    " + Table.printable(each.text()));
+            if (!each.statics().isEmpty()) {
+                out.println("    Nothing may change " + Table.printable(String.join(", ", each.statics())) + ".");
+            }
         }
-        Explanation.hints(bundle).forEach(hint -> out.println("Hint: " + Table.printable(hint)));
         return all.stream().anyMatch(each -> each.identity() == null) ? 1 : 0;
     }
 }

@@ -2,29 +2,27 @@ package dev.knotwork.cli.program;
 
 import dev.knotwork.Fork;
 import dev.knotwork.client.Blocking;
+import dev.knotwork.code.branch.Batch;
+import dev.knotwork.code.branch.Limits;
 import dev.knotwork.code.hooks.TailCall;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The items of one {@code map} or {@code fork} in a program's {@code main}. Helper threads take items in order, and
- * another helper starts whenever all are inside the lambda. So lambdas that only name a call need a few threads for
- * millions of items, and lambdas that wait get a thread each. With no helper, the caller runs the lambdas.
+ * The items of one {@code map} or {@code fork} in a program's {@code main}. If they are ordered, the caller runs the
+ * lambdas. If not, helper threads take items in order, and another helper starts whenever all are inside the lambda.
  */
 final class MainBranches {
     private record Returned(@Nullable Object value) {}
 
     private record Threw(Throwable thrown) {}
 
-    final StaticChecks checks = new StaticChecks();
-
     private final MainDispatcher dispatcher;
-    private final @Nullable Object[] items;
-    private final Function<@Nullable Object, ?> function;
+    private final Batch batch;
+    private final int size;
     private final Semaphore threads;
 
     /** Each is null, and then a Returned, a Threw or a Sent, until it is taken. */
@@ -42,59 +40,65 @@ final class MainBranches {
     private volatile int awaited = -1;
     private volatile @Nullable Thread taker;
 
-    MainBranches(
-            MainDispatcher dispatcher,
-            @Nullable Object[] items,
-            Function<@Nullable Object, ?> function,
-            Semaphore threads) {
+    MainBranches(MainDispatcher dispatcher, Batch batch, Semaphore threads) {
         this.dispatcher = dispatcher;
-        this.items = items;
-        this.function = function;
+        this.batch = batch;
+        this.size = batch.size();
         this.threads = threads;
-        this.outcomes = new AtomicReferenceArray<>(items.length);
-        this.end = new AtomicInteger(items.length);
+        this.outcomes = new AtomicReferenceArray<>(size);
+        this.end = new AtomicInteger(size);
     }
 
-    int size() {
-        return items.length;
+    /** Hands the batch its results. Once it turns one down, the rest are only waited for. */
+    void run() {
+        start();
+        try {
+            boolean wanted = true;
+            for (int index = 0; index < size && hasOutcome(index); index++) {
+                Object outcome = take(index);
+                wanted = wanted && batch.accept(valueOf(outcome));
+            }
+        } finally {
+            end.set(0);
+        }
     }
 
-    void start(boolean mayUseThreads) {
-        helped = mayUseThreads && addHelper();
+    private void start() {
+        helped = !batch.isOrdered() && addHelper();
         if (!helped) {
             runNext();
         }
     }
 
-    /** Waits for an item, and returns its result or throws what it threw. One thread at a time may call it. */
-    @Nullable
-    Object take(int index) {
-        if (!helped) {
-            // Sending later items' calls before waiting for this one's is what makes them parallel.
-            boolean more = true;
-            while (more && !isReady(outcomes.get(index))) {
-                more = runNext();
-            }
+    /** Whether an item has been or will be run. */
+    private boolean hasOutcome(int index) {
+        // Sending later items' calls before waiting for this one's is what makes them parallel.
+        boolean more = !helped;
+        while (more && !isReady(outcomes.get(index))) {
+            more = runNext();
         }
+        return index < end.get() || outcomes.get(index) != null;
+    }
+
+    /** Waits for an item's lambda. One thread at a time may call it. */
+    private Object take(int index) {
         Object outcome = await(index);
         outcomes.setRelease(index, null);
-        return valueOf(outcome);
+        return outcome;
     }
 
-    void abandon() {
-        end.set(0);
-    }
-
-    /** The only item, for any number of joins. */
-    Fork<?> asFork() {
+    /** Starts the only item, for any number of joins. */
+    Fork<?> fork() {
+        start();
         return new Fork<@Nullable Object>() {
             private @Nullable Object joined;
 
             @Override
             public synchronized @Nullable Object join() {
                 if (joined == null) {
+                    MainDispatcher.beforeWaiting();
                     try {
-                        joined = new Returned(take(0));
+                        joined = new Returned(valueOf(take(0)));
                     } catch (Throwable thrown) {
                         joined = new Threw(thrown);
                     }
@@ -137,7 +141,7 @@ final class MainBranches {
             return false;
         }
         spare.incrementAndGet();
-        Thread.startVirtualThread(() -> {
+        MainDispatcher.unchecked(() -> Thread.startVirtualThread(() -> {
             try {
                 boolean more = true;
                 while (more) {
@@ -146,40 +150,48 @@ final class MainBranches {
             } finally {
                 threads.release();
             }
-        });
+        }));
         return true;
     }
 
     private boolean runNext() {
-        int index = next.getAndUpdate(place -> Math.min(place + 1, items.length));
+        int index = next.getAndUpdate(place -> Math.min(place + 1, size));
         if (index >= end.get()) {
             return false;
         }
         Object outcome;
         try {
-            outcome = checks.during(() -> {
-                Object value = apply(items[index]);
-                return value instanceof TailCall tail ? dispatcher.send(tail) : new Returned(value);
-            });
+            Object value = apply(index);
+            outcome = value instanceof TailCall tail ? dispatcher.send(tail) : new Returned(value);
         } catch (Throwable thrown) {
             end.accumulateAndGet(index + 1, Math::min);
             outcome = new Threw(thrown);
         }
         outcomes.set(index, outcome);
+        if (batch.hasStopped()) {
+            end.accumulateAndGet(index + 1, Math::min);
+        }
         if (awaited == index) {
             LockSupport.unpark(taker);
         }
         return true;
     }
 
-    private @Nullable Object apply(@Nullable Object item) {
+    private @Nullable Object apply(int index) {
         // A caller that runs its own lambdas is not counted, so for it this never reaches 0.
         if (spare.decrementAndGet() == 0) {
             addHelper();
         }
+        Batch outer = MainDispatcher.BATCH.get();
+        MainDispatcher.BATCH.set(batch);
+        long began = System.nanoTime();
         try {
-            return function.apply(item);
+            return batch.run(index);
         } finally {
+            if (System.nanoTime() - began > Limits.SLOW_ITEM_NANOS) {
+                batch.slow();
+            }
+            MainDispatcher.BATCH.set(outer);
             spare.incrementAndGet();
         }
     }

@@ -1,20 +1,23 @@
 package dev.knotwork.cli.program;
 
 import dev.knotwork.Fork;
+import dev.knotwork.KnotworkException;
 import dev.knotwork.client.Call;
 import dev.knotwork.client.CallStream;
 import dev.knotwork.client.Session;
+import dev.knotwork.code.branch.Batch;
+import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.TailCall;
+import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.protocol.RunSummary;
 import dev.knotwork.values.call.Arguments;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,21 @@ final class MainDispatcher implements Dispatcher {
     private final ThreadLocal<int[]> held = ThreadLocal.withInitial(() -> new int[1]);
 
     private final Runnable beforeCall;
+    private volatile Consumer<String> notices = _ -> {};
+
+    private static final ThreadLocal<@Nullable Sequence> SEQUENCE = new ThreadLocal<>();
+
+    /** The batch whose item this thread is running. */
+    static final ThreadLocal<@Nullable Batch> BATCH = new ThreadLocal<>();
+
+    static {
+        Sequence.listen(target -> {
+            Sequence sequence = SEQUENCE.get();
+            if (sequence != null) {
+                sequence.beforeWrite(target);
+            }
+        });
+    }
 
     /** A call on its way, whose result stands for a branch's. */
     record Sent(Call call, Verifier.@Nullable Sample sample) {}
@@ -72,6 +90,7 @@ final class MainDispatcher implements Dispatcher {
         if (same != null) {
             return same.result();
         }
+        beforeWaiting();
         try {
             return receive(send(function, call));
         } finally {
@@ -80,17 +99,46 @@ final class MainDispatcher implements Dispatcher {
     }
 
     @Override
-    public @Nullable Object settle(@Nullable Object result) {
+    public @Nullable Object prepare(@Nullable Object result) {
         if (result instanceof TailCall tail) {
-            StaticChecks.beforeCall(tail.function());
+            tail.function().checkStatics();
         }
-        return Dispatcher.super.settle(result);
+        return Dispatcher.super.prepare(result);
     }
 
-    @Override
-    public void waiting(Runnable wait) {
-        StaticChecks.takingTurn();
-        wait.run();
+    static void beforeWaiting() {
+        Batch batch = BATCH.get();
+        if (batch != null) {
+            batch.waiting();
+        }
+    }
+
+    /** Does Knotwork's own work, which may start threads and write files even in the middle of a tried item. */
+    static <T> T unchecked(Supplier<T> work) {
+        Scope scope = new Scope(Scope.Kind.RUNTIME, "").enter();
+        try {
+            return work.get();
+        } finally {
+            scope.exit();
+        }
+    }
+
+    /** Prints when plain Java would have got this far. */
+    static void output(Runnable print) {
+        Sequence sequence = SEQUENCE.get();
+        if (sequence == null) {
+            print.run();
+        } else {
+            sequence.output(print);
+        }
+    }
+
+    /** Waits for the lambdas of this thread's forks, and throws if one could not run beside it. */
+    static void finishThread() {
+        Sequence sequence = SEQUENCE.get();
+        if (sequence != null) {
+            sequence.finish();
+        }
     }
 
     Sent send(TailCall tail) {
@@ -98,16 +146,18 @@ final class MainDispatcher implements Dispatcher {
         return send(tail.function(), encode(tail.function(), tail.arguments()));
     }
 
-    /** A call that was settled was checked then, when plain Java would have made it. */
+    /** A call that was prepared was checked then, when plain Java would have made it. */
     private static void checkStatics(Routine function, @Nullable Object[] arguments) {
         if (arguments.length != 1 || !(arguments[0] instanceof Arguments)) {
-            StaticChecks.beforeCall(function);
+            function.checkStatics();
         }
     }
 
     private Call encode(Routine function, @Nullable Object[] arguments) {
-        beforeCall.run();
-        return new Call(function.bundle(), function.name(), function.signature(), arguments);
+        return unchecked(() -> {
+            beforeCall.run();
+            return new Call(function.bundle(), function.name(), function.signature(), arguments);
+        });
     }
 
     private Sent send(Routine function, Call call) {
@@ -124,29 +174,59 @@ final class MainDispatcher implements Dispatcher {
     }
 
     @Override
-    public List<@Nullable Object> map(Collection<?> items, Function<@Nullable Object, ?> function, boolean deferring) {
-        MainBranches branches = new MainBranches(this, items.toArray(), function, mapThreads);
-        if (deferring && branches.size() >= LEAST_EXPECTED) {
-            session.expect(branches.size());
+    public void map(Batch batch) {
+        if (batch.isDeferring() && batch.size() >= LEAST_EXPECTED) {
+            session.expect(batch.size());
         }
-        branches.start(mayUseThreads());
-        List<@Nullable Object> results = new ArrayList<>(branches.size());
-        try {
-            for (int index = 0; index < branches.size(); index++) {
-                results.add(branches.take(index));
-            }
-            branches.checks.afterMap();
-        } finally {
-            branches.abandon();
-        }
-        return results;
+        beforeWaiting();
+        new MainBranches(this, batch, mapThreads).run();
     }
 
     @Override
-    public Fork<?> fork(Supplier<?> branch, boolean deferring) {
-        MainBranches one = new MainBranches(this, new Object[1], _ -> branch.get(), forkThreads);
-        one.start(mayUseThreads());
-        return one.asFork();
+    public Fork<?> fork(Batch batch) {
+        return new MainBranches(this, batch, forkThreads).fork();
+    }
+
+    @Override
+    public @Nullable Sequence sequence() {
+        return SEQUENCE.get();
+    }
+
+    @Override
+    public void setSequence(@Nullable Sequence sequence) {
+        SEQUENCE.set(sequence);
+    }
+
+    @Override
+    public void await(BooleanSupplier condition) {
+        boolean interrupted = false;
+        while (!condition.getAsBoolean()) {
+            interrupted |= Thread.interrupted();
+            LockSupport.park(this);
+        }
+        if (interrupted) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    @Override
+    public boolean canStartOver() {
+        return false;
+    }
+
+    @Override
+    public RuntimeException conflict(String message) {
+        return new KnotworkException(message);
+    }
+
+    @Override
+    public void notice(String message) {
+        notices.accept(message);
+    }
+
+    /** Says where notices go. By default they are dropped. */
+    void sendNoticesTo(Consumer<String> listener) {
+        notices = listener;
     }
 
     /** Adds the requests that were answered here, which the cluster never saw. */
@@ -154,7 +234,8 @@ final class MainDispatcher implements Dispatcher {
         return recent.addTo(summary);
     }
 
-    private boolean mayUseThreads() {
+    @Override
+    public boolean mayBranch() {
         return held.get()[0] == 0;
     }
 
@@ -176,6 +257,11 @@ final class MainDispatcher implements Dispatcher {
 
     @Override
     public void exit(int status, boolean halt) {
+        Scope scope = Scope.current();
+        if (scope != null && scope.kind() == Scope.Kind.TRIAL) {
+            throw Scope.refuse("its lambda exits");
+        }
+        finishThread();
         exit.accept(status, halt);
     }
 }

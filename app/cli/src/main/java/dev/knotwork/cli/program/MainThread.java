@@ -33,6 +33,7 @@ final class MainThread {
     }
 
     void start() {
+        OrderedOutput.install();
         Thread.ofPlatform().group(group).name("main").daemon(false).start(this::runMain);
         Thread.ofPlatform().name("knotwork-reaper").daemon().start(this::awaitEnd);
     }
@@ -44,7 +45,11 @@ final class MainThread {
 
     private void runMain() {
         try {
-            run.program().runMain(arguments.toArray(String[]::new));
+            try {
+                run.program().runMain(arguments.toArray(String[]::new));
+            } finally {
+                MainDispatcher.finishThread();
+            }
         } catch (Throwable thrown) {
             threw = true;
             thrown.setStackTrace(withoutLauncher(thrown.getStackTrace()));

@@ -10,7 +10,6 @@ import dev.knotwork.cli.text.FunctionTable;
 import dev.knotwork.cli.text.Table;
 import dev.knotwork.client.Session;
 import dev.knotwork.code.Bundle;
-import dev.knotwork.code.Explanation;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -18,8 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IModelTransformer;
 import picocli.CommandLine.Mixin;
@@ -38,11 +37,6 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init")
 public final class RunCommand implements Callable<Integer> {
     private static final int IMPURE = 3;
-
-    /** A shorter run is not slow, and is spared the analysis. */
-    private static final int HINT_AFTER_SECONDS = 3;
-
-    private static final int MOST_HINTS = 5;
 
     /** Whatever follows the jar is the program's, even if it looks like an option. */
     static final class OptionsFirst implements IModelTransformer {
@@ -102,9 +96,6 @@ public final class RunCommand implements Callable<Integer> {
         Exit end;
         try (Target target = Target.open(cluster, shape);
                 Session session = target.session(JarRun.nameOf(jar))) {
-            if (!quiet) {
-                hintLater(bundle, err);
-            }
             end = execute(new JarRun(bundle, session, !noWait, verifier, this::exit), session, err);
         }
         boolean pure = verifier == null || verifier.report(err);
@@ -118,8 +109,12 @@ public final class RunCommand implements Callable<Integer> {
 
     private Exit execute(JarRun run, Session session, PrintWriter err) {
         if (!quiet) {
-            err.println("knotwork: Run " + session.id());
-            err.flush();
+            Consumer<String> notices = text -> {
+                err.println("knotwork: " + Table.printable(text));
+                err.flush();
+            };
+            notices.accept("Run " + session.id());
+            run.dispatcher().sendNoticesTo(notices);
         }
         MainThread main = new MainThread(run, arguments, status -> exit.complete(new Exit(status, false)));
         System.setProperty("java.class.path", jar.toString());
@@ -139,25 +134,6 @@ public final class RunCommand implements Callable<Integer> {
             }
             return end;
         }
-    }
-
-    /** Says what holds a long run back while it is still going, and never holds up its end. */
-    private void hintLater(Bundle bundle, PrintWriter err) {
-        Runnable hint = () -> {
-            List<String> hints = Explanation.hints(bundle);
-            if (!exit.isDone()) {
-                hints.stream().limit(MOST_HINTS).forEach(text -> err.println("knotwork: " + Table.printable(text)));
-                if (hints.size() > MOST_HINTS) {
-                    err.println("knotwork: `knotwork explain` names " + (hints.size() - MOST_HINTS) + " more.");
-                }
-                err.flush();
-            }
-        };
-        CompletableFuture.delayedExecutor(
-                        HINT_AFTER_SECONDS,
-                        TimeUnit.SECONDS,
-                        Thread.ofPlatform().daemon()::start)
-                .execute(hint);
     }
 
     private void interrupted(MainThread main, Session session, PrintWriter err) {

@@ -1,23 +1,22 @@
 package dev.knotwork.code.hooks;
 
 import dev.knotwork.Fork;
-import dev.knotwork.Knotwork;
 import dev.knotwork.KnotworkException;
-import dev.knotwork.code.live.Captures;
+import dev.knotwork.code.branch.Branching;
+import dev.knotwork.code.branch.Sequence;
+import dev.knotwork.code.branch.Style;
+import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.values.call.LostFields;
 import java.lang.invoke.CallSite;
 import java.lang.invoke.ConstantCallSite;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
-import java.time.ZoneId;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TimeZone;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.function.BiFunction;
@@ -36,26 +35,10 @@ public final class Hooks {
 
         Routine routine(String name);
 
-        /** See {@link Captures#mayBeInAccessOrder}. */
-        boolean usesAccessOrder();
+        Branching branching();
 
-        /** These four are for the {@code StaticWatch}. */
-        void initializing(Class<?> type, int change);
-
-        void assigned(Class<?> type, String field);
-
-        void got(ThreadLocal<?> local, @Nullable Object value);
-
-        void dropped(ThreadLocal<?> local);
-
-        /** These four throw if a library must not read it here. */
-        void readingSetting(String name);
-
-        void readingProperty(String name);
-
-        Locale locale();
-
-        ZoneId zone();
+        /** The program's authors are about to bind a scoped value. */
+        void binding();
     }
 
     /** Runs a routine's own code. */
@@ -66,8 +49,7 @@ public final class Hooks {
 
     private static final Host HOST = (Host) Hooks.class.getClassLoader();
     private static final Dispatcher DISPATCHER = HOST.dispatcher();
-    private static final boolean ACCESS_ORDER = HOST.usesAccessOrder();
-    private static final StackWalker STACK = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+    private static final Branching BRANCHING = HOST.branching();
 
     /** The thread-locals that the program's authors have set on this thread, and whether they bound a scoped value. */
     private static final ThreadLocal<Set<ThreadLocal<?>>> LOCALS = ThreadLocal.withInitial(HashSet::new);
@@ -94,91 +76,22 @@ public final class Hooks {
         return DISPATCHER;
     }
 
+    /** For a lambda that was made somewhere else. */
     public static List<@Nullable Object> map(Collection<?> items, Function<@Nullable Object, ?> function) {
-        return getsReorder(function, items) ? mapInOrder(items, function) : map(items, function, false);
+        return map(items, function, Style.PLAIN);
     }
 
-    public static List<@Nullable Object> mapDeferring(Collection<?> items, Function<@Nullable Object, ?> function) {
-        return getsReorder(function, items) ? mapInOrder(items, function) : map(items, function, true);
+    public static List<@Nullable Object> map(Collection<?> items, Function<@Nullable Object, ?> function, Style style) {
+        return hasContext() ? BRANCHING.mapHere(items, function) : BRANCHING.map(items, function, style);
     }
 
+    /** For a lambda that was made somewhere else. */
     public static Fork<?> fork(Supplier<?> branch) {
-        return mustRunFirst(branch) ? forkInOrder(branch) : fork(branch, false);
+        return fork(branch, Style.PLAIN, "");
     }
 
-    public static Fork<?> forkDeferring(Supplier<?> branch) {
-        return mustRunFirst(branch) ? forkInOrder(branch) : fork(branch, true);
-    }
-
-    /** For a fork whose parent goes on to change this object. */
-    public static Supplier<?> before(Supplier<?> branch, @Nullable Object changed) {
-        return !(branch instanceof Turns.InOrder) && changed != null && Captures.leadTo(branch, changed)
-                ? inOrder(branch)
-                : branch;
-    }
-
-    private static boolean mustRunFirst(Supplier<?> branch) {
-        return branch instanceof Turns.InOrder || getsReorder(branch);
-    }
-
-    /** For a lambda that calls {@link #turn} before it touches what the items share. It may be deferring. */
-    public static List<@Nullable Object> mapInTurns(Collection<?> items, Function<@Nullable Object, ?> function) {
-        Object lambda = function instanceof Turns.Changing changing ? changing.function() : function;
-        boolean tangled = getsReorder(lambda, items)
-                || (function instanceof Turns.Changing changing
-                        && Captures.overlap(lambda, items, changing.variables()));
-        return Turns.map(
-                DISPATCHER, (all, each) -> map(all, each, false), items, tangled ? inOrder(function) : function);
-    }
-
-    public static Function<@Nullable Object, ?> changing(Function<@Nullable Object, ?> function, long variables) {
-        return new Turns.Changing(function, variables);
-    }
-
-    /** Whether a branch can get at a map in access order. No type tells that from one which {@code get} leaves alone. */
-    private static boolean getsReorder(Object... shared) {
-        return ACCESS_ORDER && Captures.leadToAccessOrder(shared);
-    }
-
-    /** For a method that changes what the items share, and has no such calls. It may be deferring. */
-    public static List<@Nullable Object> mapInOrder(Collection<?> items, Function<@Nullable Object, ?> function) {
-        return mapInTurns(items, inOrder(function));
-    }
-
-    public static Function<@Nullable Object, ?> inOrder(Function<@Nullable Object, ?> function) {
-        Function<@Nullable Object, @Nullable Object> waiting = item -> {
-            turn();
-            return function.apply(item);
-        };
-        return waiting;
-    }
-
-    public static Supplier<?> inOrder(Supplier<?> branch) {
-        return new Turns.InOrder(branch);
-    }
-
-    /** For a lambda that reads a thread-local in which this thread may have left something. It may be deferring. */
-    public static List<@Nullable Object> mapHere(Collection<?> items, Function<@Nullable Object, ?> function) {
-        return Turns.map(DISPATCHER, DISPATCHER::mapHere, items, function);
-    }
-
-    public static void turn() {
-        Turns.await();
-    }
-
-    /** For a lambda that shares a change with its parent. It runs here and now, but for a call that it ends with. */
-    public static Fork<?> forkInOrder(Supplier<?> branch) {
-        Fork<@Nullable Object> ran = Knotwork.<@Nullable Object>fork(() -> DISPATCHER.settle(branch.get()));
-        return fork(ran::join, true);
-    }
-
-    private static List<@Nullable Object> map(
-            Collection<?> items, Function<@Nullable Object, ?> function, boolean deferring) {
-        return hasContext() ? DISPATCHER.mapHere(items, function) : DISPATCHER.map(items, function, deferring);
-    }
-
-    private static Fork<?> fork(Supplier<?> branch, boolean deferring) {
-        return hasContext() ? DISPATCHER.forkHere(branch) : DISPATCHER.fork(branch, deferring);
+    public static Fork<?> fork(Supplier<?> branch, Style style, String body) {
+        return hasContext() ? BRANCHING.forkHere(branch) : BRANCHING.fork(branch, style, body);
     }
 
     /** Whether a lambda could see something on this thread that it would not see on another. */
@@ -187,45 +100,62 @@ public final class Hooks {
     }
 
     public static <T> T get(ThreadLocal<T> local) {
-        T value = local.get();
-        if (!anyContext || !LOCALS.get().contains(local)) {
-            HOST.got(local, value);
-        }
-        return value;
+        using(local, true);
+        return local.get();
     }
 
     public static <T> void set(ThreadLocal<T> local, T value) {
+        using(local, true);
         local.set(value);
-        HOST.dropped(local);
         anyContext = true;
         LOCALS.get().add(local);
     }
 
     public static void remove(ThreadLocal<?> local) {
+        using(local, true);
         local.remove();
-        HOST.dropped(local);
         LOCALS.get().remove(local);
+    }
+
+    /** These three stand for a library's uses of a thread-local. */
+    public static <T> T getInLibrary(ThreadLocal<T> local) {
+        using(local, false);
+        return local.get();
+    }
+
+    public static <T> void setInLibrary(ThreadLocal<T> local, T value) {
+        using(local, false);
+        local.set(value);
+    }
+
+    public static void removeInLibrary(ThreadLocal<?> local) {
+        using(local, false);
+        local.remove();
+    }
+
+    private static void using(ThreadLocal<?> local, boolean byAuthors) {
+        Scope scope = Scope.current();
+        Sequence item = scope != null && scope.kind() == Scope.Kind.TRIAL ? DISPATCHER.sequence() : null;
+        if (item != null) {
+            item.beforeUse(local, byAuthors);
+        }
     }
 
     public static void run(ScopedValue.Carrier bindings, Runnable action) {
         anyContext = true;
+        HOST.binding();
         bindings.where(SCOPED, true).run(action);
     }
 
     public static <R, X extends Throwable> R call(ScopedValue.Carrier bindings, ScopedValue.CallableOp<R, X> action)
             throws X {
         anyContext = true;
+        HOST.binding();
         return bindings.where(SCOPED, true).call(action);
     }
 
     public static void initializing(int change) {
         DISPATCHER.initializing(change);
-        HOST.initializing(STACK.getCallerClass(), change);
-    }
-
-    /** Follows the setting of a lazy static field, in the process that runs {@code main}. */
-    public static void assigned(Class<?> type, String field) {
-        HOST.assigned(type, field);
     }
 
     public static void locking(int change) {
@@ -253,46 +183,6 @@ public final class Hooks {
             DISPATCHER.mishap(refusal);
             throw refusal;
         }
-    }
-
-    /** Comes before a library's call that reads a part of the default locale, or the default time zone. */
-    public static void readingSetting(String name) {
-        HOST.readingSetting(name);
-    }
-
-    public static void readingProperty(@Nullable String name) {
-        if (name != null) {
-            HOST.readingProperty(name);
-        }
-    }
-
-    public static @Nullable String getProperty(String name) {
-        return switch (name) {
-            case "user.timezone" -> HOST.zone().getId();
-            case "user.language" -> HOST.locale().getLanguage();
-            case "user.country" ->
-                HOST.locale().getCountry().isEmpty() ? null : HOST.locale().getCountry();
-            default -> {
-                readingProperty(name);
-                yield System.getProperty(name);
-            }
-        };
-    }
-
-    public static Locale defaultLocale() {
-        return HOST.locale();
-    }
-
-    public static Locale defaultLocale(Locale.Category category) {
-        return HOST.locale();
-    }
-
-    public static ZoneId defaultZoneId() {
-        return HOST.zone();
-    }
-
-    public static TimeZone defaultTimeZone() {
-        return TimeZone.getTimeZone(HOST.zone());
     }
 
     @SuppressWarnings("LockNotBeforeTry")

@@ -24,15 +24,10 @@ public interface Routine {
 
     boolean isKnot();
 
-    /**
-     * A digest of all the code that it can reach. Throws a {@code KnotworkException} if it must be refused, as when it
-     * reads a static field that {@code main} sets.
-     */
+    /** A digest of all the code that it can reach. */
     Key identity();
 
-    Scratch scratch();
-
-    /** Throws a {@code KnotworkException} if {@code main} has run here and has changed static state that it reads. */
+    /** Throws a {@code KnotworkException} if its caller has changed static state that it reads. */
     void checkStatics();
 
     Signature signature();

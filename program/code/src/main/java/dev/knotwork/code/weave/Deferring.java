@@ -91,6 +91,43 @@ final class Deferring {
                 lambda.site().typeSymbol(), handle, lambda.instantiated().changeReturnType(CD_Object));
     }
 
+    /** Whether a lambda that has a variant also makes calls that it must wait for, as far as this class shows. */
+    boolean waits(Lambda lambda) {
+        return waits(lambda.target(), true, new HashSet<>());
+    }
+
+    /** @param last whether a call that the method ends with is deferred */
+    private boolean waits(Symbol called, boolean last, Set<Symbol> seen) {
+        if (Interceptor.isBranch(called) || called.owner().equals("dev/knotwork/Fork")) {
+            return true;
+        }
+        MethodModel method = classes.isBundled(called.owner()) ? classes.resolve(called) : null;
+        if (method == null || Classes.isKnot(method)) {
+            return method != null && !last;
+        }
+        if (!isOwn(method) || method.code().isEmpty() || !seen.add(called)) {
+            return false;
+        }
+        List<Instruction> instructions = new Listing(method.code().orElseThrow()).instructions;
+        for (int at = 0; at < instructions.size(); at++) {
+            Lambda made = Lambda.of(instructions.get(at));
+            if (made != null
+                    ? waits(made.target(), false, seen)
+                    : instructions.get(at) instanceof InvokeInstruction call
+                            && waits(
+                                    Symbol.of(call.method()),
+                                    last && tails(method).containsKey(at),
+                                    seen)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isOwn(MethodModel method) {
+        return Symbol.of(method).owner().equals(owner.thisClass().asInternalName());
+    }
+
     private static boolean arrivesUnchanged(ClassDesc returned, ClassDesc expected) {
         return !returned.isPrimitive()
                 || expected.equals(Emit.boxed(returned))
@@ -107,7 +144,7 @@ final class Deferring {
         if (Classes.isKnot(method)) {
             return isStatic(method) ? method : null;
         }
-        boolean copyable = Symbol.of(method).owner().equals(owner.thisClass().asInternalName())
+        boolean copyable = isOwn(method)
                 && (isStatic(method) || method.flags().has(AccessFlag.PRIVATE))
                 && !method.flags().has(AccessFlag.SYNCHRONIZED);
         return copyable && !tails(method).isEmpty() ? method : null;

@@ -1,21 +1,18 @@
 package dev.knotwork.code.weave;
 
-import static java.lang.constant.ConstantDescs.CD_Class;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_Throwable;
-import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
-import static java.lang.constant.ConstantDescs.MTD_void;
 
+import dev.knotwork.code.branch.Style;
 import dev.knotwork.code.classfile.Header;
 import dev.knotwork.code.classfile.Lambda;
 import dev.knotwork.code.classfile.Listing;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.library.Classes;
-import dev.knotwork.code.state.SettingGuard;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
@@ -39,9 +36,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,12 +74,22 @@ final class Interceptor implements CodeTransform {
             Map.entry("exit", "java/lang/Runtime"),
             Map.entry("halt", "java/lang/Runtime"));
 
-    /** The same, in the authors' classes alone: libraries keep caches in thread-locals, which no branch needs. */
-    private static final Map<String, String> CONTEXTS = Map.ofEntries(
-            Map.entry("set", "java/lang/ThreadLocal"),
-            Map.entry("remove", "java/lang/ThreadLocal"),
-            Map.entry("run", "java/lang/ScopedValue$Carrier"),
-            Map.entry("call", "java/lang/ScopedValue$Carrier"));
+    private static final String THREAD_LOCAL = "java/lang/ThreadLocal";
+    private static final Set<String> THREAD_LOCAL_USES = Set.of("get", "set", "remove");
+
+    /** The same, in the authors' classes alone. */
+    private static final Map<String, String> CONTEXTS = Map.of(
+            "run", "java/lang/ScopedValue$Carrier",
+            "call", "java/lang/ScopedValue$Carrier");
+
+    private static final ClassDesc STYLE = Emit.desc(Style.class);
+
+    /** What is known of the lambda that is made right at a branch. Its body is empty if there can be several. */
+    private record Branch(Style style, String body) {
+        Branch or(Branch other) {
+            return new Branch(style.or(other.style), "");
+        }
+    }
 
     private static final Set<String> HOOK_SELECTORS = Arrays.stream(Hooks.class.getMethods())
             .map((Method hook) -> Symbol.of(hook).selector())
@@ -92,22 +97,19 @@ final class Interceptor implements CodeTransform {
 
     private final Classes classes;
     private final boolean authored;
-    private final boolean guarded;
     private final Map<Integer, Edit> edits = new HashMap<>();
     private final Map<Integer, Edit> variant = new HashMap<>();
 
     /** The hook that counts the whole method, if it is an initializer or synchronized. */
     private final @Nullable String bracket;
 
-    /** How each branch must run, going by the lambdas that are made right at it. */
-    private final Map<Integer, Branching.Style> branches = new HashMap<>();
+    private final Map<Integer, Branch> branches = new HashMap<>();
 
     private @Nullable Label start;
     private int position;
 
-    Interceptor(Classes classes, Deferring deferring, Branching branching, MethodModel method, boolean guarded) {
+    Interceptor(Classes classes, Deferring deferring, MethodModel method) {
         this.classes = classes;
-        this.guarded = guarded;
         authored = classes.authored().contains(Symbol.of(method).owner());
         if (method.methodName().equalsString(CLASS_INIT_NAME)) {
             bracket = "initializing";
@@ -119,23 +121,11 @@ final class Interceptor implements CodeTransform {
             Instruction instruction = code.instructions.get(at);
             Lambda lambda = Lambda.of(instruction);
             if (lambda != null) {
-                if (!planBranch(method, code, at, lambda, deferring, branching)) {
+                if (!planBranch(code, at, lambda, deferring)) {
                     planLambda(at, lambda);
-                    if (branching.needsMark(method, code, at, lambda)) {
-                        ClassDesc type = lambda.site().typeSymbol().returnType();
-                        insertAfter(
-                                at,
-                                lambda,
-                                out -> out.invokestatic(Emit.HOOKS, "inOrder", MethodTypeDesc.of(type, type)));
-                    }
                 }
-                planOverlap(at, lambda, branching.changedBy(lambda));
             } else if (instruction instanceof InvokeInstruction call && call.opcode() != Opcode.INVOKESPECIAL) {
-                MethodTypeDesc hook = hookFor(Symbol.of(call.method()), call.opcode() == Opcode.INVOKESTATIC);
-                if (hook != null) {
-                    String name = call.name() + styleAt(at, call).suffix;
-                    edits.put(at, out -> out.invokestatic(Emit.HOOKS, name, hook));
-                }
+                planCall(at, call);
             } else if (instruction instanceof FieldInstruction read && readsException(read)) {
                 edits.put(
                         at,
@@ -144,13 +134,6 @@ final class Interceptor implements CodeTransform {
                                 .invokestatic(
                                         Emit.HOOKS, "reading", MethodTypeDesc.of(CD_void, CD_Throwable, CD_String))
                                 .with(read));
-            } else if (instruction instanceof FieldInstruction store && !guarded && isLazy(method, code, store)) {
-                edits.put(
-                        at,
-                        out -> out.with(store)
-                                .loadConstant(store.owner().asSymbol())
-                                .loadConstant(store.name().stringValue())
-                                .invokestatic(Emit.HOOKS, "assigned", MethodTypeDesc.of(CD_void, CD_Class, CD_String)));
             } else if (instruction.opcode() == Opcode.MONITORENTER) {
                 edits.put(
                         at,
@@ -159,13 +142,7 @@ final class Interceptor implements CodeTransform {
                                 .monitorenter());
             }
         }
-        if (guarded && SettingGuard.covers(classes, Symbol.of(method))) {
-            edits.putAll(Guarding.edits(classes, code));
-        }
         planMonitorExits(code);
-        for (int at : branching.turnsIn(method)) {
-            insertBefore(code, at, out -> out.invokestatic(Emit.HOOKS, "turn", MTD_void));
-        }
         code.handlers.stream()
                 .filter(handler -> handler.catchType()
                         .filter(type -> CATCH_ALLS.contains(type.asInternalName()))
@@ -178,23 +155,27 @@ final class Interceptor implements CodeTransform {
                         out -> out.dup().invokestatic(Emit.HOOKS, "caught", MethodTypeDesc.of(CD_void, CD_Throwable))));
     }
 
-    /** A function that is made elsewhere may be one that waits its turn. */
-    private Branching.Style styleAt(int at, InvokeInstruction call) {
-        return branches.getOrDefault(
-                at, call.name().equalsString("map") ? Branching.Style.IN_TURNS : Branching.Style.PLAIN);
+    private void planCall(int at, InvokeInstruction call) {
+        Symbol called = Symbol.of(call.method());
+        MethodTypeDesc hook = hookFor(called, call.opcode() == Opcode.INVOKESTATIC);
+        Branch branch = branches.get(at);
+        if (hook != null && branch != null) {
+            edits.put(at, out -> {
+                out.getstatic(STYLE, branch.style.name(), STYLE);
+                MethodTypeDesc informed = Emit.marked(hook, STYLE);
+                if (called.name().equals("fork")) {
+                    out.loadConstant(branch.body);
+                    informed = Emit.marked(informed, CD_String);
+                }
+                out.invokestatic(Emit.HOOKS, called.name(), informed);
+            });
+        } else if (hook != null) {
+            edits.put(at, out -> out.invokestatic(Emit.HOOKS, hookName(called), hook));
+        }
     }
 
-    /** Whether one of the authors' classes sets a static field of its own that it also compares with null. */
-    private boolean isLazy(MethodModel method, Listing code, FieldInstruction store) {
-        return authored
-                && store.opcode() == Opcode.PUTSTATIC
-                && !method.methodName().equalsString(CLASS_INIT_NAME)
-                && store.owner().name().equalsString(Symbol.of(method).owner())
-                && IntStream.range(1, code.instructions.size())
-                        .anyMatch(
-                                at -> code.instructions.get(at).opcode().name().endsWith("NULL")
-                                        && code.instructions.get(at - 1) instanceof FieldInstruction read
-                                        && read.field().equals(store.field()));
+    private String hookName(Symbol called) {
+        return !authored && THREAD_LOCAL_USES.contains(called.name()) ? called.name() + "InLibrary" : called.name();
     }
 
     private boolean readsException(FieldInstruction access) {
@@ -212,28 +193,8 @@ final class Interceptor implements CodeTransform {
         });
     }
 
-    private void insertAfter(int at, Lambda lambda, Edit last) {
-        Edit make = edits.getOrDefault(at, out -> out.with(lambda.site()));
-        edits.put(at, out -> {
-            make.write(out);
-            last.write(out);
-        });
-    }
-
-    private void planOverlap(int at, Lambda lambda, long changed) {
-        ClassDesc type = lambda.site().typeSymbol().returnType();
-        if (changed != 0 && lambda.isPlain() && type.equals(Emit.desc(Function.class))) {
-            insertAfter(
-                    at,
-                    lambda,
-                    out -> out.loadConstant(changed)
-                            .invokestatic(Emit.HOOKS, "changing", MethodTypeDesc.of(type, type, CD_long)));
-        }
-    }
-
     /** Returns whether the lambda is that of a branch. */
-    private boolean planBranch(
-            MethodModel method, Listing code, int at, Lambda lambda, Deferring deferring, Branching branching) {
+    private boolean planBranch(Listing code, int at, Lambda lambda, Deferring deferring) {
         int next = code.after(at);
         if (!(code.instructions.get(next) instanceof InvokeInstruction call) || !isBranch(Symbol.of(call.method()))) {
             return false;
@@ -242,20 +203,8 @@ final class Interceptor implements CodeTransform {
         if (variant != null) {
             edits.put(at, out -> out.invokedynamic(variant));
         }
-        if (call.name().equalsString("fork")) {
-            ClassDesc type = lambda.site().typeSymbol().returnType();
-            for (int slot : branching.changedBehind(method, at, lambda)) {
-                insertAfter(
-                        at,
-                        lambda,
-                        out -> out.aload(slot)
-                                .invokestatic(Emit.HOOKS, "before", MethodTypeDesc.of(type, type, CD_Object)));
-            }
-        }
-        branches.merge(
-                next,
-                branching.styleOf(call.name().stringValue(), method, at, lambda, variant != null),
-                Branching.Style::or);
+        Style style = variant == null ? Style.PLAIN : deferring.waits(lambda) ? Style.LAST_CALL : Style.ONLY_CALL;
+        branches.merge(next, new Branch(style, lambda.target().toString()), Branch::or);
         return true;
     }
 
@@ -267,10 +216,7 @@ final class Interceptor implements CodeTransform {
             DynamicCallSiteDesc hooked = lambda.retargeted(
                     factory.parameterCount() == 0 ? factory : factory.changeParameterType(0, hook.parameterType(0)),
                     MethodHandleDesc.ofMethod(
-                            DirectMethodHandleDesc.Kind.STATIC,
-                            Emit.HOOKS,
-                            lambda.target().name(),
-                            hook),
+                            DirectMethodHandleDesc.Kind.STATIC, Emit.HOOKS, hookName(lambda.target()), hook),
                     lambda.instantiated());
             edits.put(at, out -> out.invokedynamic(hooked));
         }
@@ -309,14 +255,17 @@ final class Interceptor implements CodeTransform {
             return exits || isBranch(called) ? called.type() : null;
         }
         String receiver = RECEIVERS.getOrDefault(called.name(), authored ? CONTEXTS.get(called.name()) : null);
-        if (authored && !guarded && called.name().equals("get")) {
-            receiver = "java/lang/ThreadLocal"; // Only the process that runs main watches their content.
+        if (THREAD_LOCAL_USES.contains(called.name())) {
+            receiver = THREAD_LOCAL;
         }
-        if (receiver == null || !classes.ancestors(called.owner()).contains(receiver)) {
+        if (receiver == null) {
             return null;
         }
         MethodTypeDesc hook = called.type().insertParameterTypes(0, ClassDesc.ofInternalName(receiver));
-        return HOOK_SELECTORS.contains(called.name() + hook.descriptorString()) ? hook : null;
+        return HOOK_SELECTORS.contains(called.name() + hook.descriptorString())
+                        && classes.ancestors(called.owner()).contains(receiver)
+                ? hook
+                : null;
     }
 
     boolean changesAnything() {

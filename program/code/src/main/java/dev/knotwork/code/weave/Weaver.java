@@ -14,7 +14,6 @@ import dev.knotwork.code.classfile.Header;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.library.Classes;
-import dev.knotwork.code.state.SideEffects;
 import java.lang.classfile.AccessFlags;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
@@ -40,14 +39,9 @@ public final class Weaver {
     private static final ClassDesc ERROR = Emit.desc(KnotworkException.class);
 
     private final Classes classes;
-    private final SideEffects effects;
-    private final boolean guarded;
     private final ClassFile classFile;
 
-    /** @param guarded whether libraries must ask the {@code SettingGuard}, as on a worker */
-    public Weaver(Classes classes, SideEffects effects, boolean guarded) {
-        this.guarded = guarded;
-        this.effects = effects;
+    public Weaver(Classes classes) {
         this.classes = classes;
         this.classFile = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(this::hierarchy));
     }
@@ -75,10 +69,9 @@ public final class Weaver {
     public byte[] weave(byte[] bytes) {
         ClassModel model = classFile.parse(bytes);
         Deferring deferring = new Deferring(classes, model);
-        Branching branching = new Branching(classes, effects, model);
         ClassTransform methods = (out, element) -> {
             if (element instanceof MethodModel method && method.code().isPresent()) {
-                weave(out, method, new Interceptor(classes, deferring, branching, method, guarded));
+                weave(out, method, new Interceptor(classes, deferring, method));
             } else if (element instanceof MethodModel method && Classes.isKnot(method)) {
                 throw new KnotworkException("@Knot is on " + Symbol.of(method).label()
                         + ", which has no body. Put it on a static method that has one.");
@@ -86,8 +79,8 @@ public final class Weaver {
                 out.with(element);
             }
         };
-        ClassTransform variants = ClassTransform.endHandler(out ->
-                deferring.writeTo(out, method -> new Interceptor(classes, deferring, branching, method, guarded)));
+        ClassTransform variants = ClassTransform.endHandler(
+                out -> deferring.writeTo(out, method -> new Interceptor(classes, deferring, method)));
         byte[] woven = classFile.transformClass(model, methods.andThen(variants));
         return classFile.transformClass(classFile.parse(woven), StopChecks.everywhere());
     }

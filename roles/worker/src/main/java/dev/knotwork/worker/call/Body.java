@@ -1,7 +1,7 @@
 package dev.knotwork.worker.call;
 
 import dev.knotwork.KnotworkException;
-import dev.knotwork.code.hooks.Scratch;
+import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Received;
 import dev.knotwork.values.call.Signature;
@@ -22,17 +22,17 @@ final class Body extends UserStrand {
     private static final byte[] EXHAUSTED =
             Outcomes.failure("A call ran out of memory or stack, with none left to describe it.");
 
+    /** How often a body may start over. Each time, one of its lambdas is marked to be run with more care. */
+    private static final int MOST_STARTS = 1000;
+
     /** Unwinds a body, and so frees its locks, to run it again. A pure function cannot tell. */
     static final class StartOver extends KnotworkException {
         private static final long serialVersionUID = 1;
 
-        StartOver() {
-            super("A Fork was joined under a lock. Join it before taking the lock.");
+        StartOver(String message) {
+            super(message);
         }
     }
-
-    @SuppressWarnings("ArrayRecordComponent") // It is only carried.
-    private record Encoded(byte[] outcome) {}
 
     Body(RunLane lane, Attempt frame) {
         super(lane, frame);
@@ -70,17 +70,20 @@ final class Body extends UserStrand {
         }
     }
 
-    private static @Nullable Object runAlone(UserStrand strand, Function function, Received received) throws Throwable {
-        function.dispatcher.exclusion.enter(strand);
-        // As a lock holder it does not step aside, and runs its callees itself.
-        int locks = function.routine.scratch() == Scratch.KEPT ? 1 : 0;
-        strand.locks += locks;
+    /** Runs a routine's code, and then waits for the lambdas of its forks, which may be in conflict with it. */
+    private static @Nullable Object runToEnd(UserStrand strand, Function function, Received received) throws Throwable {
+        Sequence outer = strand.sequence;
+        strand.sequence = null;
         try {
-            // Its result may be a scratch buffer, which the next body will fill again.
-            return new Encoded(received.encodeResult(function.routine.runBody(received.values())));
+            return function.routine.runBody(received.values());
         } finally {
-            strand.locks -= locks;
-            function.dispatcher.exclusion.leave();
+            try {
+                if (strand.sequence != null && strand.taint == null) {
+                    strand.sequence.finish();
+                }
+            } finally {
+                strand.sequence = outer;
+            }
         }
     }
 
@@ -101,13 +104,11 @@ final class Body extends UserStrand {
                 Throwable thrown = null;
                 Received received = signature.receive(arguments);
                 try {
-                    result = function.routine.scratch() != Scratch.NONE
-                            ? runAlone(strand, function, received)
-                            : function.routine.runBody(received.values());
+                    result = runToEnd(strand, function, received);
                 } catch (Throwable own) {
                     thrown = own;
                 }
-                if (strand.taint instanceof StartOver && attempt < ATTEMPTS) {
+                if (strand.taint instanceof StartOver && attempt < MOST_STARTS) {
                     strand.taint = null;
                     continue;
                 }
@@ -130,7 +131,7 @@ final class Body extends UserStrand {
                 if (thrown != null || strand.taint != null) {
                     throw thrown != null ? thrown : strand.taint;
                 }
-                return result instanceof Encoded early ? early.outcome : received.encodeResult(result);
+                return received.encodeResult(result);
             }
         } catch (Throwable thrown) {
             if (thrown instanceof OutOfMemoryError && strand.taint == null) {

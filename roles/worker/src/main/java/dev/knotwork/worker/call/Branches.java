@@ -1,6 +1,8 @@
 package dev.knotwork.worker.call;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.branch.Batch;
+import dev.knotwork.code.branch.Limits;
 import dev.knotwork.code.hooks.TailCall;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.Prefetch;
@@ -9,6 +11,7 @@ import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.MapItems;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.core.Request;
+import dev.knotwork.worker.slot.Footprint;
 import dev.knotwork.worker.slot.RunLane;
 import dev.knotwork.worker.slot.Strand;
 import dev.knotwork.worker.slot.Tally;
@@ -24,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One {@code map} or {@code fork}: a range of items that strands take from in turns. The parent takes the first turn,
  * and the scheduler queues more as it has room. An item whose lambda ends in a call needs no thread while it waits.
+ * If the items are ordered, the parent takes every turn itself, and queueing one only wakes it.
  */
 final class Branches extends MapItems {
     private static final int REQUESTS_PER_TURN = 256;
@@ -44,9 +48,9 @@ final class Branches extends MapItems {
     private final @Nullable ClassLoader loader = Thread.currentThread().getContextClassLoader();
     private final @Nullable Tally tally;
     private final @Nullable Function owner;
-    private final @Nullable Object[] items;
-    private final java.util.function.Function<@Nullable Object, ?> lambda;
-    private final boolean deferring;
+    private final Batch batch;
+    private final int size;
+    private final Footprint footprint = new Footprint();
     private final AtomicReferenceArray<@Nullable Object> endings;
     private final @Nullable Function[] callees;
     private final AtomicInteger next = new AtomicInteger();
@@ -59,81 +63,110 @@ final class Branches extends MapItems {
 
     private volatile boolean anyThrew;
 
-    Branches(
-            UserStrand parent,
-            @Nullable Object[] items,
-            java.util.function.Function<@Nullable Object, ?> lambda,
-            boolean deferring) {
+    /** The parent's thread, if it alone may run the items. */
+    private final @Nullable Thread sole;
+
+    private volatile boolean soleIsBusy;
+    private volatile boolean soleIsWanted;
+
+    /** Where the items end. It is less than the size if the batch has stopped early. */
+    private int end;
+
+    Branches(UserStrand parent, Batch batch) {
         super(parent.frame);
-        this.items = items;
-        this.lambda = lambda;
-        this.deferring = deferring;
+        this.batch = batch;
+        size = batch.size();
+        end = size;
+        sole = batch.isOrdered() ? Thread.currentThread() : null;
         lane = parent.lane;
         tally = parent.tally;
         owner = parent.function;
-        endings = new AtomicReferenceArray<>(items.length);
-        callees = new Function[items.length];
-        unfinished = new AtomicInteger(items.length);
-        limit = new AtomicInteger(items.length);
+        endings = new AtomicReferenceArray<>(size);
+        callees = new Function[size];
+        unfinished = new AtomicInteger(size);
+        limit = new AtomicInteger(size);
     }
 
     boolean isFinished() {
         return unfinished.get() == 0;
     }
 
-    /** Lets other strands start on the items. */
-    void announce(UserStrand strand) {
-        offer(strand, List.of());
+    /** How many items have results, once it has run. */
+    int size() {
+        return end;
+    }
+
+    /** Sets the items going, without waiting for their calls. */
+    void start(UserStrand parent) {
+        if (sole != null) {
+            takeTurn(parent);
+        } else {
+            offer(parent, List.of());
+        }
     }
 
     private void offer(UserStrand strand, List<Request> requests) {
         strand.post(scheduler -> scheduler.offer(this, requests));
     }
 
-    /** Takes a turn, waits for the rest, and returns the results or throws the first exception in order. */
-    List<@Nullable Object> run(UserStrand parent) {
+    /** Takes turns, and waits for all the items that matter. */
+    void run(UserStrand parent) {
         if (parent.turn != null) {
             parent.turn.beforeWaiting(null);
         }
-        if (!deferring && items.length > 1) {
-            announce(parent);
+        if (sole == null && size > 1) {
+            start(parent);
         }
-        new Turn(parent).take();
-        parent.await(new Joining());
-        List<@Nullable Object> results = new ArrayList<>(items.length);
-        try {
-            for (int i = 0; i < items.length; i++) {
-                if (i % LOOK_AHEAD == 0) {
-                    lookAhead(i);
-                }
-                results.add(deliver(i, parent));
+        Joining joining = new Joining();
+        do {
+            if (next.get() < limit.get()) {
+                takeTurn(parent);
             }
-        } catch (Throwable thrown) {
-            throw Branches.<RuntimeException>unchanged(thrown);
-        }
-        return results;
+            parent.await(joining);
+        } while (!joining.areAllEnded());
+    }
+
+    private void takeTurn(UserStrand strand) {
+        soleIsBusy = sole != null;
+        soleIsWanted = false;
+        new Turn(strand).take();
     }
 
     /** Lets the trips to memory for the next few outcomes overlap. */
     private void lookAhead(int from) {
         int sum = 0;
-        for (int i = from; i < Math.min(items.length, from + LOOK_AHEAD); i++) {
+        for (int i = from; i < Math.min(size, from + LOOK_AHEAD); i++) {
             sum += endings.get(i) instanceof Outcome outcome ? outcome.bytes.length : 0;
         }
         Prefetch.keep(sum);
     }
 
-    private @Nullable Object deliver(int index, UserStrand parent) throws Throwable {
+    /** Returns an ended item's result, or throws its exception. */
+    @Nullable
+    Object deliver(int index, UserStrand parent) {
+        if (index % LOOK_AHEAD == 0) {
+            lookAhead(index);
+        }
+        try {
+            return resultOf(index, parent);
+        } catch (Throwable thrown) {
+            throw Branches.<RuntimeException>unchanged(thrown);
+        }
+    }
+
+    private @Nullable Object resultOf(int index, UserStrand parent) throws Throwable {
         Object ending = endings.get(index);
         if (ending instanceof Outcome outcome) {
             Object result = Objects.requireNonNull(callees[index]).deliver(outcome, parent);
-            if (items.length > 1) {
+            if (size > 1) {
                 endings.setPlain(index, DELIVERED);
             }
             return result;
         }
         if (ending instanceof Threw threw) {
-            if (threw.taint() != null) {
+            if (threw.taint() instanceof Body.StartOver) {
+                parent.taint = threw.taint();
+            } else if (threw.taint() != null) {
                 parent.inherited(threw.taint());
             }
             throw threw.thrown();
@@ -171,6 +204,10 @@ final class Branches extends MapItems {
 
         @Override
         public boolean hasHappened() {
+            return (soleIsWanted && next.get() < limit.get()) || areAllEnded();
+        }
+
+        boolean areAllEnded() {
             if (unfinished.get() == 0) {
                 return true;
             }
@@ -183,27 +220,35 @@ final class Branches extends MapItems {
 
     @Override
     protected int untouched() {
-        return Math.max(0, limit.get() - next.get());
+        return soleIsBusy ? 0 : Math.max(0, limit.get() - next.get());
     }
 
     @Override
     protected int requestsPerTurn() {
-        return deferring ? REQUESTS_PER_TURN : 1;
+        return batch.isDeferring() ? REQUESTS_PER_TURN : 1;
     }
 
     @Override
     protected int queuedTurns() {
-        return queuedTurns.get();
+        return soleIsWanted ? Integer.MAX_VALUE : queuedTurns.get();
     }
 
     @Override
     protected void queueTurn() {
+        if (sole != null) {
+            if (!soleIsWanted) {
+                soleIsWanted = true;
+                LockSupport.unpark(sole);
+            }
+            return;
+        }
         queuedTurns.incrementAndGet();
         lane.resume(new UserStrand(lane, frame) {
             @Override
             protected void work() {
                 tally = Branches.this.tally;
                 function = owner;
+                footprint = Branches.this.footprint;
                 useLoader(loader);
                 queuedTurns.decrementAndGet();
                 new Turn(this).take();
@@ -213,8 +258,9 @@ final class Branches extends MapItems {
 
     @Override
     protected void abandon() {
-        int index = next.getAndSet(items.length);
-        if (index < items.length) {
+        int index = next.getAndSet(size);
+        if (index < size) {
+            batch.abandoned();
             Throwable reason = new KnotworkException(Outcomes.describe(Outcome.ABANDONED.bytes));
             end(index, new Threw(reason, reason));
         }
@@ -235,12 +281,23 @@ final class Branches extends MapItems {
             Throwable outerTaint = strand.taint;
             strand.turn = this;
             try {
-                long endsAt = System.nanoTime() + TURN_NANOS;
+                long began = System.nanoTime();
+                long before = began;
                 for (int index; (index = next.getAndIncrement()) < limit.get(); ) {
                     runItem(index);
-                    if (made.size() >= REQUESTS_PER_TURN || System.nanoTime() > endsAt) {
+                    long now = System.nanoTime();
+                    if (now - before > Limits.SLOW_ITEM_NANOS) {
+                        batch.slow();
+                    }
+                    before = now;
+                    if (batch.hasStopped()) {
+                        stop();
+                    } else if (made.size() >= REQUESTS_PER_TURN || now - began > TURN_NANOS) {
                         break;
                     }
+                }
+                if (sole != null) {
+                    soleIsBusy = false;
                 }
                 flush();
             } finally {
@@ -249,11 +306,18 @@ final class Branches extends MapItems {
             }
         }
 
+        /** Leaves out the items that have not started. */
+        private void stop() {
+            end = Math.min(size, next.getAndSet(size));
+            limit.accumulateAndGet(end, Math::min);
+            unfinished.addAndGet(end - size);
+        }
+
         private void runItem(int index) {
             strand.taint = null;
             itemHasWaited = false;
             try {
-                Object result = lambda.apply(items[index]);
+                Object result = batch.run(index);
                 if (strand.taint != null) {
                     throw strand.taint;
                 }
@@ -294,6 +358,7 @@ final class Branches extends MapItems {
         boolean beforeWaiting(@Nullable Request request) {
             boolean taken = request != null && !itemHasWaited;
             itemHasWaited = true;
+            batch.waiting();
             if (request != null && taken) {
                 made.add(request);
             }

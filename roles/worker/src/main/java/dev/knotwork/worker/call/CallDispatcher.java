@@ -2,6 +2,8 @@ package dev.knotwork.worker.call;
 
 import dev.knotwork.Fork;
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.branch.Batch;
+import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.values.Key;
@@ -10,10 +12,12 @@ import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.slot.Tally;
-import java.util.Collection;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Where one program's calls arrive on a worker. */
@@ -24,9 +28,16 @@ final class CallDispatcher implements Dispatcher {
     /** The program's, which its code sees as the context class loader. */
     volatile @Nullable ClassLoader loader;
 
-    final Exclusion exclusion = new Exclusion();
-
     private final KeyCache<Outcome> cache;
+
+    static {
+        Sequence.listen(target -> {
+            UserStrand strand = UserStrand.current();
+            if (strand != null && strand.sequence != null) {
+                strand.sequence.beforeWrite(target);
+            }
+        });
+    }
 
     CallDispatcher(KeyCache<Outcome> cache) {
         this.cache = cache;
@@ -51,12 +62,7 @@ final class CallDispatcher implements Dispatcher {
             Key key = function.keyOf(passed.bytes(), strand);
             outcome = function.recall(key);
             if (outcome == null) {
-                boolean aside = exclusion.stepAside(strand);
-                try {
-                    outcome = Wait.forCall(strand, function, key, passed.bytes());
-                } finally {
-                    comeBack(strand, aside);
-                }
+                outcome = Wait.forCall(strand, function, key, passed.bytes());
             }
             outcome = outcome.answering(passed);
         } catch (RuntimeException | Error failure) {
@@ -75,6 +81,7 @@ final class CallDispatcher implements Dispatcher {
             throw Outcomes.Failure.TOO_DEEP.exception("Calls are nested too deep at " + function.label()
                     + ": the depth limit is " + Heap.MAX_DEPTH + ". Does the recursion ever end?");
         }
+        function.routine.checkStatics();
         function.tally(strand.lane.record).add(strand.slotIndex, Tally.Figure.REQUESTS, 1);
         return function.routine.signature().pass(arguments);
     }
@@ -86,95 +93,93 @@ final class CallDispatcher implements Dispatcher {
     }
 
     @Override
-    public List<@Nullable Object> map(
-            Collection<?> items, java.util.function.Function<@Nullable Object, ?> function, boolean deferring) {
+    public boolean mayBranch() {
         UserStrand strand = UserStrand.current();
-        if (strand == null || !mayBranch(strand) || items.size() < 2) {
-            return mapHere(items, function);
-        }
-        if (exclusion.isHeld()) {
-            return join(strand, new Branches(strand, items.toArray(), alone(function), deferring));
-        }
-        return new Branches(strand, items.toArray(), function, deferring).run(strand);
+        return strand != null && strand.locks == 0 && strand.initializers == 0;
     }
 
-    /** Has a lambda of a racy body run as that body does. */
-    private java.util.function.Function<@Nullable Object, @Nullable Object> alone(
-            java.util.function.Function<@Nullable Object, ?> lambda) {
-        return item -> {
-            exclusion.enter(Objects.requireNonNull(UserStrand.current()));
-            try {
-                return settle(lambda.apply(item));
-            } finally {
-                exclusion.leave();
-            }
-        };
-    }
-
-    private List<@Nullable Object> join(UserStrand strand, Branches branches) {
-        boolean aside = exclusion.stepAside(strand);
-        try {
-            return branches.run(strand);
-        } finally {
-            comeBack(strand, aside);
+    @Override
+    public void map(Batch batch) {
+        UserStrand strand = strand();
+        Branches branches = new Branches(strand, batch);
+        branches.run(strand);
+        for (int index = 0; index < branches.size() && batch.accept(branches.deliver(index, strand)); ) {
+            index++;
         }
     }
 
     @Override
-    public void waiting(Runnable wait) {
-        UserStrand strand = UserStrand.current();
-        boolean aside = strand != null && exclusion.stepAside(strand);
-        try {
-            wait.run();
-        } finally {
-            if (strand != null) {
-                comeBack(strand, aside);
-            }
+    public Fork<?> fork(Batch batch) {
+        UserStrand strand = strand();
+        Function forker = Objects.requireNonNull(strand.function);
+        Branches branches = new Branches(strand, batch);
+        if (forker.joinsUnderLock) {
+            branches.run(strand);
+        } else {
+            branches.start(strand);
         }
-    }
-
-    private void comeBack(UserStrand strand, boolean aside) {
-        if (aside) {
-            exclusion.enter(strand);
-        }
-    }
-
-    @Override
-    public Fork<?> fork(Supplier<?> branch, boolean deferring) {
-        UserStrand strand = UserStrand.current();
-        Function forker = strand == null ? null : strand.function;
-        if (strand == null || forker == null || forker.joinsUnderLock || !mayBranch(strand)) {
-            return forkHere(branch);
-        }
-        java.util.function.Function<@Nullable Object, ?> lambda = _ -> branch.get();
-        Branches branches = new Branches(strand, new Object[1], exclusion.isHeld() ? alone(lambda) : lambda, deferring);
-        branches.announce(strand);
         return new Fork<@Nullable Object>() {
-            private volatile @Nullable List<@Nullable Object> result;
+            private final AtomicReference<@Nullable List<@Nullable Object>> result = new AtomicReference<>();
 
             @Override
             public @Nullable Object join() {
-                List<@Nullable Object> known = result;
-                if (known == null) {
+                if (result.get() == null) {
                     UserStrand joiner = UserStrand.current();
                     if (joiner == null) {
                         throw stray("A Fork was joined from a parallel stream or another thread. Join it outside.");
                     }
-                    if (joiner.locks > 0 && !branches.isFinished()) {
-                        forker.joinsUnderLock = true;
-                        throw joiner.tainted(new Body.StartOver());
+                    if (!branches.isFinished()) {
+                        if (joiner.locks > 0) {
+                            forker.joinsUnderLock = true;
+                            throw conflict("A Fork was joined under a lock. Join it before taking the lock.");
+                        }
+                        branches.run(joiner);
                     }
-                    known = CallDispatcher.this.join(joiner, branches);
-                    result = known;
+                    result.compareAndSet(
+                            null, Collections.<@Nullable Object>singletonList(branches.deliver(0, joiner)));
                 }
-                return known.getFirst();
+                return Objects.requireNonNull(result.get()).getFirst();
             }
         };
     }
 
-    /** Branches on other threads could need the lock or the class that this one holds. */
-    private static boolean mayBranch(UserStrand strand) {
-        return strand.locks == 0 && strand.initializers == 0;
+    private static UserStrand strand() {
+        return Objects.requireNonNull(UserStrand.current());
+    }
+
+    @Override
+    public @Nullable Sequence sequence() {
+        UserStrand strand = UserStrand.current();
+        return strand == null ? null : strand.sequence;
+    }
+
+    @Override
+    public void setSequence(@Nullable Sequence sequence) {
+        strand().sequence = sequence;
+    }
+
+    @Override
+    public void await(BooleanSupplier condition) {
+        strand().await(condition::getAsBoolean);
+    }
+
+    @Override
+    public boolean canStartOver() {
+        return true;
+    }
+
+    /** It replaces any other failure, which may have come of running ahead. */
+    @Override
+    public RuntimeException conflict(String message) {
+        Body.StartOver startOver = new Body.StartOver(message);
+        strand().taint = startOver;
+        return startOver;
+    }
+
+    @Override
+    public void notice(String message) {
+        byte[] line = ("knotwork: " + message + "\n").getBytes(StandardCharsets.UTF_8);
+        strand().lane.record.print(line, 0, line.length);
     }
 
     @Override

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.util.Arrays;
 
 /** Sends what a function prints to its run. What any other thread prints goes where it did. */
 public final class Printing extends OutputStream {
@@ -29,6 +30,9 @@ public final class Printing extends OutputStream {
         if (strand == null) {
             original.write(bytes, offset, length);
             original.flush();
+        } else if (strand.sequence != null) {
+            byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
+            strand.sequence.output(() -> strand.lane.record.print(copy, 0, length));
         } else {
             strand.lane.record.print(bytes, offset, length);
         }

@@ -1,5 +1,6 @@
 package dev.knotwork.worker.call;
 
+import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.restart.Restart;
 import dev.knotwork.worker.slot.RunLane;
@@ -14,6 +15,10 @@ abstract class UserStrand extends Strand {
 
     /** The turn of a {@code map} or {@code fork} that it is in the middle of. */
     Branches.@Nullable Turn turn;
+
+    /** The present body or tried item, once it has marked objects for its branches. */
+    @Nullable
+    Sequence sequence;
 
     /** A failure of circumstance that the present body or item has seen. It fails with it, caught or not. */
     @Nullable

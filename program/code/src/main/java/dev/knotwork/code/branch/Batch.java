@@ -1,0 +1,35 @@
+package dev.knotwork.code.branch;
+
+import org.jspecify.annotations.Nullable;
+
+/** Some items of a {@code map}, or the one of a {@code fork}, as a {@link Runner} sees them. */
+public interface Batch {
+    int size();
+
+    /** Whether the parent's own thread must run the items, one after another. If not, any threads may. */
+    boolean isOrdered();
+
+    /** Whether {@link #run} may return a call, for the runner to make in the item's place. */
+    boolean isDeferring();
+
+    /** Runs an item's lambda. Its result, or that of the call which it returns, goes to {@link #accept}. */
+    @Nullable
+    Object run(int index);
+
+    /** Takes the next result in order, on the parent's thread. It returns false if it wants no more. */
+    boolean accept(@Nullable Object result);
+
+    /** Whether an ordered batch wants no more items to be started. */
+    default boolean hasStopped() {
+        return false;
+    }
+
+    /** An item of an ordered batch is about to wait for a call. */
+    default void waiting() {}
+
+    /** An item of an ordered batch took longer than {@link Limits#SLOW_ITEM_NANOS}. */
+    default void slow() {}
+
+    /** The items that have not started never will, because nobody wants their parent's result. */
+    default void abandoned() {}
+}

@@ -1,0 +1,97 @@
+package dev.knotwork.code.branch;
+
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The remaining items of a map, run one after another on the parent's thread. It needs no marks, so this is the cheap
+ * way. It stops early if its lambda turns out to wait or to be slow, and the rest can then be tried side by side.
+ */
+final class OrderedRun implements Batch {
+    /** What makes it stop early. */
+    enum Until {
+        WAITING_OR_SLOW,
+        WAITING,
+        END
+    }
+
+    private final @Nullable Object[] items;
+    private final int first;
+    private final Function<@Nullable Object, ?> lambda;
+    private final List<@Nullable Object> results;
+    private final boolean deferring;
+    private final Until until;
+    private final Site site;
+    private int started;
+    private int slowItems;
+    private int waits;
+
+    OrderedRun(
+            Site site,
+            @Nullable Object[] items,
+            Function<@Nullable Object, ?> lambda,
+            List<@Nullable Object> results,
+            boolean deferring,
+            Until until) {
+        this.site = site;
+        this.items = items;
+        this.lambda = lambda;
+        this.results = results;
+        this.deferring = deferring;
+        this.until = until;
+        first = results.size();
+    }
+
+    /** After an exception: whether lambdas have run that a loop would not have reached. */
+    boolean hasOverrun() {
+        return first + started > results.size() + 1;
+    }
+
+    int waits() {
+        return waits;
+    }
+
+    @Override
+    public int size() {
+        return items.length - first;
+    }
+
+    @Override
+    public boolean isOrdered() {
+        return true;
+    }
+
+    @Override
+    public boolean isDeferring() {
+        return deferring;
+    }
+
+    @Override
+    public @Nullable Object run(int index) {
+        started = index + 1;
+        return lambda.apply(items[first + index]);
+    }
+
+    @Override
+    public boolean accept(@Nullable Object result) {
+        return results.add(result);
+    }
+
+    /** One slow item is forgiven, as the first may have loaded classes. */
+    @Override
+    public boolean hasStopped() {
+        return (waits > 0 && until != Until.END) || (slowItems > 1 && until == Until.WAITING_OR_SLOW);
+    }
+
+    @Override
+    public void waiting() {
+        waits++;
+        site.waits = true;
+    }
+
+    @Override
+    public void slow() {
+        slowItems++;
+    }
+}

@@ -1,0 +1,196 @@
+package dev.knotwork.code.branch;
+
+import dev.knotwork.guard.runtime.Guard;
+import dev.knotwork.guard.runtime.Scope;
+import dev.knotwork.guard.runtime.ThreadLocals;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Code that runs from start to end on one thread: a function's body, a thread of {@code main}, or one tried item. It
+ * keeps the marks of its own branches, and the output that must wait for them.
+ *
+ * <p>Marking stops at an object that is already marked, so later marks rely on earlier ones, and an item's on its
+ * parent's. That is why they come off in the reverse order, and why an item does not end before its own branches.
+ * An object that is still marked once a sequence has given back its own must belong to a parent.
+ */
+public final class Sequence {
+    private final Runner runner;
+    private final boolean tried;
+
+    /** The thread-locals that have a value on the threads that it stands in for. */
+    private final Set<Object> parentsLocals;
+
+    private final Deque<Marks> open = new ArrayDeque<>(2);
+
+    /** The forks on trial and the output, in plain Java's order, from the first that cannot be passed on yet. */
+    private final Deque<Object> pending = new ArrayDeque<>(2);
+
+    /** Its thread is doing the work of a branch, so a write is not the program's. */
+    boolean suspended;
+
+    Sequence(Runner runner, boolean tried, Set<Object> parentsLocals) {
+        this.runner = runner;
+        this.tried = tried;
+        this.parentsLocals = parentsLocals;
+    }
+
+    /** Says who finds the sequence of a thread that is about to change a marked object. */
+    public static void listen(Consumer<@Nullable Object> listener) {}
+
+    static Sequence of(Runner runner) {
+        Sequence sequence = runner.sequence();
+        if (sequence == null) {
+            sequence = new Sequence(runner, false, Set.of());
+            runner.setSequence(sequence);
+        }
+        return sequence;
+    }
+
+    boolean isTried() {
+        return tried;
+    }
+
+    /** Those that a lambda would see on this thread, and would miss on another. */
+    Set<Object> threadLocals() {
+        return Guard.isInstalled() ? ThreadLocals.ofThisThread(parentsLocals) : parentsLocals;
+    }
+
+    /**
+     * The write barrier calls this before a write to a marked object, and it may wait or throw.
+     *
+     * @param target null for static state, and for an effect outside the heap
+     */
+    public void beforeWrite(@Nullable Object target) {
+        if (suspended) {
+            return;
+        }
+        settle();
+        if (tried) {
+            throw stop(
+                    target == null
+                            ? "static state, a file or a thread"
+                            : "a " + target.getClass().getTypeName());
+        }
+    }
+
+    /** Comes before each use of a thread-local. A library's own is a cache, unless the parent's thread has it too. */
+    public void beforeUse(ThreadLocal<?> local, boolean byAuthors) {
+        if (tried && (byAuthors || parentsLocals.contains(local))) {
+            throw stop("a thread-local");
+        }
+    }
+
+    /** Ends a tried item. The barrier remembers that, so it does not matter whether the item catches it. */
+    static Error stop(String what) {
+        return Scope.refuse("its lambda changes or depends on " + what);
+    }
+
+    /** Prints something, now or when plain Java would have got this far. */
+    public synchronized void output(Runnable print) {
+        pending.add(print);
+        flush();
+    }
+
+    /** Passes on the output that no fork holds up. A fork that was stopped holds up all that follows, for good. */
+    synchronized void flush() {
+        while (!tried && !pending.isEmpty()) {
+            if (pending.getFirst() instanceof TriedFork fork && !fork.hasSucceeded()) {
+                return;
+            }
+            switch (pending.removeFirst()) {
+                case TriedFork fork -> fork.output().reversed().forEach(pending::addFirst);
+                case Object print -> ((Runnable) print).run();
+            }
+        }
+    }
+
+    /** All that a tried item and its forks have printed, once it has {@linkplain #finish finished}. */
+    synchronized List<Runnable> takeOutput() {
+        if (pending.isEmpty()) {
+            return List.of();
+        }
+        List<Runnable> output = new ArrayList<>();
+        for (Object next : pending) {
+            output.addAll(next instanceof TriedFork fork ? fork.output() : List.of((Runnable) next));
+        }
+        pending.clear();
+        return Collections.unmodifiableList(output);
+    }
+
+    void add(Marks marks) {
+        open.add(marks);
+    }
+
+    void add(TriedFork fork) {
+        if (open.size() >= Limits.MOST_OPEN_FORKS) {
+            finish();
+            release();
+        }
+        synchronized (this) {
+            pending.add(fork);
+        }
+        open.add(fork.trial);
+    }
+
+    /** Takes off the marks that nothing relies on. */
+    void release() {
+        while (!open.isEmpty() && open.getLast().areIdle()) {
+            open.removeLast().loan.close();
+        }
+    }
+
+    /** Waits for every lambda that it has started, and takes off all its marks. */
+    void settle() {
+        if (open.isEmpty()) {
+            return;
+        }
+        suspended = true;
+        try {
+            open.forEach(Marks::beforeChange);
+            release();
+        } finally {
+            suspended = false;
+        }
+        finish();
+    }
+
+    /** Waits for the lambdas of its forks, joined or not, and throws if one is in conflict with what it did meanwhile. */
+    public void finish() {
+        for (TriedFork fork : forks()) {
+            fork.trial.awaitIdle();
+            if (!fork.hasSucceeded()) {
+                synchronized (this) {
+                    pending.clear(); // It may have come of what plain Java would never have seen.
+                }
+                throw conflict(fork.site, fork.trouble());
+            }
+        }
+        flush();
+    }
+
+    private synchronized List<TriedFork> forks() {
+        List<TriedFork> forks = new ArrayList<>();
+        for (Object next : pending) {
+            if (next instanceof TriedFork fork) {
+                forks.add(fork);
+            }
+        }
+        return forks;
+    }
+
+    /** Gives up this sequence, which has run ahead of a lambda that it should have waited for. */
+    RuntimeException conflict(Site site, String message) {
+        site.conflicted = true;
+        if (tried) {
+            throw stop("what a branch within it changes");
+        }
+        return runner.conflict(message);
+    }
+}

@@ -1,0 +1,40 @@
+package dev.knotwork.code.branch;
+
+/** What this process has learned about one lambda of the program's source. It changes speed, and never an answer. */
+final class Site {
+    private static final ClassValue<Site> OF_CLASS = new ClassValue<>() {
+        @Override
+        protected Site computeValue(Class<?> type) {
+            return new Site();
+        }
+    };
+
+    /** It waited for a call although it ends in one, so running it in order would hold its calls up. */
+    volatile boolean waits;
+
+    /** A call that it ended with has thrown, and then it matters whether later items changed anything. */
+    volatile boolean watched;
+
+    /** It reaches too much to be marked for each map. */
+    volatile boolean tooLargeToWatch;
+
+    /** It has been in a conflict, so it never runs ahead again. */
+    volatile boolean conflicted;
+
+    /** The user has been told that it holds its calls up. */
+    volatile boolean named;
+
+    static Site of(Object lambda) {
+        return OF_CLASS.get(lambda.getClass());
+    }
+
+    /** The innermost line of the program on this thread's stack, such as {@code Model.total(Model.java:21)}. */
+    static String place() {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.filter(frame -> !frame.getClassName().matches("(java|dev\\.knotwork)\\..*"))
+                        .findFirst()
+                        .map(frame -> frame.getClassName() + "." + frame.getMethodName() + "(" + frame.getFileName()
+                                + ":" + frame.getLineNumber() + ")"))
+                .orElse("an unknown place");
+    }
+}

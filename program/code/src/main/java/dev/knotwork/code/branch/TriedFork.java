@@ -1,0 +1,107 @@
+package dev.knotwork.code.branch;
+
+import dev.knotwork.Fork;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fork whose lambda runs beside its parent. Plain Java would have finished it first. That makes no difference as long
+ * as the lambda changes nothing, and the parent waits for it before changing anything that it can reach.
+ */
+final class TriedFork implements Batch {
+    final Trial trial;
+    final Site site;
+
+    private final Runner runner;
+    private final Sequence parent;
+    private final boolean deferring;
+    private final String maker;
+    private volatile List<Runnable> output = List.of();
+    private volatile boolean returned;
+
+    /** @param maker what errors call the place where it was made */
+    TriedFork(Runner runner, Sequence parent, Supplier<?> lambda, boolean deferring, String maker) {
+        this.runner = runner;
+        this.parent = parent;
+        this.deferring = deferring;
+        this.maker = maker;
+        site = Site.of(lambda);
+        trial = new Trial(runner, parent, site, 1, _ -> lambda.get());
+    }
+
+    /** Whether its lambda has returned or thrown without being stopped. */
+    boolean hasSucceeded() {
+        return returned && trial.reason() == null;
+    }
+
+    List<Runnable> output() {
+        return output;
+    }
+
+    String trouble() {
+        return "The fork in " + maker + " could not run beside its parent, because " + trial.reason()
+                + ". Have it return a value, and make the change after the join.";
+    }
+
+    /** Starts it. */
+    Fork<?> start() {
+        parent.suspended = true;
+        try {
+            Fork<?> started = runner.fork(this);
+            return () -> join(started);
+        } finally {
+            parent.suspended = false;
+        }
+    }
+
+    private @Nullable Object join(Fork<?> started) {
+        Object result = started.join();
+        Sequence joiner = Sequence.of(runner);
+        if (result == Trial.STOPPED) {
+            throw joiner.conflict(site, trouble());
+        }
+        if (joiner == parent) {
+            parent.release();
+        }
+        return result;
+    }
+
+    @Override
+    public @Nullable Object run(int index) {
+        try {
+            return trial.run(index);
+        } finally {
+            output = trial.takeOutput(index);
+            returned = true;
+            trial.close();
+            parent.flush();
+        }
+    }
+
+    @Override
+    public void abandoned() {
+        returned = true;
+        trial.close();
+    }
+
+    @Override
+    public int size() {
+        return 1;
+    }
+
+    @Override
+    public boolean isOrdered() {
+        return false;
+    }
+
+    @Override
+    public boolean isDeferring() {
+        return deferring;
+    }
+
+    @Override
+    public boolean accept(@Nullable Object result) {
+        return true;
+    }
+}

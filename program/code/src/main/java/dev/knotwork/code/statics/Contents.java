@@ -1,0 +1,156 @@
+package dev.knotwork.code.statics;
+
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.nio.Buffer;
+import java.text.DecimalFormat;
+import java.text.SimpleDateFormat;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Calendar;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Date;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedCollection;
+import java.util.SequencedMap;
+import java.util.TimeZone;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says what an object holds, for a {@link Fingerprint}. All fields of the authors' objects count. A library's object
+ * counts by its elements and by the fields that have setters, since the others may be caches.
+ */
+final class Contents {
+    private static final Pattern TOLD_BY_TEXT = Pattern.compile("java\\.(lang\\.(String|StringBu\\w+|Boolean|Character"
+            + "|Byte|Short|Integer|Long|Float|Double)|math\\.\\w+|time\\.(?!format|Clock|InstantSource)[\\w.]+"
+            + "|net\\.URI|io\\.File|util\\.(StringJoiner|\\w+SummaryStatistics|BitSet|UUID|Locale|Currency"
+            + "|Optional\\w+|regex\\.Pattern|concurrent\\.atomic\\.(?!\\w*Reference|\\w*Updater)\\w+))");
+
+    private static final ClassValue<Boolean> IS_TOLD_BY_TEXT = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+            return TOLD_BY_TEXT.matcher(type.getName()).matches();
+        }
+    };
+
+    private final Predicate<Class<?>> isAuthored;
+    private final Map<Class<?>, List<Field>> fields = new HashMap<>();
+
+    Contents(Predicate<Class<?>> isAuthored) {
+        this.isAuthored = isAuthored;
+    }
+
+    static boolean isCache(Field field) {
+        return Arrays.stream(field.getAnnotations())
+                .anyMatch(mark -> mark.annotationType().getName().equals("dev.knotwork.Cache"));
+    }
+
+    /** The whole state of one of the JDK's simple objects, or null for any other. */
+    @SuppressWarnings("JavaUtilDate")
+    static @Nullable String textOf(Object object) {
+        return switch (object) {
+            case Class<?> type -> type.getName();
+            case Date date -> "date " + date.getTime();
+            case Calendar calendar -> "calendar " + calendar.getTimeInMillis();
+            case TimeZone zone -> zone.getID();
+            case DecimalFormat format -> format.toPattern() + format.getRoundingMode();
+            case SimpleDateFormat format ->
+                format.toPattern() + format.getTimeZone().getID();
+            default ->
+                IS_TOLD_BY_TEXT.get(object.getClass()) ? object.getClass().getName() + " " + object : null;
+        };
+    }
+
+    /** The names of lambdas' classes differ between processes, and the JDK's private classes between its versions. */
+    static String kindOf(Object object) {
+        Class<?> type = object.getClass();
+        if (object instanceof Enum<?> constant) {
+            return constant.getDeclaringClass().getName() + "." + constant.name();
+        }
+        return type.isHidden() || (isJdk(type) && !type.isArray()) ? "" : type.getName();
+    }
+
+    static boolean isUnordered(Object object) {
+        return (object instanceof Map && !(object instanceof SequencedMap))
+                || (object instanceof Collection && !(object instanceof SequencedCollection));
+    }
+
+    @Nullable
+    Object[] of(Object object) {
+        List<@Nullable Object> parts = new ArrayList<>();
+        for (Field field : fields.computeIfAbsent(object.getClass(), this::fieldsOf)) {
+            try {
+                // Fields are one part each, with their names, as the rest may have no order.
+                parts.add(isUnordered(object) ? Arrays.asList(field.getName(), field.get(object)) : field.get(object));
+            } catch (IllegalAccessException e) {
+                throw new LinkageError(field.toString(), e);
+            }
+        }
+        // The methods of the authors' own collections are not run. Their fields tell all.
+        if (!isAuthored.test(object.getClass()) || extendsConcreteJdkClass(object.getClass())) {
+            parts.addAll(Arrays.asList(elementsOf(object)));
+        }
+        return parts.toArray();
+    }
+
+    private static @Nullable Object[] elementsOf(Object object) {
+        return switch (object) {
+            case Object[] array -> array;
+            case Collection<?> collection -> collection.toArray();
+            case Map<?, ?> map ->
+                map.entrySet().stream()
+                        .map(entry -> new @Nullable Object[] {entry.getKey(), entry.getValue()})
+                        .toArray();
+            case Map.Entry<?, ?> entry -> new @Nullable Object[] {entry.getKey(), entry.getValue()};
+            case Optional<?> optional -> optional.stream().toArray();
+            case AtomicReference<?> reference -> new @Nullable Object[] {reference.get()};
+            case AtomicReferenceArray<?> array ->
+                IntStream.range(0, array.length()).mapToObj(array::get).toArray();
+            case ThreadLocal<?> local -> new @Nullable Object[] {local.get()};
+            case ScopedValue<?> scoped -> new Object[] {scoped.isBound()};
+            case Buffer buffer when buffer.hasArray() -> new Object[] {buffer.array()};
+            default -> new Object[0];
+        };
+    }
+
+    private List<Field> fieldsOf(Class<?> type) {
+        return Stream.<Class<?>>iterate(type, owner -> owner != null && !isJdk(owner), Class::getSuperclass)
+                .flatMap(owner -> Arrays.stream(owner.getDeclaredFields()).sorted(Comparator.comparing(Field::getName)))
+                .filter(field -> !Modifier.isStatic(field.getModifiers()) && counts(field) && field.trySetAccessible())
+                .toList();
+    }
+
+    private boolean counts(Field field) {
+        Class<?> owner = field.getDeclaringClass();
+        if (isCache(field) || owner.getName().matches("(ch\\.qos\\.logback|org\\.(slf4j|apache\\.logging))\\..*")) {
+            return false;
+        }
+        return isAuthored.test(owner.getNestHost())
+                || owner.isRecord()
+                || Modifier.isPublic(field.getModifiers())
+                || Arrays.stream(owner.getMethods())
+                        .anyMatch(method -> method.getName().equalsIgnoreCase("set" + field.getName()));
+    }
+
+    private static boolean extendsConcreteJdkClass(Class<?> type) {
+        Class<?> base = type;
+        while (!isJdk(base)) {
+            base = base.getSuperclass();
+        }
+        return base != Object.class && !Modifier.isAbstract(base.getModifiers());
+    }
+
+    private static boolean isJdk(Class<?> type) {
+        return type.getClassLoader() == null || type.getClassLoader() == ClassLoader.getPlatformClassLoader();
+    }
+}

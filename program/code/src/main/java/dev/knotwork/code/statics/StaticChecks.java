@@ -1,0 +1,179 @@
+package dev.knotwork.code.statics;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.reach.Catalog;
+import java.lang.classfile.MethodModel;
+import java.lang.reflect.AccessFlag;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The checks of one program's static state, in one class loader. Any thread may use it. */
+public final class StaticChecks {
+    /** The resource that lists the fields which count as having {@code @Cache}. */
+    public static final String VOUCHED = "META-INF/knotwork/caches";
+
+    /** It comes between a routine's name and the fingerprints of its fields, which have commas between them. */
+    private static final char SEPARATOR = '#';
+
+    private static final String ADVICE = " Workers do not share static state with your process, so they would not see"
+            + " the change. Pass the value as an argument (in a Ref if it is large), or set it only in its class's"
+            + " initializer. If it is a cache that never changes an answer, mark it @Cache.";
+
+    private final Catalog catalog;
+    private final ClassLoader loader;
+    private final Map<Symbol, List<Symbol>> reads = new ConcurrentHashMap<>();
+
+    /** For each function, the last set of changes that it was found not to read. */
+    private final Map<Symbol, Map<String, String>> passed = new ConcurrentHashMap<>();
+
+    private final Map<String, List<Symbol>> compared = new ConcurrentHashMap<>();
+    private final Set<String> verified = ConcurrentHashMap.newKeySet();
+    private volatile @Nullable Set<Symbol> settable;
+
+    public StaticChecks(Catalog catalog, ClassLoader loader) {
+        this.catalog = catalog;
+        this.loader = loader;
+    }
+
+    /**
+     * Throws if a function reads a field that has changed.
+     *
+     * @param changed the fields, such as {@code com.acme.Config.rate}, each with the place of a write
+     */
+    @SuppressWarnings("ReferenceEquality") // The barrier gives the same map until more has changed.
+    public void checkUnchanged(Symbol function, Map<String, String> changed) {
+        if (changed.isEmpty() || passed.get(function) == changed) {
+            return;
+        }
+        for (Symbol field : readsOf(function)) {
+            String place = changed.get(field.owner().replace('/', '.') + "." + field.name());
+            if (place != null) {
+                throw refusal(function, field, "your process has changed at " + place);
+            }
+        }
+        passed.put(function, changed);
+    }
+
+    /** Throws if a function reads a scoped value that is bound on this thread, as it would not be on the callee's. */
+    public void checkUnbound(Symbol function) {
+        for (Symbol field : readsOf(function)) {
+            if (field.descriptor().equals(ScopedValue.class.descriptorString())
+                    && Fingerprint.valueOf(loader, field).orElse(null) instanceof ScopedValue<?> scoped
+                    && scoped.isBound()) {
+                throw new KnotworkException(function.label() + " reads the field " + field.label()
+                        + ", a scoped value that its caller has bound. Pass the value as an argument.");
+            }
+        }
+    }
+
+    private List<Symbol> readsOf(Symbol function) {
+        return reads.computeIfAbsent(function, _ -> StaticReads.of(catalog, function));
+    }
+
+    /** In a client: a routine's name, followed by fingerprints of the fields that it reads, if there are any. */
+    public String withFingerprint(String routine) {
+        List<Symbol> fields = comparedFor(routine);
+        if (fields.isEmpty()) {
+            return routine;
+        }
+        String prints = fields.stream().map(this::fingerprint).collect(Collectors.joining(","));
+        return prints.length() < fields.size() ? routine : routine + SEPARATOR + prints;
+    }
+
+    public static boolean hasFingerprint(String routine) {
+        return routine.indexOf(SEPARATOR) >= 0;
+    }
+
+    /** On a worker: throws unless the fields are as the client's were, and returns the routine's plain name. */
+    public String verify(String routine) {
+        if (!verified.contains(routine)) {
+            compare(routine, "has another value in your process than its initializer gives it");
+            verified.add(routine); // Nothing here can change them.
+        }
+        return routine.substring(0, routine.indexOf(SEPARATOR));
+    }
+
+    /** In a client: throws unless the fields are still as {@link #withFingerprint} found them. */
+    public void checkStillMatches(String routine) {
+        if (hasFingerprint(routine)) {
+            compare(routine, "your process changed during the map");
+        }
+    }
+
+    private void compare(String routine, String trouble) {
+        String name = routine.substring(0, routine.indexOf(SEPARATOR));
+        String[] theirs = routine.substring(name.length() + 1).split(",", -1);
+        List<Symbol> fields = comparedFor(name);
+        if (theirs.length != fields.size()) {
+            throw new KnotworkException(
+                    "The client and the workers have different versions of Knotwork or of the JDK.");
+        }
+        for (int i = 0; i < theirs.length; i++) {
+            String ours = theirs[i].isEmpty() ? "" : fingerprint(fields.get(i));
+            if (!ours.isEmpty() && !ours.equals(theirs[i])) {
+                throw refusal(Symbol.parse(name), fields.get(i), trouble);
+            }
+        }
+    }
+
+    private String fingerprint(Symbol field) {
+        return Fingerprint.valueOf(loader, field)
+                .map(new Fingerprint(
+                        type -> catalog.authored.contains(type.getName().replace('.', '/')))::of)
+                .orElse("");
+    }
+
+    private List<Symbol> comparedFor(String routine) {
+        return compared.computeIfAbsent(routine, _ -> {
+            Set<Symbol> candidates = settable();
+            Symbol method = Symbol.parse(routine);
+            return candidates.isEmpty() || catalog.classes.resolve(method) == null
+                    ? List.of()
+                    : StaticReads.of(catalog, method).stream()
+                            .filter(candidates::contains)
+                            .toList();
+        });
+    }
+
+    /**
+     * The fields that the authors' code names, itself or in a library's setter that it calls. The rest of a library's
+     * fields are mostly caches, which differ between any two processes.
+     */
+    private Set<Symbol> settable() {
+        Set<Symbol> known = settable;
+        if (known == null) {
+            known = new HashSet<>();
+            for (String type : catalog.authored) {
+                for (MethodModel method : catalog.classes.methods(type)) {
+                    StaticReads.addNamedBy(catalog, method, known);
+                    for (Symbol call : catalog.facts(method).direct) {
+                        MethodModel setter = call.descriptor().endsWith(")V") && catalog.classes.isBundled(call.owner())
+                                ? catalog.classes.resolve(call)
+                                : null;
+                        if (setter != null && setter.flags().has(AccessFlag.STATIC)) {
+                            StaticReads.addNamedBy(catalog, setter, known);
+                        }
+                    }
+                }
+            }
+            List<String> vouched = catalog.classes.listedIn(VOUCHED);
+            known.removeIf(field -> vouched.contains(field.owner().replace('/', '.') + "." + field.name()));
+            settable = known;
+        }
+        return known;
+    }
+
+    private static KnotworkException refusal(Symbol function, Symbol field, String trouble) {
+        String reader = function.name().startsWith("lambda$")
+                ? "A lambda in " + Symbol.simple(function.owner().replaceFirst(".*/", ""))
+                : function.label();
+        return new KnotworkException(
+                reader + " reads the field " + field.label() + ", which " + trouble + "." + ADVICE);
+    }
+}
