@@ -43,6 +43,12 @@ public class CodecTest {
         }
     }
 
+    static final class Fine extends Money {
+        Fine() {
+            super(1);
+        }
+    }
+
     private final Trip trip = new Trip();
 
     @Test
@@ -55,6 +61,6 @@ public class CodecTest {
 
     @Test
     void aSubclassDoesNotInheritTheCodecOfAConcreteClass() {
-        assertThatThrownBy(() -> trip.encode(new Money(1) {})).hasMessageContaining("not a supported type");
+        assertThat(trip.copy(new Fine())).isExactlyInstanceOf(Fine.class);
     }
 }

@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
 import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.Random;
 import java.util.StringJoiner;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -113,7 +114,7 @@ class ExceptionTest {
 
     @Test
     void anUnsupportedFieldIsLeftOutUnlessTheMessageNeedsIt() {
-        Breach twice = trip.rethrow(trip.rethrow(new Breach(1, new Object())));
+        Breach twice = trip.rethrow(trip.rethrow(new Breach(1, new Random(1))));
         assertThat(twice.detail).isNull();
         assertThat(LostFields.refusalOf(twice, "detail")).hasMessageContainingAll("detail", "Breach");
         assertThat(LostFields.refusalOf(trip.rethrow(new Breach(1, "kept")), "detail"))

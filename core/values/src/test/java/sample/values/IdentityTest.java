@@ -167,7 +167,7 @@ class IdentityTest {
     void anUnsupportedTypeIsNamedWithItsFunctionAndParameter() {
         class MyList extends ArrayList<Object> {}
         Comparator<String> byLength = Comparator.comparing(String::length);
-        for (Object value : List.of(new Random(), new MyList(), new IdentityHashMap<>(), String.class)) {
+        for (Object value : List.of(new Random(), new MyList(), new IdentityHashMap<>(), Model.class)) {
             assertThatThrownBy(() -> trip.encode(List.of(value)))
                     .isInstanceOf(KnotworkException.class)
                     .hasMessageContainingAll(
@@ -178,7 +178,7 @@ class IdentityTest {
         assertThatThrownBy(() -> trip.encode(new TreeSet<>(byLength))).hasMessageContaining("implements Comparator");
         assertThatThrownBy(() -> trip.encode(Collections.unmodifiableSet(new TreeSet<>(byLength))))
                 .hasMessageContaining("implements Comparator");
-        assertThatThrownBy(() -> trip.here.encodeResult(new Object())).hasMessageContaining("result of");
+        assertThatThrownBy(() -> trip.here.encodeResult(new Random())).hasMessageContaining("result of");
         Signature models = Trip.signature(trip.sender, IdentityTest.class, "models");
         assertThatThrownBy(() -> models.pass(new Object[] {List.of("a")}).bytes())
                 .hasMessageContaining("unchecked cast");

@@ -23,7 +23,7 @@ class SubstituteTest {
 
     static Stream<Arguments> refused() {
         return Stream.of(
-                arguments(new BitSet(), "toLongArray()"),
+                arguments(SubstituteTest.class, "Pass an enum"),
                 arguments(new Random(1), "Pass a seed"),
                 arguments(Stream.of(1), "Collect it"),
                 arguments(new Weighted(), "Use a record"),

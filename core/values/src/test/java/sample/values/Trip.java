@@ -5,14 +5,15 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.knotwork.values.call.Signature;
 import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.form.ProgramClasses;
 import dev.knotwork.values.form.Values;
 import java.util.Arrays;
 
 /** Two machines that share a store, and a function of one value to send between them. */
 final class Trip {
     final MemoryStore store = new MemoryStore();
-    final Values sender = new Values(Trip.class.getClassLoader(), store, true);
-    final Values receiver = new Values(Trip.class.getClassLoader(), store, true);
+    final Values sender = new Values(Trip.class.getClassLoader(), store, true, ProgramClasses.NONE);
+    final Values receiver = new Values(Trip.class.getClassLoader(), store, true, ProgramClasses.NONE);
     final Signature here = signature(sender, Trip.class, "identity");
     final Signature there = signature(receiver, Trip.class, "identity");
 

@@ -6,7 +6,7 @@ import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.form.Decoder;
 import dev.knotwork.values.form.Depth;
 import dev.knotwork.values.form.Encoder;
-import dev.knotwork.values.form.Form;
+import dev.knotwork.values.form.Immutability;
 import dev.knotwork.values.form.Preview;
 import dev.knotwork.values.form.Slot;
 import dev.knotwork.values.form.Values;
@@ -19,11 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Signature} of one method. */
 final class MethodSignature implements Signature {
-    /** How many values {@link #isShareable} looks at, and how deep, before it settles for no. */
-    private static final int MAX_LOOKS = 8 << 20;
-
-    private static final int MAX_LOOK_DEPTH = 100;
-
     private final Values values;
     private final Method method;
     private final Slot[] parameters;
@@ -101,7 +96,8 @@ final class MethodSignature implements Signature {
                                 ? ", by making a hash table in it grow, which alters the order of later entries"
                                 : "")
                         + ". On a cluster it has a copy, so its caller would not see the change. Work on a copy of your"
-                        + " own, and return what the caller needs.");
+                        + " own, and return what the caller needs. If the change only fills a cache in a field, mark that field"
+ + " @Cache.");
             }
         }
     }
@@ -178,28 +174,7 @@ final class MethodSignature implements Signature {
 
     @Override
     public boolean isShareable(@Nullable Object returned) {
-        return result.primitive != null || look(returned, MAX_LOOKS, 0) >= 0;
-    }
-
-    /** Returns the looks that are left, or a negative number unless the value is deeply immutable. */
-    private int look(@Nullable Object value, int looks, int depth) {
-        if (value == null) {
-            return looks;
-        }
-        Form form = values.forms.bind(value.getClass()).form();
-        if (form.nature == Form.Nature.MUTABLE || depth > MAX_LOOK_DEPTH) {
-            return -1;
-        }
-        int left = looks - 1;
-        if (form.nature == Form.Nature.FIXED) {
-            for (Object part : form.parts(value)) {
-                if (left < 0) {
-                    break;
-                }
-                left = look(part, left, depth + 1);
-            }
-        }
-        return left;
+        return result.primitive != null || Immutability.isShareable(returned, values.forms);
     }
 
     private String name() {

@@ -127,6 +127,7 @@ public class ByteSink {
 
     /** The finished encoding, at most a chunk long. */
     public final byte[] finish() {
+        checkComplete();
         if (content == null && names == null) {
             return Arrays.copyOf(buffer, used);
         }
@@ -136,10 +137,18 @@ public class ByteSink {
                 && used + named.size() * Key.BYTES < ChunkStore.MAX_BYTES) {
             return Envelope.naming(buffer, used, named);
         }
-        return Envelope.spilled(kind, finishAsContent(), position());
+        return Envelope.spilled(kind, storeRest(), position());
     }
 
     public final Key finishAsContent() {
+        checkComplete();
+        return storeRest();
+    }
+
+    /** A last chance to reject what has been written. */
+    protected void checkComplete() {}
+
+    private Key storeRest() {
         checkLimit(0);
         return content().finish(Arrays.copyOf(buffer, used), named());
     }

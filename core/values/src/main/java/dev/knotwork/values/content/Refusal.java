@@ -6,8 +6,20 @@ import dev.knotwork.KnotworkException;
 public final class Refusal extends RuntimeException {
     private static final long serialVersionUID = 1;
 
+    private final boolean placed;
+
     public Refusal(String reason) {
+        this(reason, false);
+    }
+
+    private Refusal(String reason, boolean placed) {
         super(reason, null, false, false);
+        this.placed = placed;
+    }
+
+    /** The same refusal, naming the field that holds the value, unless it names a nearer one already. */
+    public Refusal in(String field) {
+        return placed ? this : new Refusal("in the field " + field + ", " + getMessage(), true);
     }
 
     /** The error for users, whatever went wrong while a value was walked. */

@@ -34,6 +34,11 @@ final class ArrayForm extends Form {
     }
 
     @Override
+    public @Nullable Object[] parts(Object value) {
+        return (Object[]) value;
+    }
+
+    @Override
     int shape() {
         return shape;
     }

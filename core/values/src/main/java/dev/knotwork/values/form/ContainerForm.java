@@ -42,6 +42,16 @@ final class ContainerForm extends Form {
         this.builder = builder;
     }
 
+    /** For a library's immutable container, whose subclasses all come back as whatever the builder makes. */
+    ContainerForm(Class<?> type, Builder builder) {
+        super(type, Nature.FIXED);
+        this.classes = List.of(type);
+        this.width = Map.class.isAssignableFrom(type) ? 2 : 1;
+        this.unordered = false;
+        this.trait = _ -> null;
+        this.builder = builder;
+    }
+
     @Override
     void write(Encoder out, Object value, Slot slot) {
         out.writeTrait(trait.apply(value));
@@ -72,11 +82,18 @@ final class ContainerForm extends Form {
         if (size * width != parts.length) {
             throw new Refusal("a " + type.getTypeName() + " in it has keys that are equal once they are copied");
         }
+        if (in.hasCycles() && (built instanceof Set || built instanceof Map)) {
+            in.whenComplete(() -> HashTables.checkLookups(built));
+        }
         return built;
     }
 
     @Override
     public Object[] parts(Object value) {
+        return elements(value);
+    }
+
+    static Object[] elements(Object value) {
         if (value instanceof Map<?, ?> map) {
             List<Object> parts = new ArrayList<>(2 * map.size());
             map.forEach((key, mapped) -> {

@@ -42,7 +42,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The forms of the JDK's containers. Each comes back as the class that it was, and a view as a view of a private copy.
+ * The forms of the JDK's containers. Each comes back as the class that it was. A view comes back as a view of a private
+ * copy, so its form here is written only where {@link ViewTies} finds that nobody could tell.
  * A form's place in the list is its tag, so add only at the end.
  */
 @SuppressWarnings({"JdkObsolete", "NonApiType"})
@@ -88,7 +89,7 @@ final class ContainerForms {
                 List.of(1, 2, 3).subList(0, 1));
         with(
                 MUTABLE,
-                Traits::isModifiable,
+                _ -> null,
                 (modifiable, parts) -> {
                     List<Object> base = Arrays.asList(parts).reversed();
                     return (Boolean.TRUE.equals(modifiable)
@@ -175,7 +176,7 @@ final class ContainerForms {
         values(FIXED, ContainerForms::readOnlyMap, readOnlyMap());
     }
 
-    /** A wrapper hides what it wraps, and shows only its order. */
+    /** Only read: {@link ViewForm} writes these now. */
     private void addWrappers() {
         for (Nature nature : List.of(FIXED, MUTABLE)) {
             boolean fixed = nature == FIXED;
@@ -187,7 +188,7 @@ final class ContainerForms {
             plain(nature, parts -> list.apply(linked(parts)), list.apply(linked()));
             with(
                     nature,
-                    Traits::ofWrapped,
+                    _ -> null,
                     (trait, parts) -> set.apply(
                             switch (trait) {
                                 case null -> add(new LinkedHashSet<>(), parts);
@@ -197,7 +198,7 @@ final class ContainerForms {
                     set.apply(new HashSet<>()));
             with(
                     nature,
-                    Traits::ofWrapped,
+                    _ -> null,
                     (trait, parts) -> map.apply(
                             switch (trait) {
                                 case null -> linkedMap(parts);

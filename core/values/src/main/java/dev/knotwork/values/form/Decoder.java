@@ -1,10 +1,14 @@
 package dev.knotwork.values.form;
 
+import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ByteSource;
 import dev.knotwork.values.content.Refusal;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The mirror of {@link Encoder}. */
@@ -15,7 +19,11 @@ public final class Decoder extends ByteSource {
     private int depth;
     private int mutablesRead;
     private @Nullable List<@Nullable Object> remembered;
-    private @Nullable List<Form> classes;
+    private @Nullable List<Class<?>> classes;
+    private @Nullable List<Object> open;
+    private @Nullable List<Runnable> checks;
+    private @Nullable Map<Object, Object[]> entries;
+    private boolean cycles;
     private Object[] arguments = NO_ARGUMENTS;
 
     public Decoder(Values values, byte[] encoded) {
@@ -40,6 +48,31 @@ public final class Decoder extends ByteSource {
         arguments = inOrder;
     }
 
+    /** Until {@link #leave}, what is read may refer back to this object. */
+    void enter(Object unfinished) {
+        if (open == null) {
+            open = new ArrayList<>();
+        }
+        open.add(unfinished);
+    }
+
+    void leave() {
+        Objects.requireNonNull(open).removeLast();
+    }
+
+    /** Whether an object has been handed out before its fields were set. */
+    boolean hasCycles() {
+        return cycles;
+    }
+
+    /** Runs a check once every object in the value has all its fields. */
+    void whenComplete(Runnable check) {
+        if (checks == null) {
+            checks = new ArrayList<>();
+        }
+        checks.add(check);
+    }
+
     public @Nullable Object read(Slot slot) {
         if (slot.primitive != null) {
             return slot.primitive.read(this);
@@ -57,9 +90,13 @@ public final class Decoder extends ByteSource {
             mutablesRead++;
             return arguments[readInt()];
         }
+        if (tag > Form.VIEW) {
+            return readKnown(tag);
+        }
         Form form = switch (tag) {
             case Form.DECLARED -> slot.bind(slot.type, values.forms).form();
-            case Form.NAMED -> readClass();
+            case Form.NAMED -> readClass(false);
+            case Form.VIEW -> readClass(true);
             default -> Forms.builtIn(tag);
         };
         Depth.check(++depth);
@@ -71,7 +108,34 @@ public final class Decoder extends ByteSource {
         if (form.isRemembered(value, start)) {
             remembered().add(value);
         }
+        if (depth == 0 && checks != null) {
+            checks.forEach(Runnable::run);
+            checks = null;
+        }
         return value;
+    }
+
+    private Object readKnown(int tag) {
+        if (tag == Form.CONSTANT) {
+            return readClass(false).constant(new Key(readFixed(), readFixed()));
+        }
+        mutablesRead++;
+        if (tag == Form.ENCLOSING) {
+            cycles = true;
+            return Objects.requireNonNull(open).get(readInt());
+        }
+        Object owner = Objects.requireNonNull(read(Slot.ANY));
+        int position = readInt();
+        if (position < 0) {
+            return Objects.requireNonNull(Views.backing(owner));
+        }
+        if (owner instanceof TreeMap<?, ?> sorted) {
+            return Views.entryOf(sorted, read(Slot.ANY));
+        }
+        if (entries == null) {
+            entries = new IdentityHashMap<>();
+        }
+        return entries.computeIfAbsent(owner, map -> ((Map<?, ?>) map).entrySet().toArray())[position];
     }
 
     private List<@Nullable Object> remembered() {
@@ -81,19 +145,20 @@ public final class Decoder extends ByteSource {
         return remembered;
     }
 
-    private Form readClass() {
+    private Form readClass(boolean isView) {
         if (classes == null) {
             classes = new ArrayList<>();
         }
         int index = readInt();
+        Class<?> type = index >= 0 ? classes.get(index) : values.forms.load(readString());
+        Form form = (isView ? Forms.view(type) : values.forms.bind(type)).form();
         if (index >= 0) {
-            return classes.get(index);
+            return form;
         }
-        Form form = values.forms.bind(values.forms.load(readString())).form();
         if (form.shape() != readInt()) {
             throw new Refusal("it was made with a different version of " + form.type.getTypeName());
         }
-        classes.add(form);
+        classes.add(type);
         return form;
     }
 }

@@ -45,7 +45,7 @@ public final class Depth {
     /** Runs a walk, which must be safe to start twice. */
     public static <T extends @Nullable Object> T walk(Supplier<T> walk) {
         try {
-            return walk.get();
+            return ViewTies.settle(walk);
         } catch (Restart _) {
             return walkDeep(walk);
         }
@@ -53,7 +53,7 @@ public final class Depth {
 
     private static <T extends @Nullable Object> T walkDeep(Supplier<T> walk) {
         try {
-            return CompletableFuture.supplyAsync(walk, task -> new DeepThread(task).start())
+            return CompletableFuture.supplyAsync(() -> ViewTies.settle(walk), task -> new DeepThread(task).start())
                     .join();
         } catch (CompletionException e) {
             throw switch (e.getCause()) {

@@ -1,5 +1,6 @@
 package dev.knotwork.values.form;
 
+import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ByteSink;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Content;
@@ -10,6 +11,8 @@ import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,12 @@ public final class Encoder extends ByteSink {
     private @Nullable List<@Nullable Object> arguments;
     private @Nullable IdentityHashMap<Object, Integer> argumentNumbers;
     private @Nullable IntUnaryOperator tables;
+    private @Nullable ViewTies views = ViewTies.isRepeat() ? new ViewTies() : null;
+    private int viewsOpen;
+    private boolean namesConstants = true;
+
+    /** The objects whose fields are being written, each with the number of those around it. */
+    private @Nullable IdentityHashMap<Object, Integer> open;
 
     public Encoder(Values values, int kind) {
         this(values, values.store, kind, Values.MAX_VALUE_BYTES, 0);
@@ -37,12 +46,74 @@ public final class Encoder extends ByteSink {
         this.depth = depth;
     }
 
+    /** An encoder for {@link #digestOf} alone, which spells out the content of constants. */
+    static Encoder comparing(Values values) {
+        Encoder out = new Encoder(values, null, Envelope.VALUE, 0, 0);
+        out.namesConstants = false;
+        return out;
+    }
+
+    boolean namesConstants() {
+        return namesConstants;
+    }
+
+    /** The digest of a part of the value, taken by itself. */
+    Key digestOf(@Nullable Object part) {
+        return ViewTies.settle(() -> {
+            Encoder alone = branch();
+            alone.write(part, Slot.ANY);
+            return Key.ofContent(alone.finish());
+        });
+    }
+
+    /** An encoder that stores nothing, for a part that may refer to the objects around it. */
+    private Encoder branch() {
+        Encoder alone = new Encoder(values, null, Envelope.VALUE, Content.MAX_REF_BYTES, depth);
+        alone.sorted = sorted;
+        alone.open = open == null ? null : new IdentityHashMap<>(open);
+        alone.namesConstants = namesConstants;
+        return alone;
+    }
+
+    /** Until {@link #leave}, what is written may refer back to this object. */
+    void enter(Object value) {
+        if (open == null) {
+            open = new IdentityHashMap<>(8);
+        }
+        open.put(value, open.size());
+    }
+
+    void leave(Object value) {
+        Objects.requireNonNull(open).remove(value);
+    }
+
+    ViewTies views() {
+        if (views == null) {
+            views = new ViewTies();
+        }
+        return views;
+    }
+
+    boolean isInView() {
+        return viewsOpen > 0;
+    }
+
+    @Override
+    protected void checkComplete() {
+        if (views != null && remembered != null) {
+            views.check(remembered.keySet(), arguments == null ? List.of() : arguments);
+        }
+    }
+
     int depth() {
         return depth;
     }
 
     /** The numbers that {@link Decoder#numbered} will give the copies, or null if there are none. */
     public @Nullable Map<Object, Integer> numbered() {
+        if (views != null && remembered != null) {
+            views.renumber(remembered);
+        }
         return remembered;
     }
 
@@ -73,11 +144,45 @@ public final class Encoder extends ByteSink {
             return;
         }
         Forms.Binding binding = slot.bind(value.getClass(), values.forms);
+        if (binding.form().nature != Form.Nature.LEAF && writeAsKnown(value, binding.form())) {
+            return;
+        }
         if (!binding.form().isRemembered(value, position())) {
             writeWhole(value, binding, slot);
         } else if (binding.form().nature != Form.Nature.MUTABLE || !writeAsArgument(value)) {
             writeOnce(value, binding, slot);
         }
+    }
+
+    /** Writes an object that the reader can find without being told its content, and says whether this is one. */
+    private boolean writeAsKnown(Object value, Form form) {
+        if (form instanceof ObjectForm || form instanceof ViewForm) {
+            Key name = namesConstants ? form.constantName(value) : null;
+            if (name != null) {
+                writeByte(Form.CONSTANT);
+                writeClass(form);
+                writeFixed(name.high());
+                writeFixed(name.low());
+                return true;
+            }
+            Integer enclosing = open == null ? null : open.get(value);
+            if (enclosing != null) {
+                writeByte(Form.ENCLOSING);
+                writeNumber(enclosing);
+                return true;
+            }
+        }
+        ViewTies.Place place = views == null ? null : views.placeOf(value);
+        if (place != null) {
+            writeByte(Form.PART);
+            write(place.owner(), Slot.ANY);
+            writeNumber(place.position());
+            // The receiver's sorted map may have entries beyond the range that came here, so a key finds the entry.
+            if (place.owner() instanceof TreeMap) {
+                write(((Map.Entry<?, ?>) value).getKey(), Slot.ANY);
+            }
+        }
+        return place != null;
     }
 
     private boolean writeAsArgument(Object value) {
@@ -116,8 +221,7 @@ public final class Encoder extends ByteSink {
         record Ranked(byte[] rank, int at) {}
         List<Ranked> order = new ArrayList<>();
         for (int at = 0; at < entries.length; at += width) {
-            Encoder alone = new Encoder(values, null, Envelope.VALUE, Content.MAX_REF_BYTES, depth);
-            alone.sorted = sorted;
+            Encoder alone = branch();
             alone.write(entries[at], keys);
             order.add(new Ranked(alone.finish(), at));
         }
@@ -147,17 +251,25 @@ public final class Encoder extends ByteSink {
         }
     }
 
-    private void writeWhole(Object value, Forms.Binding binding, Slot slot) {
+    private void writeWhole(Object value, Forms.Binding usual, Slot slot) {
+        boolean isView = usual.view() != Views.Kind.NONE && views().isWrittenWhole(value, usual.view());
+        Forms.Binding binding = isView ? Forms.view(usual.type()) : usual;
         Form form = binding.form();
-        if (binding.tag() != Form.NAMED) {
+        if (isView) {
+            writeByte(Form.VIEW);
+            writeClass(form);
+            viewsOpen++;
+        } else if (binding.tag() != Form.NAMED) {
             writeByte(binding.tag());
         } else if (form.type == slot.type) {
             writeByte(Form.DECLARED);
         } else {
+            writeByte(Form.NAMED);
             writeClass(form);
         }
         Depth.check(++depth);
         form.write(this, value, slot);
+        viewsOpen -= isView ? 1 : 0;
         depth--;
     }
 
@@ -167,7 +279,6 @@ public final class Encoder extends ByteSink {
             classes = new ArrayList<>();
         }
         int index = classes.indexOf(form.type);
-        writeByte(Form.NAMED);
         writeNumber(index);
         if (index < 0) {
             classes.add(form.type);

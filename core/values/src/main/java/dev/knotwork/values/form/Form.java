@@ -1,6 +1,8 @@
 package dev.knotwork.values.form;
 
+import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.content.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /** How values of one class are written and rebuilt. */
@@ -10,7 +12,7 @@ public abstract class Form {
         LEAF,
         /** Immutable itself, though what it holds may not be. */
         FIXED,
-        /** Can be changed, so it matters whether two places hold the same one. */
+        /** Can be changed or is compared by identity, so it matters whether two places hold the same one. */
         MUTABLE
     }
 
@@ -28,6 +30,18 @@ public abstract class Form {
 
     static final int FIRST_BUILT_IN = 5;
 
+    /** A wrapper or a view of the JDK's class that is named next, with what it views. */
+    static final int VIEW = 252;
+
+    /** An entry of the map that follows, or the map behind the view that follows. */
+    static final int PART = 253;
+
+    /** What a static field holds. Its class and its name follow. */
+    static final int CONSTANT = 254;
+
+    /** An object whose fields are still being written, in a cycle. */
+    static final int ENCLOSING = 255;
+
     private static final long REMEMBER_ALL_AFTER = ChunkStore.MAX_BYTES;
     private static final int LONG_STRING = 256;
 
@@ -43,9 +57,19 @@ public abstract class Form {
 
     abstract @Nullable Object read(Decoder in, Slot slot);
 
-    /** The values inside one of a {@link Nature#FIXED} form. */
+    /** The values inside this one. */
     public @Nullable Object[] parts(Object value) {
         return new Object[0];
+    }
+
+    /** The name by which this very object is known in every process, if a static field holds it. */
+    @Nullable
+    Key constantName(Object value) {
+        return null;
+    }
+
+    Object constant(Key name) {
+        throw new Refusal("it was made with a different version of " + type.getTypeName());
     }
 
     /** A digest of the layout, which tells two versions of a named class apart. */

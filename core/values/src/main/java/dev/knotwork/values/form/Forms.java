@@ -10,7 +10,11 @@ import org.jspecify.annotations.Nullable;
 /** Finds the form of a class, among the built-in ones and those of one program. */
 public final class Forms {
     /** The form of one runtime class, and the tag that announces it. */
-    public record Binding(Class<?> type, Form form, int tag) {}
+    public record Binding(Class<?> type, Form form, int tag, Views.Kind view) {
+        Binding(Class<?> type, Form form, int tag) {
+            this(type, form, tag, Views.kindOf(type));
+        }
+    }
 
     private static final int CONTAINERS = 96;
     private static final @Nullable Form[] BY_TAG = new Form[256];
@@ -27,12 +31,16 @@ public final class Forms {
         }
     }
 
+    private static final Map<Class<?>, Binding> VIEWS = new ConcurrentHashMap<>();
+
+    private final Values values;
     private final ClassLoader loader;
     private final Codecs codecs;
     private final Map<Class<?>, Binding> bindings = new ConcurrentHashMap<>(BUILT_IN);
     private final Map<String, Class<?>> classes = new ConcurrentHashMap<>();
 
-    Forms(ClassLoader loader) {
+    Forms(Values values, ClassLoader loader) {
+        this.values = values;
         this.loader = loader;
         this.codecs = new Codecs(loader);
         for (Primitive primitive : Primitive.values()) {
@@ -48,11 +56,34 @@ public final class Forms {
         return form;
     }
 
+    static @Nullable Form builtIn(Class<?> type) {
+        Binding binding = BUILT_IN.get(type);
+        return binding == null ? null : binding.form;
+    }
+
+    static boolean isLeaf(Class<?> type) {
+        Form form = builtIn(type);
+        return type.isEnum() || (form != null && form.nature == Form.Nature.LEAF);
+    }
+
+    /** The binding that writes a view together with what it views. */
+    static Binding view(Class<?> type) {
+        if (Views.kindOf(type) == Views.Kind.NONE) {
+            throw Substitutes.refuse(type);
+        }
+        return VIEWS.computeIfAbsent(type, _ -> new Binding(type, new ViewForm(type), Form.VIEW));
+    }
+
     public Binding bind(Class<?> type) {
         Binding binding = bindings.get(type);
         if (binding == null) {
             // Not computeIfAbsent: making a form runs class initializers, which may encode values themselves.
-            binding = new Binding(type, create(type), Form.NAMED);
+            Form coded = codecs.formOf(type);
+            if (coded != null) {
+                binding = new Binding(type, coded, Form.NAMED, Views.Kind.NONE);
+            } else {
+                binding = Views.kindOf(type) == Views.Kind.NONE ? new Binding(type, create(type), Form.NAMED) : view(type);
+            }
             bindings.putIfAbsent(type, binding);
         }
         return binding;
@@ -72,10 +103,6 @@ public final class Forms {
     }
 
     private Form create(Class<?> type) {
-        Form coded = codecs.formOf(type);
-        if (coded != null) {
-            return coded;
-        }
         if (type.isArray()) {
             return new ArrayForm(type);
         }
@@ -87,7 +114,14 @@ public final class Forms {
             Class<?> declaring = type.isEnum() ? type : type.getSuperclass();
             return enumForm(declaring);
         }
-        throw Substitutes.refuse(type);
+        Form other = Member.isJdk(type) ? ScalarForms.named(type) : GuavaForms.of(type);
+        if (other != null) {
+            return other;
+        }
+        if (Member.isJdk(type) || type.isHidden() || type.isInterface()) {
+            throw Substitutes.refuse(type);
+        }
+        return new ObjectForm(type, new Layout(type, values.program), values);
     }
 
     /** A constant's position finds it, and its name guards against another version of the enum. */
@@ -113,7 +147,10 @@ public final class Forms {
     private static void register(int tag, Form form, List<Class<?>> types) {
         BY_TAG[tag] = form;
         for (Class<?> type : types) {
-            BUILT_IN.put(type, new Binding(type, form, tag));
+            // The tags of wrappers that were written without what they wrap are still read.
+            if (Views.kindOf(type) != Views.Kind.WHOLE) {
+                BUILT_IN.put(type, new Binding(type, form, tag));
+            }
         }
     }
 }

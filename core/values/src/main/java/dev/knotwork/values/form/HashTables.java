@@ -1,6 +1,8 @@
 package dev.knotwork.values.form;
 
 import dev.knotwork.values.content.Refusal;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -117,6 +119,15 @@ final class HashTables {
             map.put(i ^ (i >>> 16), parts[2 * i + 1]);
         }
         return map;
+    }
+
+    /** A table that was copied as it lay, or filled before its keys were whole, may have them in the wrong buckets. */
+    static void checkLookups(Object table) {
+        Collection<?> keys = Traits.keysOf(table);
+        if (!keys.containsAll(Arrays.asList(keys.toArray()))) {
+            throw new Refusal("a copy of the " + table.getClass().getTypeName() + " in it would not find its keys,"
+                    + " since they hash by identity or refer back to it. Use a LinkedHashMap with simpler keys");
+        }
     }
 
     private static int bits(@Nullable Object sizeBits) {

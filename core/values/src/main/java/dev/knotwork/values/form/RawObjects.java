@@ -32,7 +32,15 @@ public final class RawObjects {
         if (field.trySetAccessible()) {
             return reflect(() -> Optional.ofNullable(field.get(owner))).orElse(null);
         }
-        return unsafe("get" + suffix(field.getType()), new Class<?>[] {Object.class, long.class}, owner, offset(field));
+        return get(owner, offset(field), field.getType());
+    }
+
+    static @Nullable Object get(Object owner, long offset, Class<?> type) {
+        return unsafe("get" + suffix(type), new Class<?>[] {Object.class, long.class}, owner, offset);
+    }
+
+    static @Nullable Object call(Method method, Object owner, Object... arguments) {
+        return reflect(() -> Optional.ofNullable(method.invoke(owner, arguments))).orElse(null);
     }
 
     public static void set(Field field, Object owner, @Nullable Object value) {
@@ -48,13 +56,21 @@ public final class RawObjects {
 
     /** Makes throwables of a class from a message, running only the constructor of {@code Throwable} itself. */
     public static Constructor<?> bareConstructor(Class<?> throwable) {
+        return skipping(throwable, reflect(() -> Throwable.class.getConstructor(String.class)));
+    }
+
+    /** Makes objects of a class whose fields are all null or zero. */
+    static Constructor<?> allocator(Class<?> type) {
+        return skipping(type, reflect(Object.class::getConstructor));
+    }
+
+    private static Constructor<?> skipping(Class<?> type, Constructor<?> ofSuperclass) {
         return reflect(() -> {
             Class<?> factory = Class.forName("sun.reflect.ReflectionFactory");
             return (Constructor<?>) factory.getMethod("newConstructorForSerialization", Class.class, Constructor.class)
                     .invoke(
                             factory.getMethod("getReflectionFactory").invoke(null),
-                            throwable,
-                            Throwable.class.getConstructor(String.class));
+type, ofSuperclass);
         });
     }
 

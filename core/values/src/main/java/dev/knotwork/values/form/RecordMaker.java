@@ -1,9 +1,7 @@
 package dev.knotwork.values.form;
 
 import dev.knotwork.values.content.Refusal;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
+import dev.knotwork.values.fields.FieldUse;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Instruction;
@@ -160,16 +158,10 @@ final class RecordMaker {
     }
 
     private Optional<MethodModel> readConstructor() {
-        try (InputStream file = type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
-            if (file == null) {
-                return Optional.empty();
-            }
-            return ClassFile.of().parse(file.readAllBytes()).methods().stream()
-                    .filter(method -> method.methodName().equalsString("<init>")
-                            && method.methodType().equalsString(signature.descriptorString()))
-                    .findAny();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return FieldUse.classFile(type).stream()
+                .flatMap(file -> file.methods().stream())
+                .filter(method -> method.methodName().equalsString("<init>")
+                        && method.methodType().equalsString(signature.descriptorString()))
+                .findAny();
     }
 }

@@ -25,16 +25,23 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Currency;
+import java.util.Date;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The forms of the JDK's values that hold no others. A form's place in the list is its tag, so add only at the end. */
+@SuppressWarnings("JavaUtilDate")
 public final class ScalarForms {
-    /** A class as a value. Only the runtime makes these: a bare {@code Class} is not supported. */
+    /** A class as a value. Only the runtime makes these. */
     public record ClassName(Class<?> type) {}
 
     private ScalarForms() {}
@@ -108,6 +115,43 @@ public final class ScalarForms {
         forms.addAll(StatisticsForms.all());
         forms.add(leaf(Locale.class, ScalarForms::write, in -> Locale.forLanguageTag(in.readString())));
         return forms;
+    }
+
+    /** The forms of rarer classes, which are announced by name, so that a codec can take their place. */
+    static @Nullable Form named(Class<?> type) {
+        if (type == Date.class) {
+            return new SimpleForm<>(
+                    Date.class,
+                    Form.Nature.MUTABLE,
+                    (out, date) -> out.writeNumber(date.getTime()),
+                    in -> new Date(in.readNumber()));
+        }
+        if (type == Class.class) {
+            return leaf(Class.class, ScalarForms::write, in -> in.values.forms.load(in.readString()));
+        }
+        // A bare object is a lock, or the marker that a TreeSet keeps as the value of each key.
+        return type != Object.class
+                ? null
+                : new SimpleForm<>(
+                        Object.class,
+                        Form.Nature.MUTABLE,
+                        (out, object) -> out.writeByte(out.isInView() && object == Marker.OF_TREE_SET ? 1 : 0),
+                        in -> in.readByte() == 1 ? Marker.OF_TREE_SET : new Object());
+    }
+
+    private static final class Marker {
+        static final Object OF_TREE_SET = ((Map<?, ?>) Objects.requireNonNull(Views.backing(new TreeSet<>(Set.of(1)))))
+                .values()
+                .iterator()
+                .next();
+    }
+
+    /** By reflection, a function could run code of the program's that its identity does not cover. */
+    private static void write(Encoder out, Class<?> type) {
+        if (!Member.isJdk(type) && !out.values.program.isLibrary(type) && !out.isInView()) {
+            throw Substitutes.refuse(Class.class);
+        }
+        out.writeString(type.getName());
     }
 
     private static void addTimes(List<Form> forms) {

@@ -6,6 +6,7 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.lang.reflect.WildcardType;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A place with a declared type, which saves naming the class of a value that is of exactly that type. */
@@ -44,6 +45,15 @@ public final class Slot {
     /** The slot of a type argument. */
     Slot argument(int index) {
         return index < arguments.length ? arguments[index] : ANY;
+    }
+
+    List<Slot> arguments() {
+        return List.of(arguments);
+    }
+
+    /** A slot for any class, with the same type arguments. */
+    Slot erased() {
+        return arguments.length == 0 ? ANY : new Slot(Object.class, arguments);
     }
 
     Forms.Binding bind(Class<?> actual, Forms forms) {

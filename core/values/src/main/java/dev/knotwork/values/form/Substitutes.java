@@ -26,16 +26,15 @@ final class Substitutes {
     /** The first that fits is given. */
     private static final List<Advice> ADVICE = List.of(
             new Advice(
-                    "Sort by natural or reverse order, or by an enum or record that implements Comparator",
+                    "Sort by natural or reverse order, or by an enum, a record or a class that implements Comparator",
                     Comparator.class),
-            new Advice("Poll it into a list, which keeps its order", PriorityQueue.class),
             new Advice(
                     "Copy it into an ArrayList, a LinkedHashSet or a LinkedHashMap, or register a dev.knotwork.Codec",
                     Collection.class,
                     Map.class),
             new Advice("Copy it with Map.entry, or use a record", Map.Entry.class),
             new Advice("Collect it into a list or an array", BaseStream.class, Iterator.class),
-            new Advice("Pass its toLongArray(), and rebuild it with BitSet.valueOf", BitSet.class),
+            new Advice("Pass an enum or an object that stands for it", Class.class),
             new Advice("Pass its toString()", CharSequence.class),
             new Advice("Use a LocalDate, an Instant or another type of java.time", Date.class, Calendar.class),
             new Advice("Pass a seed, and make a generator from it", RandomGenerator.class),
@@ -51,13 +50,13 @@ final class Substitutes {
                 .findFirst()
                 .orElse(
                         isNameless(type)
-                                ? "Use an enum or a record that implements the same interface"
+                                ? "Use an enum, a record or a class that implements the same interface"
                                 : "Use a record, or register a dev.knotwork.Codec for it");
         return new Refusal(name(type) + " is not a supported type. " + advice);
     }
 
     private static boolean isNameless(Class<?> type) {
-        return type.isHidden() || type.isAnonymousClass();
+        return type.isHidden();
     }
 
     private static String name(Class<?> type) {

@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds out, through public methods, what a JDK container keeps to itself, and helps to rebuild one. */
 final class Traits {
-    private static final String NATURAL_ORDER = "";
-
     private Traits() {}
 
     /** {@code Stream.toList} and {@code List.of} share a class, and differ on {@code contains(null)}. */
@@ -47,15 +45,6 @@ final class Traits {
         return List.copyOf(list) != list;
     }
 
-    static Object isModifiable(Object list) {
-        try {
-            ((List<?>) list).addAll(List.of());
-            return true;
-        } catch (UnsupportedOperationException _) {
-            return false;
-        }
-    }
-
     @SuppressWarnings("unchecked")
     static Object isAccessOrdered(Object map) {
         var probe = (LinkedHashMap<Object, Object>) ((LinkedHashMap<?, ?>) map).clone();
@@ -68,22 +57,6 @@ final class Traits {
 
     static @Nullable Object comparator(Object sorted) {
         return sorted instanceof SortedMap<?, ?> map ? map.comparator() : ((SortedSet<?>) sorted).comparator();
-    }
-
-    /**
-     * What a wrapped set or map is, going by the spliterator that the wrapper passes on: a hash table's size, a sorted
-     * one's order, or null for any other.
-     */
-    static @Nullable Object ofWrapped(Object wrapper) {
-        Spliterator<?> keys = keysOf(wrapper).spliterator();
-        if (keys.hasCharacteristics(Spliterator.SORTED)) {
-            return keys.getComparator() == null ? NATURAL_ORDER : keys.getComparator();
-        }
-        Class<?> owner = keys.getClass().getNestHost();
-        if (owner == IdentityHashMap.class) {
-            throw new Refusal("it wraps an IdentityHashMap, and objects do not keep their identity between machines");
-        }
-        return owner == HashMap.class ? HashTables.sizeBits(wrapper) : null;
     }
 
     static Object enumType(Object container) {

@@ -12,19 +12,21 @@ public final class Values {
     public final ChunkStore store;
     public final Forms forms;
     final Refs refs;
+    final ProgramClasses program;
 
     /** Whether the program's code asks {@code LostFields} before it reads a field of an exception. */
     public final boolean woven;
 
     /** For classes as they were compiled. */
     public Values(ClassLoader loader, ChunkStore store) {
-        this(loader, store, false);
+        this(loader, store, false, ProgramClasses.NONE);
     }
 
-    public Values(ClassLoader loader, ChunkStore store, boolean woven) {
+    public Values(ClassLoader loader, ChunkStore store, boolean woven, ProgramClasses program) {
+        this.program = program;
         this.woven = woven;
         this.store = store;
-        this.forms = new Forms(loader);
+        this.forms = new Forms(this, loader);
         this.refs = new Refs(this);
     }
 

@@ -1,0 +1,201 @@
+package dev.knotwork.values.fields;
+
+import dev.knotwork.values.content.Refusal;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
+import java.lang.classfile.FieldModel;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ConstantDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.reflect.AccessFlag;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** What the code of one class, and of the classes nested with it, does with the fields that it declares. */
+public final class FieldUse {
+    private static final Set<Opcode> TESTS = Set.of(Opcode.IFNULL, Opcode.IFNONNULL, Opcode.IFEQ, Opcode.IFNE);
+    private static final Set<String> CACHE_MARKS =
+            Set.of("Ldev/knotwork/Cache;", "Lcom/google/errorprone/annotations/concurrent/LazyInit;");
+
+    private record Code(MethodModel method, boolean own, List<Instruction> instructions) {
+        boolean isNamed(String name) {
+            return own && method.methodName().equalsString(name);
+        }
+    }
+
+    private final String owner;
+    private final List<FieldModel> fields;
+    private final List<Code> methods = new ArrayList<>();
+
+    public FieldUse(Class<?> type) {
+        owner = type.getName().replace('.', '/');
+        fields = classFile(type).orElseThrow(() -> missing(type)).fields();
+        for (Class<?> member : type.getNestMembers()) {
+            for (MethodModel method : classFile(member).map(ClassModel::methods).orElseThrow(() -> missing(member))) {
+                method.code().ifPresent(code -> methods.add(new Code(method, member == type, instructions(code))));
+            }
+        }
+    }
+
+    private static Refusal missing(Class<?> type) {
+        return new Refusal(type.getTypeName() + " is not a supported type, since it was generated and has no class"
+                + " file. Copy its data into a record");
+    }
+
+    public static Optional<ClassModel> classFile(Class<?> type) {
+        try (InputStream file = type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
+            return file == null ? Optional.empty() : Optional.of(ClassFile.of().parse(file.readAllBytes()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public boolean isMarkedAsCache(Field field) {
+        return fields.stream().anyMatch(each -> each.fieldName().equalsString(field.getName()) && isMarkedAsCache(each));
+    }
+
+    /** Read from the class file, since reflection hides an annotation whose own class is not there. */
+    public static boolean isMarkedAsCache(FieldModel field) {
+        return field.findAttribute(Attributes.runtimeVisibleAnnotations()).stream()
+                .flatMap(attribute -> attribute.annotations().stream())
+                .anyMatch(annotation -> CACHE_MARKS.contains(annotation.className().stringValue()));
+    }
+
+    /** Whether the field keeps what its constructor gave it. */
+    public boolean isFixed(Field field) {
+        return Modifier.isFinal(field.getModifiers())
+                || (Modifier.isPrivate(field.getModifiers())
+                        && writers(field).allMatch(code -> code.isNamed(ConstantDescs.INIT_NAME)));
+    }
+
+    /**
+     * The name of the getter that fills this field at its first call and returns it ever after, provided that no other
+     * code can tell whether it has been filled.
+     */
+    public Optional<String> lazyGetter(Field field) {
+        List<Code> users = methods.stream()
+                .filter(code -> code.instructions.stream().anyMatch(step -> touches(step, field)))
+                .filter(code -> !code.isNamed(ConstantDescs.INIT_NAME))
+                .toList();
+        if (!Modifier.isPrivate(field.getModifiers())
+                || isFixed(field)
+                || users.size() != 1
+                || !initialValue(field).map(FieldUse::isZero).orElse(false)) {
+            return Optional.empty();
+        }
+        Code getter = users.getFirst();
+        boolean lazy = getter.own
+                && !getter.method.flags().has(AccessFlag.STATIC)
+                && getter.method.methodTypeSymbol().parameterCount() == 0
+                && getter.instructions.stream().noneMatch(step -> hasOtherEffect(step, field))
+                && FilledPath.onlyReturns(getter.method.code().orElseThrow(), step -> touches(step, field));
+        return lazy ? Optional.of(getter.method.methodName().stringValue()) : Optional.empty();
+    }
+
+    /** Whether some method looks to see if the field is empty, and assigns it. */
+    public boolean isFilledOnDemand(Field field) {
+        return writers(field).anyMatch(code -> {
+            List<Instruction> steps = code.instructions;
+            for (int i = 0; i < steps.size(); i++) {
+                // The value may pass through a local variable on its way to the test.
+                if (steps.get(i).opcode() == Opcode.GETFIELD
+                        && touches(steps.get(i), field)
+                        && steps.stream().skip(i).limit(4).anyMatch(step -> TESTS.contains(step.opcode()))) {
+                    return true;
+                }
+            }
+            return false;
+        });
+    }
+
+    /** Whether {@code readObject} assigns the field, or names it in order to do so by reflection. */
+    public boolean isRestoredOnReading(Field field) {
+        return methods.stream()
+                .filter(code -> code.isNamed("readObject"))
+                .flatMap(code -> code.instructions.stream())
+                .anyMatch(step -> writes(step, field)
+                        || (step instanceof ConstantInstruction constant
+                                && constant.constantValue().equals(field.getName())));
+    }
+
+    /** The literal that every constructor leaves in the field, if there is one. It is 0 where none assigns it. */
+    public Optional<ConstantDesc> initialValue(Field field) {
+        List<Optional<ConstantDesc>> assigned = new ArrayList<>();
+        writers(field).filter(code -> code.isNamed(ConstantDescs.INIT_NAME)).forEach(code -> {
+            for (int i = 1; i < code.instructions.size(); i++) {
+                if (writes(code.instructions.get(i), field)) {
+                    assigned.add(
+                            code.instructions.get(i - 1) instanceof ConstantInstruction constant
+                                    ? Optional.of(constant.constantValue())
+                                    : Optional.empty());
+                }
+            }
+        });
+        if (assigned.isEmpty()) {
+            return Optional.of(0);
+        }
+        return assigned.stream().distinct().count() == 1 ? assigned.getFirst() : Optional.empty();
+    }
+
+    /** Whether a constructor takes a hash code, which it may keep, and which may be another on the next JVM. */
+    public boolean hashesInConstructor() {
+        return methods.stream()
+                .filter(code -> code.isNamed(ConstantDescs.INIT_NAME))
+                .flatMap(code -> code.instructions.stream())
+                .anyMatch(step -> step instanceof InvokeInstruction call
+                        && call.name().stringValue().matches("(?i).*hash(code)?"));
+    }
+
+    private static boolean isZero(ConstantDesc constant) {
+        return constant.equals(ConstantDescs.NULL) || (constant instanceof Number number && number.doubleValue() == 0);
+    }
+
+    /** A getter is run once more to check its field, which must not move a counter or a generator on. */
+    private boolean hasOtherEffect(Instruction step, Field field) {
+        return step instanceof FieldInstruction access
+                && !touches(step, field)
+                && (access.opcode() == Opcode.PUTFIELD
+                        || access.opcode() == Opcode.PUTSTATIC
+                        || access.type().stringValue().matches("Ljava/util/.*(Atomic|Random).*"));
+    }
+
+    private Stream<Code> writers(Field field) {
+        return methods.stream().filter(code -> code.instructions.stream().anyMatch(step -> writes(step, field)));
+    }
+
+    private boolean writes(Instruction step, Field field) {
+        return step.opcode() == Opcode.PUTFIELD && touches(step, field);
+    }
+
+    private boolean touches(Instruction step, Field field) {
+        return step instanceof FieldInstruction access
+                && access.name().equalsString(field.getName())
+                && access.owner().name().equalsString(owner);
+    }
+
+    private static List<Instruction> instructions(CodeModel code) {
+        List<Instruction> found = new ArrayList<>();
+        for (CodeElement element : code) {
+            if (element instanceof Instruction instruction) {
+                found.add(instruction);
+            }
+        }
+        return found;
+    }
+}

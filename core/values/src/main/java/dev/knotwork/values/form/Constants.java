@@ -1,0 +1,225 @@
+package dev.knotwork.values.form;
+
+import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Refusal;
+import dev.knotwork.values.form.ProgramClasses.StaticField;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The objects of one class that static fields hold. Code compares them with {@code ==}, so each travels by name, and
+ * arrives as the receiver's own.
+ *
+ * <p>Whether an object is a constant must not depend on which classes a JVM happens to have initialized, or two JVMs
+ * would give one call two keys. So the fields to look in are chosen from the program's class files alone, and their
+ * classes are initialized here. They are a library's constants of this type in the type's own packages, and the
+ * program's fields that a function may read. The latter keeps {@code main}'s data from being loaded on workers.
+ *
+ * <p>A library's immutable constant is named by its field, since the library is in the function's identity. The name of
+ * any other also covers its content, so that editing it changes the key, and a JVM where it differs does not know it.
+ */
+final class Constants {
+    /** @param content its digest when it was named, if it could have changed since */
+    private record Constant(Key name, @Nullable Key content) {}
+
+    private static final class Table {
+        final Map<Object, Constant> byObject = new IdentityHashMap<>();
+        final Map<Key, Object> byName = new HashMap<>();
+
+        /** False if an initializer that is still running has yet to assign a field. */
+        boolean complete = true;
+    }
+
+    private final ObjectForm form;
+    private final Values values;
+
+    /** Made with no lock, since initializers run meanwhile. Threads that race make equal tables. */
+    private volatile @Nullable Table table;
+
+    Constants(ObjectForm form, Values values) {
+        this.form = form;
+        this.values = values;
+    }
+
+    @Nullable
+    Key nameOf(Object value) {
+        Map<Object, Constant> known = table().byObject;
+        Constant constant = known.isEmpty() ? null : known.get(value);
+        if (constant == null || (constant.content != null && !constant.content.equals(digest(value)))) {
+            return null;
+        }
+        return constant.name;
+    }
+
+    Object named(Key name) {
+        Object constant = table().byName.get(name);
+        if (constant == null) {
+            throw new Refusal("it holds a " + form.type.getTypeName() + " from a static field, which has another value"
+                    + " on this JVM. Pass a copy, or make the field's value the same everywhere");
+        }
+        return constant;
+    }
+
+    private Table table() {
+        Table known = table;
+        if (known == null) {
+            known = find();
+            if (known.complete) {
+                table = known;
+            }
+        }
+        return known;
+    }
+
+    private Table find() {
+        Table found = new Table();
+        Set<Class<?>> types = new HashSet<>();
+        addSupertypes(form.type, types);
+        types.removeIf(Member::isJdk);
+        for (StaticField name : values.program.libraryConstants(types)) {
+            Field field = resolve(name);
+            Object held = field == null ? null : read(field, found);
+            if (held != null && held.getClass() == form.type) {
+                add(found, name, held, form.isFixed() || form.isRemade() ? null : digest(held));
+            }
+        }
+        boolean identity = ObjectForm.hasIdentity(form.type);
+        for (StaticField name : values.program.ownConstants()) {
+            Field field = resolve(name);
+            if (field == null
+                    || !(identity
+                            ? mayHold(Slot.of(field.getGenericType()), new HashSet<>())
+                            : types.contains(field.getType()))) {
+                continue;
+            }
+            for (Object held : within(read(field, found), identity)) {
+                Key content = digest(held);
+                if (content != null) {
+                    add(found, name, held, content);
+                }
+            }
+        }
+        return found;
+    }
+
+    private void add(Table found, StaticField field, Object held, @Nullable Key content) {
+        // Objects with the same content in one field are told apart by their order.
+        for (int ordinal = 0; !found.byObject.containsKey(held); ordinal++) {
+            String text = field.owner() + "." + field.name() + " " + content + " " + ordinal;
+            Key name = Key.ofContent(text.getBytes(StandardCharsets.UTF_8));
+            if (found.byName.putIfAbsent(name, held) == null) {
+                boolean settled = content == null || Immutability.isFixed(held, values.forms);
+                found.byObject.put(held, new Constant(name, settled ? null : content));
+            }
+        }
+    }
+
+    /** Null if it cannot be encoded. */
+    private @Nullable Key digest(Object value) {
+        try {
+            return Depth.walk(() -> Encoder.comparing(values).digestOf(value));
+        } catch (Refusal _) {
+            return null;
+        }
+    }
+
+    private @Nullable Field resolve(StaticField name) {
+        try {
+            return RawObjects.field(values.forms.load(name.owner()), name.name());
+        } catch (LinkageError _) {
+            return null; // It needs a class that the program lacks, so no code can have read it.
+        }
+    }
+
+    private static @Nullable Object read(Field field, Table found) {
+        try {
+            Object held = RawObjects.get(field, field.getDeclaringClass());
+            found.complete &= held != null || !Modifier.isFinal(field.getModifiers());
+            return held;
+        } catch (LinkageError _) {
+            return null; // Its initializer failed, and code that reads the field will be told so.
+        }
+    }
+
+    /** Goes by declared types, so that no class is initialized for nothing. */
+    private boolean mayHold(Slot slot, Set<Class<?>> seen) {
+        Class<?> declared = slot.type;
+        if (declared.isAssignableFrom(form.type)
+                || slot.arguments().stream().anyMatch(argument -> mayHold(argument, seen))) {
+            return true;
+        }
+        if (declared.isArray()) {
+            return mayHold(Slot.of(declared.componentType()), seen);
+        }
+        return isOwn(declared)
+                && seen.add(declared)
+                && (declared.isInterface()
+                        || Modifier.isAbstract(declared.getModifiers())
+                        || mayHold(Slot.of(declared.getGenericSuperclass()), seen, declared));
+    }
+
+    private boolean mayHold(Slot superclass, Set<Class<?>> seen, Class<?> owner) {
+        return (isOwn(superclass.type) && mayHold(superclass, seen))
+                || Member.declaredBy(owner).stream().anyMatch(field -> mayHold(Slot.of(field.getGenericType()), seen));
+    }
+
+    private boolean isOwn(Class<?> type) {
+        return !Member.isJdk(type) && !values.program.isLibrary(type);
+    }
+
+    /** The objects of this class that a value is, or if {@code deeply}, that it holds. */
+    private List<Object> within(@Nullable Object root, boolean deeply) {
+        List<Object> found = new ArrayList<>();
+        Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        Deque<Object> open = new ArrayDeque<>(root == null ? List.of() : List.of(root));
+        while (!open.isEmpty()) {
+            Object next = open.remove();
+            if (seen.add(next)) {
+                if (next.getClass() == form.type) {
+                    found.add(next);
+                }
+                if (deeply) {
+                    Arrays.stream(partsOf(next)).filter(Objects::nonNull).forEach(open::add);
+                }
+            }
+        }
+        return found;
+    }
+
+    private @Nullable Object[] partsOf(Object value) {
+        try {
+            if (value instanceof Enum && isOwn(value.getClass())) {
+                return Member.declaredBy(((Enum<?>) value).getDeclaringClass()).stream()
+                        .map(field -> RawObjects.get(field, value))
+                        .toArray();
+            }
+            Form holder = values.forms.bind(value.getClass()).form();
+            return holder instanceof ObjectForm object && object.isLibrary() ? new Object[0] : holder.parts(value);
+        } catch (Refusal _) {
+            return new Object[0];
+        }
+    }
+
+    private static void addSupertypes(@Nullable Class<?> type, Set<Class<?>> found) {
+        if (type != null && found.add(type)) {
+            addSupertypes(type.getSuperclass(), found);
+            for (Class<?> implemented : type.getInterfaces()) {
+                addSupertypes(implemented, found);
+            }
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package dev.knotwork.values.form;
+
+import java.lang.reflect.Method;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Guava's immutable lists, sets and maps, by their elements. They could be copied like any library's objects, but would
+ * then be larger, and could not be known to be immutable.
+ */
+final class GuavaForms {
+    private static final String PREFIX = "com.google.common.collect.Immutable";
+
+    private GuavaForms() {}
+
+    /** Null for any other class, including the sorted ones and the two-way maps, which have more to keep. */
+    static @Nullable Form of(Class<?> type) {
+        if (SortedSet.class.isAssignableFrom(type) || SortedMap.class.isAssignableFrom(type)) {
+            return null;
+        }
+        for (Class<?> base = type; base != null; base = base.getSuperclass()) {
+            switch (base.getName()) {
+                case PREFIX + "List", PREFIX + "Set" -> {
+                    Method copy = copyOf(base, Collection.class);
+                    return new ContainerForm(base, (_, parts) -> call(copy, Arrays.asList(parts)));
+                }
+                case PREFIX + "Map" -> {
+                    Method copy = copyOf(base, Map.class);
+                    return new ContainerForm(base, (_, parts) -> call(copy, Traits.put(new LinkedHashMap<>(), parts)));
+                }
+                case PREFIX + "BiMap" -> {
+                    return null;
+                }
+                default -> {}
+            }
+        }
+        return null;
+    }
+
+    private static Method copyOf(Class<?> base, Class<?> source) {
+        return RawObjects.reflect(() -> base.getMethod("copyOf", source));
+    }
+
+    private static Object call(Method copy, Object source) {
+        return RawObjects.reflect(() -> copy.invoke(null, source));
+    }
+}

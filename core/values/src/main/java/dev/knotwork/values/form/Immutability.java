@@ -1,0 +1,61 @@
+package dev.knotwork.values.form;
+
+import dev.knotwork.values.content.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/** Tells whether anything in a value can change. It settles for "it may" where the value is very large or deep. */
+public final class Immutability {
+    private static final int MAX_LOOKS = 8 << 20;
+    private static final int MAX_DEPTH = 100;
+
+    private final Forms forms;
+    private final boolean identityMatters;
+    private int looks = MAX_LOOKS;
+
+    private Immutability(Forms forms, boolean identityMatters) {
+        this.forms = forms;
+        this.identityMatters = identityMatters;
+    }
+
+    /** Whether callers may share one copy: nothing in it can change, or is compared by identity. */
+    public static boolean isShareable(@Nullable Object value, Forms forms) {
+        return new Immutability(forms, true).holds(value);
+    }
+
+    static boolean isFixed(@Nullable Object value, Forms forms) {
+        return new Immutability(forms, false).holds(value);
+    }
+
+    private boolean holds(@Nullable Object value) {
+        try {
+            return holds(value, 0);
+        } catch (Refusal _) {
+            return false;
+        }
+    }
+
+    private boolean holds(@Nullable Object value, int depth) {
+        if (value == null) {
+            return true;
+        }
+        Form form = forms.bind(value.getClass()).form();
+        if (form.nature == Form.Nature.LEAF || (identityMatters && form.constantName(value) != null)) {
+            return true;
+        }
+        // The owner of a view can still change what it views, but nobody else has what a copy views.
+        if (form instanceof ViewForm && !identityMatters) {
+            return false;
+        }
+        boolean fixed = form.nature == Form.Nature.FIXED
+                || (!identityMatters && form instanceof ObjectForm object && object.isFixed());
+        if (!fixed || depth > MAX_DEPTH || looks-- < 0) {
+            return false;
+        }
+        for (Object part : form.parts(value)) {
+            if (!holds(part, depth + 1)) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

@@ -1,0 +1,28 @@
+package dev.knotwork.values.form;
+
+import java.util.List;
+import java.util.Set;
+
+/** What the encoding must know of a program that reflection cannot tell. It is the same in every process. */
+public interface ProgramClasses {
+    /** For code that has no libraries, and whose constants need no identity. */
+    ProgramClasses NONE = new ProgramClasses() {};
+
+    /** A static field, whose class need not have been loaded. */
+    record StaticField(String owner, String name) {}
+
+    /** Whether someone other than the program's authors wrote this class. */
+    default boolean isLibrary(Class<?> type) {
+        return false;
+    }
+
+    /** The libraries' static final fields that are declared as one of these types, in one of their packages. */
+    default List<StaticField> libraryConstants(Set<Class<?>> types) {
+        return List.of();
+    }
+
+    /** The authors' static fields that a function may read. */
+    default List<StaticField> ownConstants() {
+        return List.of();
+    }
+}

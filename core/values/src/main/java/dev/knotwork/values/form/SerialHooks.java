@@ -1,0 +1,67 @@
+package dev.knotwork.values.form;
+
+import java.io.IOException;
+import java.io.ObjectInputStream;
+import java.io.ObjectOutputStream;
+import java.io.Serializable;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The methods by which a serializable class says how it is copied. No serial stream is ever written or read. */
+final class SerialHooks {
+    /** By the time that {@code readObject} is called, the fields that it asks for have been set. */
+    private static final class AlreadyRead extends ObjectInputStream {
+        AlreadyRead() throws IOException {}
+
+        @Override
+        public void defaultReadObject() {}
+
+        @Override
+        public void close() {}
+    }
+
+    private SerialHooks() {}
+
+    static @Nullable Method writer(Class<?> type) {
+        return declared(type, "writeObject", ObjectOutputStream.class);
+    }
+
+    static @Nullable Method reader(Class<?> type) {
+        return declared(type, "readObject", ObjectInputStream.class);
+    }
+
+    /** The class's {@code readResolve} or {@code writeReplace}, which it may inherit. */
+    static @Nullable Method inherited(Class<?> type, String name) {
+        for (Class<?> owner = type; !Member.isJdk(owner); owner = owner.getSuperclass()) {
+            Method method = declared(owner, name);
+            if (method != null) {
+                return owner == type || !Modifier.isPrivate(method.getModifiers()) ? method : null;
+            }
+        }
+        return null;
+    }
+
+    static void restore(Method reader, Object copy) {
+        try (ObjectInputStream in = new AlreadyRead()) {
+            RawObjects.call(reader, copy, in);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static @Nullable Method declared(Class<?> type, String name, Class<?>... parameters) {
+        if (Serializable.class.isAssignableFrom(type)) {
+            for (Method method : type.getDeclaredMethods()) {
+                if (method.getName().equals(name)
+                        && Arrays.equals(method.getParameterTypes(), parameters)
+                        && method.trySetAccessible()) {
+                    return method;
+                }
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,162 @@
+package dev.knotwork.code.library;
+
+import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.values.fields.FieldUse;
+import dev.knotwork.values.form.ProgramClasses;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.FieldModel;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.constantpool.MemberRefEntry;
+import java.lang.classfile.constantpool.MethodHandleEntry;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ConstantDescs;
+import java.lang.reflect.AccessFlag;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds in a bundle's class files the static fields whose objects must keep their identity when they are passed. */
+public final class ValueClasses implements ProgramClasses {
+    private static final Comparator<StaticField> BY_NAME =
+            Comparator.comparing(StaticField::owner).thenComparing(StaticField::name);
+
+    private final Classes classes;
+    private final Map<String, List<FieldModel>> byPackage = new ConcurrentHashMap<>();
+    private volatile @Nullable List<StaticField> own;
+
+    public ValueClasses(Classes classes) {
+        this.classes = classes;
+    }
+
+    @Override
+    public boolean isLibrary(Class<?> type) {
+        return isLibrary(internalName(type));
+    }
+
+    private boolean isLibrary(String name) {
+        return classes.isBundled(name) && !classes.authored().contains(name);
+    }
+
+    @Override
+    public List<StaticField> libraryConstants(Set<Class<?>> types) {
+        Set<String> declared = types.stream().map(Class::descriptorString).collect(Collectors.toSet());
+        return types.stream()
+                .filter(this::isLibrary)
+                .map(type -> Classes.packageOf(internalName(type)))
+                .distinct()
+                .flatMap(home -> byPackage.computeIfAbsent(home, this::constantsIn).stream())
+                .filter(field -> declared.contains(field.fieldType().stringValue()))
+                .map(ValueClasses::named)
+                .sorted(BY_NAME)
+                .toList();
+    }
+
+    private List<FieldModel> constantsIn(String home) {
+        int constant = ClassFile.ACC_STATIC | ClassFile.ACC_FINAL;
+        return classes.bundled().stream()
+                .filter(name -> name.startsWith(home) && name.lastIndexOf('/') == home.length() && isLibrary(name))
+                .flatMap(name -> Objects.requireNonNull(classes.model(name)).fields().stream())
+                .filter(field -> (field.flags().flagsMask() & constant) == constant)
+                .toList();
+    }
+
+    @Override
+    public List<StaticField> ownConstants() {
+        List<StaticField> known = own;
+        if (known == null) {
+            own = known = readByFunctions();
+        }
+        return known;
+    }
+
+    /**
+     * Follows static calls from the functions and from a client's lambdas. A library may call back any instance method,
+     * so all of those are taken to be reached.
+     */
+    private List<StaticField> readByFunctions() {
+        Set<Symbol> seen = new HashSet<>();
+        Set<StaticField> read = new HashSet<>();
+        Queue<MethodModel> open = classes.authored().stream()
+                .flatMap(type -> classes.methods(type).stream())
+                .filter(ValueClasses::isEntry)
+                .collect(Collectors.toCollection(ArrayDeque::new));
+        while (!open.isEmpty()) {
+            MethodModel method = open.remove();
+            if (!seen.add(Symbol.of(method)) || method.code().isEmpty()) {
+                continue;
+            }
+            for (CodeElement element : method.code().orElseThrow()) {
+                if (element instanceof FieldInstruction access && access.opcode() == Opcode.GETSTATIC) {
+                    FieldModel field = isOwn(access.field()) ? classes.resolveField(symbol(access.field())) : null;
+                    if (field != null && !FieldUse.isMarkedAsCache(field)) {
+                        read.add(named(field));
+                        classes.methods(access.owner().asInternalName()).stream()
+                                .filter(each -> each.methodName().equalsString(ConstantDescs.CLASS_INIT_NAME))
+                                .forEach(open::add);
+                    }
+                }
+                callees(element)
+                        .filter(this::isOwn)
+                        .map(callee -> classes.resolve(symbol(callee)))
+                        .filter(Objects::nonNull)
+                        .forEach(open::add);
+            }
+        }
+        return read.stream().sorted(BY_NAME).toList();
+    }
+
+    private static boolean isEntry(MethodModel method) {
+        String name = method.methodName().stringValue();
+        return Classes.isKnot(method)
+                || name.equals("$deserializeLambda$")
+                || !(method.flags().has(AccessFlag.STATIC)
+                        || method.flags().has(AccessFlag.PRIVATE)
+                        || name.equals(ConstantDescs.INIT_NAME)
+                        || name.equals("main"));
+    }
+
+    private static Stream<MemberRefEntry> callees(CodeElement element) {
+        return switch (element) {
+            case InvokeInstruction call -> Stream.of(call.method());
+            case InvokeDynamicInstruction lambda ->
+                lambda.invokedynamic().bootstrap().arguments().stream()
+                        .filter(MethodHandleEntry.class::isInstance)
+                        .map(handle -> ((MethodHandleEntry) handle).reference());
+            default -> Stream.empty();
+        };
+    }
+
+    private boolean isOwn(MemberRefEntry member) {
+        return classes.authored().contains(member.owner().asInternalName());
+    }
+
+    private static Symbol symbol(MemberRefEntry member) {
+        return new Symbol(
+                member.owner().asInternalName(),
+                member.name().stringValue(),
+                member.type().stringValue());
+    }
+
+    private static StaticField named(FieldModel field) {
+        return new StaticField(
+                field.parent().orElseThrow().thisClass().asInternalName().replace('/', '.'),
+                field.fieldName().stringValue());
+    }
+
+    private static String internalName(Class<?> type) {
+        return type.getName().replace('.', '/');
+    }
+}
