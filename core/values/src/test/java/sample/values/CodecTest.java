@@ -1,7 +1,6 @@
 package sample.values;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.knotwork.Codec;
 import dev.knotwork.UseCodec;

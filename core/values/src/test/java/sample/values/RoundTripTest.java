@@ -56,8 +56,10 @@ class RoundTripTest {
     @Property(tries = 1000, seed = "4")
     void aHashTableGoesOnBehavingLikeTheOriginal(@ForAll long seed) {
         Random random = new Random(seed);
-        Map<Integer, Integer> map = new HashMap<>();
-        Set<Integer> set = new HashSet<>();
+        int buckets = 4 << random.nextInt(5);
+        float load = new float[] {0.75f, 0.5f, 1}[random.nextInt(3)];
+        Map<Integer, Integer> map = new HashMap<>(buckets, load);
+        Set<Integer> set = new HashSet<>(buckets, load);
         churn(random.nextLong(), map, set);
         Map<Integer, Integer> mapCopy = trip.copy(map);
         Set<Integer> setCopy = trip.copy(set);

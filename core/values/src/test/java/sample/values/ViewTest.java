@@ -93,8 +93,8 @@ class ViewTest {
                 return size() > 2;
             }
         };
-        for (Object wrapper : List.of(
-                Collections.synchronizedMap(leastRecent), Collections.newSetFromMap(new IdentityHashMap<>()))) {
+        for (Object wrapper :
+                List.of(Collections.synchronizedMap(leastRecent), Collections.newSetFromMap(new IdentityHashMap<>()))) {
             assertThatThrownBy(() -> trip.encode(wrapper)).hasMessageContaining("is not a supported type");
         }
     }
@@ -183,7 +183,8 @@ class ViewTest {
                         () -> Collections.synchronizedMap(map),
                         () -> Collections.checkedMap(map, Integer.class, Integer.class));
             case NavigableSet set
-            when special -> pick(random, set::descendingSet, () -> set.headSet(key, true), () -> set.tailSet(key, true));
+            when special ->
+                pick(random, set::descendingSet, () -> set.headSet(key, true), () -> set.tailSet(key, true));
             case List list when special -> list.subList(key % (list.size() / 2 + 1), list.size() - list.size() / 4);
             case SequencedCollection items when random.nextInt(3) == 0 -> items.reversed();
             case List list ->

@@ -97,7 +97,7 @@ final class MethodSignature implements Signature {
                                 : "")
                         + ". On a cluster it has a copy, so its caller would not see the change. Work on a copy of your"
                         + " own, and return what the caller needs. If the change only fills a cache in a field, mark that field"
- + " @Cache.");
+                        + " @Cache.");
             }
         }
     }

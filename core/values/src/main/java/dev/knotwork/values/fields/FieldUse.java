@@ -67,14 +67,16 @@ public final class FieldUse {
     }
 
     public boolean isMarkedAsCache(Field field) {
-        return fields.stream().anyMatch(each -> each.fieldName().equalsString(field.getName()) && isMarkedAsCache(each));
+        return fields.stream()
+                .anyMatch(each -> each.fieldName().equalsString(field.getName()) && isMarkedAsCache(each));
     }
 
     /** Read from the class file, since reflection hides an annotation whose own class is not there. */
     public static boolean isMarkedAsCache(FieldModel field) {
         return field.findAttribute(Attributes.runtimeVisibleAnnotations()).stream()
                 .flatMap(attribute -> attribute.annotations().stream())
-                .anyMatch(annotation -> CACHE_MARKS.contains(annotation.className().stringValue()));
+                .anyMatch(annotation ->
+                        CACHE_MARKS.contains(annotation.className().stringValue()));
     }
 
     /** Whether the field keeps what its constructor gave it. */

@@ -101,7 +101,7 @@ final class ContainerForms {
     }
 
     private void addSets() {
-        with(MUTABLE, HashTables::sizeBits, HashTables::set, new HashSet<>(), new HashTables.OrderedSet(0));
+        with(MUTABLE, HashTables::shape, HashTables::set, new HashSet<>(), new HashTables.OrderedSet(0));
         plain(MUTABLE, parts -> new LinkedHashSet<>(Arrays.asList(parts)), new LinkedHashSet<>());
         with(MUTABLE, Traits::comparator, ContainerForms::treeSet, new TreeSet<>());
         with(
@@ -121,7 +121,7 @@ final class ContainerForms {
     }
 
     private void addMaps() {
-        with(MUTABLE, HashTables::sizeBits, HashTables::map, new HashMap<>(), new HashTables.OrderedMap(0));
+        with(MUTABLE, HashTables::shape, HashTables::map, new HashMap<>(), new HashTables.OrderedMap(0));
         with(
                 MUTABLE,
                 Traits::isAccessOrdered,

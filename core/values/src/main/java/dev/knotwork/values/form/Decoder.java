@@ -135,7 +135,8 @@ public final class Decoder extends ByteSource {
         if (entries == null) {
             entries = new IdentityHashMap<>();
         }
-        return entries.computeIfAbsent(owner, map -> ((Map<?, ?>) map).entrySet().toArray())[position];
+        return entries.computeIfAbsent(
+                        owner, map -> ((Map<?, ?>) map).entrySet().toArray())[position];
     }
 
     private List<@Nullable Object> remembered() {

@@ -82,7 +82,9 @@ public final class Forms {
             if (coded != null) {
                 binding = new Binding(type, coded, Form.NAMED, Views.Kind.NONE);
             } else {
-                binding = Views.kindOf(type) == Views.Kind.NONE ? new Binding(type, create(type), Form.NAMED) : view(type);
+                binding = Views.kindOf(type) == Views.Kind.NONE
+                        ? new Binding(type, create(type), Form.NAMED)
+                        : view(type);
             }
             bindings.putIfAbsent(type, binding);
         }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -25,73 +26,102 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("serial")
 final class HashTables {
     private static final float DEFAULT_LOAD = 0.75f;
+    private static final int DEFAULT_BUCKETS = 16;
 
     static final class OrderedMap extends LinkedHashMap<Object, Object> {
-        private final int sizeBits;
+        private final transient Object trait;
 
-        OrderedMap(int sizeBits) {
-            this.sizeBits = sizeBits;
+        OrderedMap(Object trait) {
+            this.trait = trait;
         }
     }
 
     static final class OrderedSet extends LinkedHashSet<Object> {
-        private final int sizeBits;
+        private final transient Object trait;
 
-        OrderedSet(int sizeBits) {
-            this.sizeBits = sizeBits;
+        OrderedSet(Object trait) {
+            this.trait = trait;
+        }
+    }
+
+    /** A table's size and growth. Its trait is the first number alone, unless the others are not the defaults. */
+    private record Shape(int bits, float load, int plannedBuckets) {
+        static Shape of(@Nullable Object trait) {
+            return trait instanceof List<?> all
+                    ? new Shape(HashTables.bits(all.get(0)), (Float) all.get(1), (Integer) all.get(2))
+                    : new Shape(HashTables.bits(trait), DEFAULT_LOAD, DEFAULT_BUCKETS);
+        }
+
+        Object trait() {
+            return load == DEFAULT_LOAD && plannedBuckets == DEFAULT_BUCKETS
+                    ? Integer.valueOf(bits)
+                    : List.of(bits, load, plannedBuckets);
+        }
+
+        /** Values of the first format did not record the load factor, so a table may be too full for the default. */
+        float loadFor(int size) {
+            return size <= (1 << bits) * load + 1 ? load : Math.ceilDiv(size, 1 << bits);
         }
     }
 
     private HashTables() {}
 
-    /** The logarithm of the number of buckets. A spliterator halves the buckets, so it shows by how often it splits. */
-    static Integer sizeBits(Object table) {
+    /** The trait of a {@code HashMap} or a {@code HashSet}. */
+    static Object shape(Object table) {
         return switch (table) {
-            case OrderedMap map -> map.sizeBits;
-            case OrderedSet set -> set.sizeBits;
+            case OrderedMap map -> map.trait;
+            case OrderedSet set -> set.trait;
             default -> {
-                Spliterator<?> buckets = Traits.keysOf(table).spliterator();
-                int bits = 0;
-                while (buckets.trySplit() != null) {
-                    bits++;
-                }
-                yield bits;
+                int bits = sizeBits(table);
+                Growth growth = Growth.of(table);
+                boolean planned = bits == 0
+                        && growth.plannedBuckets > 0
+                        && Traits.keysOf(table).isEmpty();
+                yield new Shape(bits, growth.loadFactor, planned ? growth.plannedBuckets : DEFAULT_BUCKETS).trait();
             }
         };
     }
 
-    static Map<Object, Object> map(@Nullable Object sizeBits, Object[] parts) {
-        int bits = bits(sizeBits);
-        int size = parts.length / 2;
-        if (size == 0 && bits == 0) {
-            return new HashMap<>();
+    /** The logarithm of the number of buckets. A spliterator halves the buckets, so it shows by how often it splits. */
+    static Integer sizeBits(Object table) {
+        Spliterator<?> buckets = Traits.keysOf(table).spliterator();
+        int bits = 0;
+        while (buckets.trySplit() != null) {
+            bits++;
         }
-        Map<Object, Object> map;
-        if (size == (int) ((1 << bits) * DEFAULT_LOAD) + 1) {
+        return bits;
+    }
+
+    static Map<Object, Object> map(@Nullable Object trait, Object[] parts) {
+        Shape shape = Shape.of(trait);
+        int size = parts.length / 2;
+        if (size == 0 && shape.bits == 0) {
+            return new HashMap<>(shape.plannedBuckets, shape.load);
+        }
+        Map<Object, Object> map = new HashMap<>(1 << shape.bits, shape.loadFor(size));
+        allocate(map);
+        if (size == (int) ((1 << shape.bits) * shape.load) + 1) {
             // The compute methods, and so groupingBy, leave a table one over its limit. They add at a chain's head.
-            map = new HashMap<>(1 << bits);
+            map = new HashMap<>(1 << shape.bits, shape.load);
             for (int i = parts.length - 2; i >= 0; i -= 2) {
                 map.computeIfAbsent(parts[i], _ -> "");
             }
-        } else {
-            map = new HashMap<>(1 << bits, load(bits, size));
-            allocate(map);
         }
         Traits.put(map, parts);
-        return matches(map, bits, parts, 2) ? map : Traits.put(new OrderedMap(bits), parts);
+        return matches(map, shape.bits, parts, 2) ? map : Traits.put(new OrderedMap(shape.trait()), parts);
     }
 
-    static Set<Object> set(@Nullable Object sizeBits, Object[] parts) {
-        int bits = bits(sizeBits);
-        if (parts.length == 0 && bits == 0) {
-            return new HashSet<>();
+    static Set<Object> set(@Nullable Object trait, Object[] parts) {
+        Shape shape = Shape.of(trait);
+        if (parts.length == 0 && shape.bits == 0) {
+            return new HashSet<>(shape.plannedBuckets, shape.load);
         }
-        Set<Object> set = new HashSet<>(1 << bits, load(bits, parts.length));
+        Set<Object> set = new HashSet<>(1 << shape.bits, shape.loadFor(parts.length));
         set.add("");
         set.remove("");
         Collections.addAll(set, parts);
-        if (!matches(set, bits, parts, 1)) {
-            set = new OrderedSet(bits);
+        if (!matches(set, shape.bits, parts, 1)) {
+            set = new OrderedSet(shape.trait());
             Collections.addAll(set, parts);
         }
         return set;
@@ -138,11 +168,6 @@ final class HashTables {
     private static void allocate(Map<Object, Object> map) {
         map.put("", "");
         map.remove("");
-    }
-
-    /** The load factor cannot be read. It is the default unless the table is too full for that. */
-    private static float load(int bits, int size) {
-        return size <= (1 << bits) * DEFAULT_LOAD ? DEFAULT_LOAD : Math.ceilDiv(size, 1 << bits);
     }
 
     private static boolean matches(Object table, int bits, Object[] parts, int width) {

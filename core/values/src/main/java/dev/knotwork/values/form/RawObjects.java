@@ -1,6 +1,7 @@
 package dev.knotwork.values.form;
 
 import dev.knotwork.values.content.Refusal;
+import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -40,7 +41,8 @@ public final class RawObjects {
     }
 
     static @Nullable Object call(Method method, Object owner, Object... arguments) {
-        return reflect(() -> Optional.ofNullable(method.invoke(owner, arguments))).orElse(null);
+        return reflect(() -> Optional.ofNullable(method.invoke(owner, arguments)))
+                .orElse(null);
     }
 
     public static void set(Field field, Object owner, @Nullable Object value) {
@@ -65,13 +67,26 @@ public final class RawObjects {
     }
 
     private static Constructor<?> skipping(Class<?> type, Constructor<?> ofSuperclass) {
+        return (Constructor<?>) askFactory(
+                "newConstructorForSerialization", new Class<?>[] {Class.class, Constructor.class}, type, ofSuperclass);
+    }
+
+    /** One of the handles that the JDK offers to serialization libraries. */
+    static MethodHandle serializer(String kind, Class<?> type) {
+        return (MethodHandle) askFactory(kind, new Class<?>[] {Class.class}, type);
+    }
+
+    private static Object askFactory(String name, Class<?>[] parameters, Object... arguments) {
         return reflect(() -> {
             Class<?> factory = Class.forName("sun.reflect.ReflectionFactory");
-            return (Constructor<?>) factory.getMethod("newConstructorForSerialization", Class.class, Constructor.class)
-                    .invoke(
-                            factory.getMethod("getReflectionFactory").invoke(null),
-type, ofSuperclass);
+            return factory.getMethod(name, parameters)
+                    .invoke(factory.getMethod("getReflectionFactory").invoke(null), arguments);
         });
+    }
+
+    /** For code that can only run out of stack or memory. */
+    static Error impossible(Throwable thrown) {
+        return thrown instanceof Error error ? error : new AssertionError(thrown);
     }
 
     static Object allocate(Class<?> type) {

@@ -93,7 +93,7 @@ final class RecordForm extends Form {
         try {
             return (long) component.getter.invokeExact(record);
         } catch (Throwable e) {
-            throw rethrow(e);
+            throw RawObjects.impossible(e);
         }
     }
 
@@ -101,13 +101,8 @@ final class RecordForm extends Form {
         try {
             return component.boxingGetter.invokeExact(record);
         } catch (Throwable e) {
-            throw rethrow(e);
+            throw RawObjects.impossible(e);
         }
-    }
-
-    /** A getter can only run out of stack or memory. */
-    private static Error rethrow(Throwable thrown) {
-        return thrown instanceof Error error ? error : new AssertionError(thrown);
     }
 
     private static Component component(Field field) {

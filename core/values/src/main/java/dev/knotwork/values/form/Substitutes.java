@@ -3,7 +3,6 @@ package dev.knotwork.values.form;
 import dev.knotwork.values.content.Refusal;
 import java.io.File;
 import java.nio.file.Path;
-import java.util.BitSet;
 import java.util.Calendar;
 import java.util.Collection;
 import java.util.Comparator;
@@ -11,7 +10,6 @@ import java.util.Date;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.random.RandomGenerator;
 import java.util.stream.BaseStream;
 

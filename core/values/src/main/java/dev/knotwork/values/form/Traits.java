@@ -1,6 +1,5 @@
 package dev.knotwork.values.form;
 
-import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.form.ScalarForms.ClassName;
 import java.lang.reflect.Field;
 import java.util.Arrays;
@@ -8,8 +7,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.EnumSet;
-import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +14,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
-import java.util.Spliterator;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out, through public methods, what a JDK container keeps to itself, and helps to rebuild one. */

@@ -22,6 +22,10 @@ public final class Values {
         this(loader, store, false, ProgramClasses.NONE);
     }
 
+    public Values(ClassLoader loader, ChunkStore store, boolean woven) {
+        this(loader, store, woven, ProgramClasses.NONE);
+    }
+
     public Values(ClassLoader loader, ChunkStore store, boolean woven, ProgramClasses program) {
         this.program = program;
         this.woven = woven;

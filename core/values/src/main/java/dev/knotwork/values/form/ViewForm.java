@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.Vector;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +40,7 @@ final class ViewForm extends Form {
     /** The JDK's transient fields cache further views, or count changes, except for a few. */
     private static boolean isState(Field field) {
         return Modifier.isTransient(field.getModifiers())
-                ? Set.of("m", "s", "queue").contains(field.getName())
+                ? Set.of("m", "s", "queue", "wordsInUse", "isReversed").contains(field.getName())
                 : !field.getName().equals("zeroLengthElementArray");
     }
 
@@ -77,7 +78,10 @@ final class ViewForm extends Form {
     @Override
     Object read(Decoder in, Slot slot) {
         if (Views.isSubList(type)) {
-            return ((List<?>) Objects.requireNonNull(in.read(slot.erased()))).subList(in.readInt(), in.readInt());
+            List<?> parent = (List<?>) Objects.requireNonNull(in.read(slot.erased()));
+            List<?> range = parent.subList(in.readInt(), in.readInt());
+            // A Vector wraps its sub-lists, and that wrapper is written by itself.
+            return parent instanceof Vector ? Objects.requireNonNull(Views.backing(range)) : range;
         }
         if (isOfHashMap()) {
             Map<?, ?> map = (Map<?, ?>) Objects.requireNonNull(in.read(Slot.ANY));
@@ -111,7 +115,9 @@ final class ViewForm extends Form {
     /** What a wrapper wraps has the same type arguments as the wrapper. */
     private Slot slotOf(int member, Slot whole) {
         Slot declared = members[member].slot;
-        return wrapper && (Collection.class.isAssignableFrom(declared.type) || Map.class.isAssignableFrom(declared.type))
+        return wrapper
+                        && (Collection.class.isAssignableFrom(declared.type)
+                                || Map.class.isAssignableFrom(declared.type))
                 ? whole.erased()
                 : declared;
     }
@@ -125,7 +131,8 @@ final class ViewForm extends Form {
         }
         boolean plain = type.getNestHost() == Collections.class
                 && Forms.builtIn(backing.getClass()) instanceof ContainerForm
-                && !(backing instanceof LinkedHashMap && Traits.isAccessOrdered(backing).equals(true));
+                && !(backing instanceof LinkedHashMap
+                        && Traits.isAccessOrdered(backing).equals(true));
         return plain ? ContainerForm.elements(backing) : new Object[] {backing};
     }
 }

@@ -71,7 +71,8 @@ final class ViewTies {
         boolean whole = switch (kind) {
             case NONE, NODE -> false;
             case SORTED_SET -> Views.isRangeOfSet(view);
-            case PARTIAL -> Views.isRange(view.getClass()) || earlier.tied.contains(view) || !Views.isFaithfulAlone(view);
+            case PARTIAL ->
+                Views.isRange(view.getClass()) || earlier.tied.contains(view) || !Views.isFaithfulAlone(view);
             case WHOLE -> true;
         };
         if (kind == Views.Kind.PARTIAL && !whole) {

@@ -76,8 +76,10 @@ final class Views {
             AtomicLong.class,
             AtomicReference.class);
 
-    private static final Set<Class<?>> SUB_LISTS =
-            classes(new ArrayList<>().subList(0, 0), new LinkedList<>().subList(0, 0), Arrays.asList().subList(0, 0));
+    private static final Set<Class<?>> SUB_LISTS = classes(
+            new ArrayList<>().subList(0, 0),
+            new LinkedList<>().subList(0, 0),
+            Arrays.asList().subList(0, 0));
 
     private static final Set<Class<?>> RANGES = classes(
             new TreeMap<>().descendingMap(),
@@ -180,20 +182,27 @@ final class Views {
             Class<?> root = Objects.requireNonNull(field(view, "root")).getClass();
             return root == LinkedList.class || root == Arrays.asList().getClass();
         }
+        if (host == LinkedHashMap.class) {
+            return Boolean.FALSE.equals(field(view, "reversed"));
+        }
         return host != TreeMap.class || !(view instanceof Set) || backing(view) instanceof TreeMap;
     }
 
     /** A map of the same class and order as the one behind a range, with only the entries in that range. */
     static Map<Object, Object> trimmed(Object range, Object whole) {
         var order = Traits.order(((SortedMap<?, ?>) whole).comparator());
-        Map<Object, Object> trimmed = whole instanceof TreeMap ? new TreeMap<>(order) : new ConcurrentSkipListMap<>(order);
+        Map<Object, Object> trimmed =
+                whole instanceof TreeMap ? new TreeMap<>(order) : new ConcurrentSkipListMap<>(order);
         ((Map<?, ?>) range).forEach(trimmed::put);
         return trimmed;
     }
 
     /** What a view views, or null for a holder. */
     static @Nullable Object backing(Object view) {
-        Object backing = BACKING_FIELD.get(view.getClass()).map(name -> field(view, name)).orElse(null);
+        Object backing = BACKING_FIELD
+                .get(view.getClass())
+                .map(name -> field(view, name))
+                .orElse(null);
         return backing == null && isSubList(view.getClass()) ? field(view, "root") : backing;
     }
 
