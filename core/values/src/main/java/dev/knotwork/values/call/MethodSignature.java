@@ -11,13 +11,16 @@ import dev.knotwork.values.form.Preview;
 import dev.knotwork.values.form.Slot;
 import dev.knotwork.values.form.Values;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.lang.reflect.Parameter;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link Signature} of one method. */
+/** The {@link Signature} of one method. The object of an instance method is its first argument. */
 final class MethodSignature implements Signature {
     private final Values values;
     private final Method method;
@@ -27,8 +30,11 @@ final class MethodSignature implements Signature {
     MethodSignature(Values values, Method method) {
         this.values = values;
         this.method = method;
-        this.parameters =
-                Arrays.stream(method.getGenericParameterTypes()).map(Slot::of).toArray(Slot[]::new);
+        List<Type> types = new ArrayList<>(List.of(method.getGenericParameterTypes()));
+        if (!Modifier.isStatic(method.getModifiers())) {
+            types.addFirst(method.getDeclaringClass());
+        }
+        this.parameters = types.stream().map(Slot::of).toArray(Slot[]::new);
         this.result = Slot.of(method.getGenericReturnType());
     }
 
@@ -181,7 +187,11 @@ final class MethodSignature implements Signature {
         return method.getDeclaringClass().getTypeName() + "." + method.getName();
     }
 
-    private String parameter(int index) {
+    private String parameter(int argument) {
+        int index = argument - (parameters.length - method.getParameterCount());
+        if (index < 0) {
+            return "object (this)";
+        }
         Parameter parameter = method.getParameters()[index];
         return "parameter " + (index + 1) + " (" + parameter.getType().getSimpleName()
                 + (parameter.isNamePresent() ? " " + parameter.getName() : "") + ")";

@@ -37,7 +37,7 @@ final class Constants {
     private record Constant(Key name, @Nullable Key content) {}
 
     private static final class Table {
-        final Map<Object, Constant> byObject = new IdentityHashMap<>();
+        final IdentityHashMap<Object, Constant> byObject = new IdentityHashMap<>();
         final Map<Key, Object> byName = new HashMap<>();
 
         /** False if an initializer that is still running has yet to assign a field. */
@@ -57,7 +57,7 @@ final class Constants {
 
     @Nullable
     Key nameOf(Object value) {
-        Map<Object, Constant> known = table().byObject;
+        IdentityHashMap<Object, Constant> known = table().byObject;
         Constant constant = known.isEmpty() ? null : known.get(value);
         if (constant == null || (constant.content != null && !constant.content.equals(digest(value)))) {
             return null;

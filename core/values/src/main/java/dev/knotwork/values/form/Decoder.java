@@ -22,7 +22,7 @@ public final class Decoder extends ByteSource {
     private @Nullable List<Class<?>> classes;
     private @Nullable List<Object> open;
     private @Nullable List<Runnable> checks;
-    private @Nullable Map<Object, Object[]> entries;
+    private @Nullable IdentityHashMap<Object, Object[]> entries;
     private boolean cycles;
     private Object[] arguments = NO_ARGUMENTS;
 

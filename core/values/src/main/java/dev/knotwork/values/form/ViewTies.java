@@ -30,7 +30,7 @@ final class ViewTies {
         private static final long serialVersionUID = 1;
 
         final transient Set<Object> tied = Collections.newSetFromMap(new IdentityHashMap<>());
-        final transient Map<Object, Place> places = new IdentityHashMap<>();
+        final transient IdentityHashMap<Object, Place> places = new IdentityHashMap<>();
 
         Found() {
             super(null, null, false, false);
@@ -38,11 +38,13 @@ final class ViewTies {
     }
 
     private static final ScopedValue<Found> FOUND = ScopedValue.newInstance();
+
+    @SuppressWarnings("StaticAssignmentOfThrowable") // It is never thrown.
     private static final Found NOTHING = new Found();
 
     private final Found earlier = FOUND.orElse(NOTHING);
     private final List<Object> alone = new ArrayList<>();
-    private final Map<Object, Object> trimmedFrom = new IdentityHashMap<>(0);
+    private final IdentityHashMap<Object, Object> trimmedFrom = new IdentityHashMap<>(0);
     private boolean hasNodes;
     private boolean hasViews;
 
@@ -110,7 +112,7 @@ final class ViewTies {
         if ((!hasNodes && !hasViews && alone.isEmpty()) || written.size() + arguments.size() < 2) {
             return;
         }
-        Map<Object, Integer> paths = new IdentityHashMap<>();
+        IdentityHashMap<Object, Integer> paths = new IdentityHashMap<>();
         written.forEach(object -> paths.put(object, 1));
         arguments.forEach(object -> paths.put(object, 1));
         alone.forEach(view -> behind(view).forEach(object -> paths.merge(object, 1, Integer::sum)));
