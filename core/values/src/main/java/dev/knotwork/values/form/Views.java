@@ -35,6 +35,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Which of the JDK's classes are views, and of what. {@link ViewTies} decides how each is written. */
+@SuppressWarnings({"JdkObsolete", "NonApiType"})
 final class Views {
     /** How the objects of a class stand to another that holds their content. */
     enum Kind {
