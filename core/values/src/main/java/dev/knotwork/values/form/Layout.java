@@ -97,9 +97,12 @@ final class Layout {
                 if (!restorers.contains(restorer)) {
                     restorers.add(restorer);
                 }
-            } else if (droppable && resolver != null && restorer == null) {
                 continue;
-            } else if (getter.isPresent()) {
+            }
+            if (droppable && resolver != null && restorer == null) {
+                continue;
+            }
+            if (getter.isPresent()) {
                 lazy.add(new LazyField(member, getter.get(), trusted));
             } else if (!(droppable && Serializable.class.isAssignableFrom(owner) && use.isFilledOnDemand(field))) {
                 state.add(member);
