@@ -19,7 +19,7 @@ import java.util.function.DoubleUnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** Classes with no codec. */
-@SuppressWarnings({"UnusedVariable", "EffectivelyPrivate"})
+@SuppressWarnings({"UnusedVariable", "EffectivelyPrivate", "UnnecessaryLambda", "AssignmentExpression"})
 class ObjectTest {
     static class Instrument {
         private final String name;
