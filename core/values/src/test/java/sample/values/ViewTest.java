@@ -40,7 +40,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 /** A container and views of it are copied, and then the same things are done to the copies and to the originals. */
-@SuppressWarnings({"unchecked", "rawtypes", "JdkObsolete"})
+@SuppressWarnings({"unchecked", "rawtypes", "JdkObsolete", "AssignmentExpression"})
 class ViewTest {
     private final Trip trip = new Trip();
 
