@@ -1,5 +1,7 @@
 # Following objects to find scratch state
 
+*Superseded by [Lambdas on trial](lambdas-on-trial.md) and [Changed static state](changed-statics.md). The bytecode analysis described here is gone.*
+
 **Problem.** Three wrong answers were known: state that a static lambda captured, the receiver of a static method reference, and a
 singleton behind a `synchronized` getter. To see how wide the kind was, 48 small programs each reached one changing object by another
 path, and ran 300 calls on two workers with four slots each. **37 differed from plain Java.** Beside the three, they included a composed function, an

@@ -1,5 +1,7 @@
 # Objects that plain Java shares
 
+*Superseded by [Lambdas on trial](lambdas-on-trial.md) and [Changed static state](changed-statics.md). The bytecode analysis described here is gone. Its rules for arguments and results still hold.*
+
 **Problem.** Plain Java has one heap and one thread. A cluster copies arguments and runs lambdas and bodies at once, so a program
 that changed a shared object got another answer and no error. The rule is the same answer or an error.
 

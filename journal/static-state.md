@@ -1,5 +1,7 @@
 # Refusing state that workers cannot see
 
+*Superseded by [Lambdas on trial](lambdas-on-trial.md) and [Changed static state](changed-statics.md). The bytecode analysis described here is gone.*
+
 **Problem.** `main` sets a static field, a function reads it, and a worker sees the default: a wrong number with no
 error. Refusing every mutable static would be simple, but would also turn away lookup tables, lazy caches, counters and
 loggers. Looking only for `putstatic` would miss the commonest case, a `static final` map that `main` fills.

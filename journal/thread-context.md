@@ -1,5 +1,7 @@
 # Branches and thread-locals
 
+*Partly superseded: a thread-local that is changed in place, or by a library, is now caught as [Lambdas on trial](lambdas-on-trial.md) describes.*
+
 A pure function may set a `ThreadLocal`, or bind a `ScopedValue`, and read it in the lambda of a `map`. Plain Java runs the
 lambda on the same thread. A worker ran most items on other threads, where they read the initial value, and would have saved
 the wrong sum. This was found by reading the code.
