@@ -24,6 +24,7 @@ import java.util.stream.Stream;
  * @param traceTo see {@link Retirement#traceTo}
  * @param segments oldest first
  * @param runs oldest first within each partition
+ * @param forgottenTo the log is forgotten up to this position, which may lie inside the first segment
  */
 record Manifest(
         long index,
@@ -35,21 +36,22 @@ record Manifest(
         long traceTo,
         Marks marks,
         List<SegmentInfo> segments,
-        List<RunInfo> runs) {
-    /** Format 4 differs from 3 only in the filters of runs, and in saying which runs still have the old kind. */
+        List<RunInfo> runs,
+        long forgottenTo) {
+    /** Format 3 has another kind of filter in its runs, and lacks the two fields that opening it fills in. */
     static final byte VERSION = 4;
 
-    static final Manifest EMPTY = new Manifest(-1, 0, 0, 0, 0, 0, 0, Marks.NONE, List.of(), List.of());
+    static final Manifest EMPTY = new Manifest(-1, 0, 0, 0, 0, 0, 0, Marks.NONE, List.of(), List.of(), 0);
 
     /** The same with one run in the place of another. The new one has the next id. */
     Manifest replacing(RunInfo old, RunInfo run) {
         List<RunInfo> changed =
                 runs.stream().map(each -> each.equals(old) ? run : each).toList();
-        return new Manifest(index, end, clock, indexedTo, run.id() + 1, retiredTo, traceTo, marks, segments, changed);
+        return new Manifest(index, end, clock, indexedTo, run.id() + 1, retiredTo, traceTo, marks, segments, changed, forgottenTo);
     }
 
     byte[] encode() {
-        int longs = 11 + 5 * segments.size() + 5 * runs.size();
+        int longs = 12 + 5 * segments.size() + 5 * runs.size();
         ByteBuffer out = ByteBuffer.allocate(1 + longs * Long.BYTES + 3 * Integer.BYTES);
         out.put(VERSION)
                 .putLong(index)
@@ -71,6 +73,7 @@ record Manifest(
             out.putLong(run.id()).putLong(run.partition()).putLong(run.count()).putLong(run.oldest());
             out.putLong(run.outdated() ? 1 : 0);
         }
+        out.putLong(forgottenTo);
         return out.putInt(Format.checksum(out, 0, out.position())).array();
     }
 
@@ -104,6 +107,7 @@ record Manifest(
                                 in.getLong(),
                                 version == 3 || in.getLong() != 0))
                         .limit(in.getInt())
-                        .toList());
+                        .toList(),
+                version == 3 ? 0 : in.getLong());
     }
 }

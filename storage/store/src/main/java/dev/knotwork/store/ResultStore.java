@@ -107,7 +107,7 @@ public final class ResultStore implements Closeable {
     }
 
     private List<Key> load(Manifest manifest) throws IOException {
-        log.load(manifest.segments());
+        log.load(manifest.segments(), manifest.forgottenTo());
         index.load(folder, manifest.runs());
         try (LogReader reader = log.reader(manifest.indexedTo())) {
             for (Frame batch = reader.next(); batch != null; batch = reader.next()) {
@@ -246,7 +246,7 @@ public final class ResultStore implements Closeable {
                     retirement.traceTo(),
                     marks(),
                     log.infos(),
-                    index.infos()));
+                    index.infos(), log.floor()));
             forgotten = false;
             merging.request();
             return parts;

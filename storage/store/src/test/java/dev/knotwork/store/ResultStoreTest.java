@@ -33,6 +33,24 @@ class ResultStoreTest {
     Path dir;
 
     @Test
+    void aCutInsideAFileOutlastsARestartThoughTheFileStays() throws IOException {
+        try (ResultStore store = ResultStore.open(dir, 1 << 20)) {
+            fill(store, 0, 200_000);
+            long index = 200_000;
+            for (byte[] entry : Directives.forgetting(1, 1_000, Set.of())) {
+                store.apply(index++, ByteBuffer.wrap(entry));
+            }
+            assertThat(store.checkpoint(index).getFirst().file()).hasFileName("log-0000000000000000");
+        }
+        try (ResultStore store = ResultStore.open(dir, 1 << 20)) {
+            assertThat(store.count()).isEqualTo(199_000);
+            assertThat(store.log().floor()).isPositive();
+            assertThat(store.get(key(999))).isNull();
+            assertThat(store.get(key(1_000))).isEqualTo(value(1_000));
+        }
+    }
+
+    @Test
     void theFirstValueWinsWithinABatchAndAcrossBatches() throws IOException {
         try (ResultStore store = ResultStore.open(dir.resolve("new/shard"), 1 << 20)) {
             assertThat(store.openedAt()).isEqualTo(-1);

@@ -17,7 +17,7 @@ final class FilterLines {
     static final int WORDS = 7;
 
     /** That is 2 bytes a key, and about one absent key in 400 passes. */
-    private static final int KEYS_PER_LINE = 32;
+    static final int KEYS_PER_LINE = 32;
 
     private static final int BLOCK = WORDS * Long.BYTES;
     private static final int CHECKSUM = BLOCK + Integer.BYTES;

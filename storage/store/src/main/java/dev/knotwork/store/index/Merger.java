@@ -32,8 +32,15 @@ public final class Merger implements Closeable {
     /** Runs that are written but not yet in the index. */
     private final List<IndexRun> made = new ArrayList<>();
 
+    /** The inputs of the merges under way. */
+    private final List<IndexRun> merging = new ArrayList<>();
+
+    /** How many entries of a partition can have their filters in memory. */
+    private final long entriesInMemory;
+
     public Merger(Folder folder, Guard guard, Log log, Index index, long nextRunId, long filterBytes) {
         filters = new FilterBudget(guard, filterBytes);
+        entriesInMemory = filterBytes / FilterLines.BYTES * FilterLines.KEYS_PER_LINE / Hashes.PARTITIONS;
         this.folder = folder;
         this.guard = guard;
         this.log = log;
@@ -47,26 +54,37 @@ public final class Merger implements Closeable {
 
     /** Works until nothing is left to do. */
     public void run() throws IOException {
+        work(Long.MAX_VALUE);
+    }
+
+    /**
+     * Spills, and does the merges of up to so many entries. A merge of the largest runs takes minutes, and applying cannot
+     * wait that long for a spill. So each merge calls this now and then, for the work that is much smaller than itself.
+     */
+    private void work(long mostEntries) throws IOException {
         while (true) {
             folder.sweep();
             filters.share(index.currentRuns());
             RecentTable spilling;
             List<IndexRun> due = List.of();
+            int runsWhereDue = 0;
             int mostRuns = 0;
             guard.beginRead();
             try {
                 spilling = index.spilling();
                 for (int partition = 0; partition < Hashes.PARTITIONS; partition++) {
                     List<IndexRun> runs = index.runs(partition);
-                    if (runs.size() > mostRuns && !due(runs).isEmpty()) {
-                        mostRuns = runs.size();
-                        due = due(runs);
+                    mostRuns = Math.max(mostRuns, runs.size());
+                    List<IndexRun> own = due(runs, mostEntries);
+                    if (runs.size() > runsWhereDue && !own.isEmpty()) {
+                        runsWhereDue = runs.size();
+                        due = own;
                     }
                 }
             } finally {
                 guard.endRead();
             }
-            if (spilling != null && mostRuns < MAX_RUNS) {
+            if (spilling != null && (merging.isEmpty() ? runsWhereDue : mostRuns) < MAX_RUNS) {
                 spill(spilling);
             } else if (!due.isEmpty()) {
                 merge(due);
@@ -77,13 +95,15 @@ public final class Merger implements Closeable {
     }
 
     /** The runs of a partition that should become one, if any. */
-    private List<IndexRun> due(List<IndexRun> runs) {
+    private List<IndexRun> due(List<IndexRun> runs, long mostEntries) {
         List<IndexRun> due = List.of();
         long newer = 0;
         long end = index.indexedTo();
         for (int i = runs.size() - 1; i >= 0; i--) {
             RunInfo run = runs.get(i).info();
-            if (newer >= dueAt(run.count())) {
+            if (merging.contains(runs.get(i)) || newer + run.count() > mostEntries) {
+                break;
+            } else if (newer >= dueAt(run.count())) {
                 due = runs.subList(i, runs.size());
             } else if (due.isEmpty() && isWorthCleaning(run.oldest(), end)) {
                 due = List.of(runs.get(i));
@@ -104,10 +124,14 @@ public final class Merger implements Closeable {
 
     /**
      * How many newer entries make a run due to be merged with them. Small runs wait until about four can become one,
-     * which spares most of the writing. Large ones must be few, since each sends some absent keys to the disk.
+     * which spares most of the writing. Large ones must be few, since each sends some absent keys to the disk. Those
+     * whose filters cannot be in memory must be fewest, since each costs every search a read.
      */
-    private static long dueAt(long entries) {
-        return entries < LARGE_RUN ? entries * 5 / 2 : entries / 2;
+    private long dueAt(long entries) {
+        if (entries > entriesInMemory) {
+            return Math.max(1, Math.max(entries / 6, entriesInMemory / 2));
+        }
+        return entries < Math.min(LARGE_RUN, entriesInMemory / 4) ? entries * 5 / 2 : Math.ceilDiv(entries, 2);
     }
 
     private void spill(RecentTable table) throws IOException {
@@ -134,10 +158,14 @@ public final class Merger implements Closeable {
 
     private void merge(List<IndexRun> runs) throws IOException {
         long floor = log.floor();
-        long count = countFrom(runs, floor);
+        long entries = runs.stream().mapToLong(run -> run.info().count()).sum();
+        RunCursor.Pause pause = () -> work(entries / 4);
+        merging.addAll(runs);
+        long count = countFrom(runs, floor, pause);
         if (count > 0) {
-            made.add(RunWriter.merge(folder, nextId.getAndIncrement(), runs, floor, count));
+            made.add(RunWriter.merge(folder, nextId.getAndIncrement(), runs, floor, count, pause));
         }
+        merging.removeAll(runs);
         install(merged -> index.replace(runs, merged));
         for (IndexRun run : runs) {
             run.close();
@@ -145,13 +173,13 @@ public final class Merger implements Closeable {
         }
     }
 
-    private static long countFrom(List<IndexRun> runs, long floor) throws IOException {
+    private static long countFrom(List<IndexRun> runs, long floor, RunCursor.Pause pause) throws IOException {
         long count = 0;
         for (IndexRun run : runs) {
             if (run.info().oldest() >= floor) {
                 count += run.info().count();
             } else {
-                for (RunCursor cursor = new RunCursor(run, floor); cursor.hash != RunCursor.END; cursor.advance()) {
+                for (RunCursor cursor = new RunCursor(run, floor, pause); cursor.hash != RunCursor.END; cursor.advance()) {
                     count++;
                 }
             }

@@ -8,6 +8,15 @@ final class RunCursor {
     /** The hash once the entries are used up. */
     static final long END = Long.MAX_VALUE;
 
+    /** Reading this many blocks takes some milliseconds. */
+    private static final int BLOCKS_PER_PAUSE = 512;
+
+    /** Lets more urgent work go first. */
+    interface Pause {
+        void take() throws IOException;
+    }
+
+    private final Pause pause;
     private final IndexRun run;
     private final long floor;
     private final ByteBuffer blocks = Blocks.buffer().limit(0);
@@ -20,7 +29,8 @@ final class RunCursor {
     long position;
 
     /** It starts on the first entry. */
-    RunCursor(IndexRun run, long floor) throws IOException {
+    RunCursor(IndexRun run, long floor, Pause pause) throws IOException {
+        this.pause = pause;
         this.run = run;
         this.floor = floor;
         advance();
@@ -40,6 +50,9 @@ final class RunCursor {
     private boolean nextBlock() throws IOException {
         entry = 0;
         entries = run.entriesIn(++number);
+        if (number % BLOCKS_PER_PAUSE == BLOCKS_PER_PAUSE - 1) {
+            pause.take();
+        }
         block += Blocks.BYTES;
         if (entries > 0 && block >= blocks.limit()) {
             run.read(number, blocks);

@@ -11,7 +11,7 @@ public final class RunUpgrade {
     /** Writes and syncs a run with the same entries under a new id. */
     public static RunInfo rewrite(Folder folder, RunInfo info, long id) throws IOException {
         try (IndexRun old = IndexRun.open(folder.run(info.id()), info);
-                IndexRun run = RunWriter.merge(folder, id, List.of(old), 0, info.count())) {
+                IndexRun run = RunWriter.merge(folder, id, List.of(old), 0, info.count(), () -> {})) {
             return run.info();
         }
     }

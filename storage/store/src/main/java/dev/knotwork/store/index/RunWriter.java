@@ -53,10 +53,10 @@ final class RunWriter implements Closeable {
     }
 
     /** Writes the entries of some runs that are at or after a log position, of which there must be {@code count}. */
-    static IndexRun merge(Folder folder, long id, List<IndexRun> runs, long floor, long count) throws IOException {
+    static IndexRun merge(Folder folder, long id, List<IndexRun> runs, long floor, long count, RunCursor.Pause pause) throws IOException {
         RunCursor[] cursors = new RunCursor[runs.size()];
         for (int i = 0; i < cursors.length; i++) {
-            cursors[i] = new RunCursor(runs.get(i), floor);
+            cursors[i] = new RunCursor(runs.get(i), floor, pause);
         }
         try (RunWriter writer = new RunWriter(folder, id, count)) {
             for (long left = count; left > 0; left--) {

@@ -38,6 +38,9 @@ public final class Log implements Closeable {
     private static final int FIRST_COPY_BYTES = 32;
     private static final int FIRST_READ_BYTES = 512;
 
+    /** A cut rewrites at most one part in this many of a segment. */
+    private static final int REWRITTEN_SHARE = 16;
+
     private final Folder folder;
     private final Guard guard;
     private final long segmentBytes;
@@ -61,7 +64,7 @@ public final class Log implements Closeable {
     }
 
     /** Opens the files. If it fails, {@link #close} releases those that it did open. */
-    public void load(List<SegmentInfo> infos) throws IOException {
+    public void load(List<SegmentInfo> infos, long forgottenTo) throws IOException {
         List<Segment> opened = new ArrayList<>();
         try {
             for (SegmentInfo info : infos) {
@@ -69,7 +72,7 @@ public final class Log implements Closeable {
                     opened.getLast().close();
                 }
                 opened.add(Segment.open(folder, info));
-                floor = Math.min(floor, info.start());
+                floor = Math.max(forgottenTo, Math.min(floor, info.start()));
             }
         } finally {
             segments = List.copyOf(opened);
@@ -203,16 +206,26 @@ public final class Log implements Closeable {
         return end;
     }
 
-    /** Drops all batches before this time. The segment that the cut falls in is rewritten, to free all their disk. */
+    /**
+     * Drops all batches before this time. The rest of the segment that the cut falls in is rewritten only if it is short,
+     * since applying waits meanwhile. Otherwise the start of that file stays on disk until a later cut.
+     */
     public void forgetBefore(long time) throws IOException {
         long cut = firstSince(time);
         List<Segment> kept = new ArrayList<>();
         List<Segment> dropped = new ArrayList<>();
         for (Segment segment : segments) {
             SegmentInfo info = segment.info();
-            (info.start() < cut ? dropped : kept).add(segment);
-            if (info.start() < cut && cut < info.end()) {
+            if (cut <= info.start()) {
+                kept.add(segment);
+            } else if (cut >= info.end()) {
+                dropped.add(segment);
+            } else if (info.end() - cut <= segmentBytes / REWRITTEN_SHARE) {
                 kept.add(copy(cut, info.end()));
+                dropped.add(segment);
+            } else {
+                segment.uncount(count(info.start(), cut));
+                kept.add(segment);
             }
         }
         if (kept.size() > 1) {
@@ -227,6 +240,17 @@ public final class Log implements Closeable {
             files.close(segment.file());
             folder.retire(segment.file());
         }
+    }
+
+    /** How many records that are not forgotten lie between two positions. */
+    private long count(long from, long to) throws IOException {
+        long count = 0;
+        try (LogReader reader = reader(Math.max(from, floor))) {
+            while (reader.position() < to) {
+                count += requireNonNull(reader.next()).count();
+            }
+        }
+        return count;
     }
 
     private Segment copy(long from, long to) throws IOException {

@@ -61,6 +61,12 @@ final class Segment implements Closeable {
                 old.start(), old.length() + frame.size(), old.count() + frame.count(), frame.time(), names);
     }
 
+    /** So many of its first records are forgotten. */
+    void uncount(long records) {
+        SegmentInfo old = info;
+        info = new SegmentInfo(old.start(), old.length(), old.count() - records, old.newest(), old.names());
+    }
+
     /** Reads up to {@code length} bytes, stopping at the segment's end. */
     ByteBuffer read(OpenSegments files, long position, int length) throws IOException {
         SegmentInfo now = info;
