@@ -12,17 +12,22 @@ import org.jspecify.annotations.Nullable;
 public final class CensusResponder {
     /**
      * A name is held until the garbage collector finds that nothing carries it, which for an old object may be never. So a
-     * census forces a collection, but since that stops the process, at most this often while it has work.
+     * census forces a collection. That stops the process, so a busy one gives it one part in this many of its time at most.
      */
-    private static final long COLLECT_NANOS = 600_000_000_000L;
+    private static final int TIME_PER_PAUSE = 500;
+
+    /** A client is the user's own process. One that lives for less than this is never stopped. */
+    private static final long CLIENT_GRACE_NANOS = 600_000_000_000L;
 
     private final Loop loop;
+    private final long startedAt;
     private HeldNames.@Nullable Recording recording;
-    private long collectedAt;
+    private long mayCollectAt;
 
     public CensusResponder(Loop loop) {
         this.loop = loop;
-        collectedAt = loop.now();
+        startedAt = loop.now();
+        mayCollectAt = startedAt;
     }
 
     /** Notes the names in a message, and ends the recording of a census that is over. */
@@ -43,9 +48,9 @@ public final class CensusResponder {
         if (census.round() == Census.FIRST) {
             stop();
             HeldNames.releaseCaches();
-            if (idle || loop.now() - collectedAt >= COLLECT_NANOS) {
-                System.gc();
-                collectedAt = loop.now();
+            boolean spared = hub.hello().role() == Hello.Role.CLIENT && loop.now() - startedAt < CLIENT_GRACE_NANOS;
+            if (idle || (!spared && loop.now() >= mayCollectAt)) {
+                collectGarbage();
             }
             recording = HeldNames.record();
         }
@@ -65,6 +70,12 @@ public final class CensusResponder {
             recording.close();
             recording = null;
         }
+    }
+
+    private void collectGarbage() {
+        long start = loop.now();
+        System.gc();
+        mayCollectAt = start + TIME_PER_PAUSE * (loop.now() - start);
     }
 
     private static void hold(List<Task> tasks) {
