@@ -32,7 +32,6 @@ final class RunFilter implements AutoCloseable {
     private final long runId;
     private final long offset;
     private final long lines;
-    private volatile @Nullable MemorySegment shared;
 
     // These change only while there is no reader.
     private @Nullable Arena arena;
@@ -65,18 +64,21 @@ final class RunFilter implements AutoCloseable {
 
     /** Reads the memory that {@link #firstBlock} will, if any. */
     long prefetch(long hash) {
-        MemorySegment copy = memory == null ? shared : memory;
+        MemorySegment copy = memory;
         return copy == null ? 0 : FilterLines.firstWord(copy, FilterLines.numberOf(hash, lines) * FilterLines.BYTES);
     }
 
     private MemorySegment readLine(long number) throws IOException {
-        MemorySegment all = shared;
-        if (all == null) {
-            shared = all = channel.map(FileChannel.MapMode.READ_ONLY, offset, bytes(), Arena.ofAuto());
-        }
-        MemorySegment line = all.asSlice(number * FilterLines.BYTES, FilterLines.BYTES);
-        check(line, number);
-        return line;
+        Line line = LINE.get();
+        long start = System.nanoTime();
+        Disk.read(
+                file,
+                channel,
+                offset + number * FilterLines.BYTES,
+                line.buffer().clear());
+        Readahead.took(System.nanoTime() - start);
+        check(line.bytes(), number);
+        return line.bytes();
     }
 
     /**
