@@ -47,7 +47,8 @@ record Manifest(
     Manifest replacing(RunInfo old, RunInfo run) {
         List<RunInfo> changed =
                 runs.stream().map(each -> each.equals(old) ? run : each).toList();
-        return new Manifest(index, end, clock, indexedTo, run.id() + 1, retiredTo, traceTo, marks, segments, changed, forgottenTo);
+        return new Manifest(
+                index, end, clock, indexedTo, run.id() + 1, retiredTo, traceTo, marks, segments, changed, forgottenTo);
     }
 
     byte[] encode() {

@@ -246,7 +246,8 @@ public final class ResultStore implements Closeable {
                     retirement.traceTo(),
                     marks(),
                     log.infos(),
-                    index.infos(), log.floor()));
+                    index.infos(),
+                    log.floor()));
             forgotten = false;
             merging.request();
             return parts;

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 @EnabledOnOs(OS.LINUX)
 class BudgetTest {
     private static final int RESULTS = 500_000;
-    private static final Limits LIMITS = new Limits(1, 20_000, 1 << 30, 70_000, 2 * RESULTS / 10, 8);
+    private static final Limits LIMITS = new Limits(1, 20_000, 1 << 30, 70_000, 2 * RESULTS / 10, 8, 0);
     private static final int PAGE_BYTES = 4096;
 
     @TempDir

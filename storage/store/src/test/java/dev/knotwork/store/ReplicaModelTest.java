@@ -94,7 +94,8 @@ class ReplicaModelTest {
                 random.nextInt(50_000, 1_000_000),
                 random.nextInt(1, 200_000),
                 random.nextInt(20_000),
-                random.nextInt(1, 5));
+                random.nextInt(1, 5),
+                random.nextInt(100_000));
     }
 
     private void save(SplittableRandom random, long time) {

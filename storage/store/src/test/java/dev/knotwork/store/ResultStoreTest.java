@@ -149,7 +149,7 @@ class ResultStoreTest {
         AtomicLong saved = new AtomicLong(100);
         AtomicLong forgotten = new AtomicLong();
         AtomicBoolean done = new AtomicBoolean();
-        try (ResultStore store = ResultStore.open(dir, new Limits(1, 8_000, 1 << 20, 200_000, 20_000, 2));
+        try (ResultStore store = ResultStore.open(dir, new Limits(1, 8_000, 1 << 20, 200_000, 20_000, 2, 1 << 20));
                 ExecutorService threads = Executors.newCachedThreadPool()) {
             fill(store, 0, 100);
             Key chunk = Key.ofContent(value(0));

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 /** Numbered keys and values, and ways to handle a store's files. */
 final class Samples {
     /** So small that a few thousand results spill, merge, leave the tail, and outgrow the filters' memory and the open files. */
-    static final Limits TINY = new Limits(1, 500, 200_000, 50_000, 2_000, 2);
+    static final Limits TINY = new Limits(1, 500, 200_000, 50_000, 2_000, 2, 1 << 20);
 
     private Samples() {}
 

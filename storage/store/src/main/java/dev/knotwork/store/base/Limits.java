@@ -9,9 +9,16 @@ package dev.knotwork.store.base;
  * @param segmentBytes the length at which a new log file starts
  * @param filterBytes how much of the older keys' filters is kept in memory
  * @param openSegments how many log files are kept open for reading
+ * @param rewrittenBytes the most of a log file that a cut copies in order to free that file's start
  */
 public record Limits(
-        long tailBytes, int recentKeys, long recentLogBytes, long segmentBytes, long filterBytes, int openSegments) {
+        long tailBytes,
+        int recentKeys,
+        long recentLogBytes,
+        long segmentBytes,
+        long filterBytes,
+        int openSegments,
+        long rewrittenBytes) {
     /** Keeps a table of recent keys at most 4/7 full, where a miss seldom leaves its cache line. */
     public static final int TABLE_BYTES_PER_KEY = 28;
 
@@ -26,6 +33,6 @@ public record Limits(
             throw new IllegalArgumentException("A store needs at least 1 MiB of memory, not " + recentBytes + " bytes");
         }
         long keys = Math.min(recentBytes / 3 / TABLE_BYTES_PER_KEY, 1 << 25);
-        return new Limits(recentBytes / 4, (int) keys, 512 * MIB, 128 * MIB, filterBytes, 64);
+        return new Limits(recentBytes / 4, (int) keys, 512 * MIB, 128 * MIB, filterBytes, 64, 8 * MIB);
     }
 }

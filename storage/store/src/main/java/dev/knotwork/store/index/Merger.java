@@ -179,7 +179,9 @@ public final class Merger implements Closeable {
             if (run.info().oldest() >= floor) {
                 count += run.info().count();
             } else {
-                for (RunCursor cursor = new RunCursor(run, floor, pause); cursor.hash != RunCursor.END; cursor.advance()) {
+                for (RunCursor cursor = new RunCursor(run, floor, pause);
+                        cursor.hash != RunCursor.END;
+                        cursor.advance()) {
                     count++;
                 }
             }

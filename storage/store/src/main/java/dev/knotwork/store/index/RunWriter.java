@@ -53,7 +53,8 @@ final class RunWriter implements Closeable {
     }
 
     /** Writes the entries of some runs that are at or after a log position, of which there must be {@code count}. */
-    static IndexRun merge(Folder folder, long id, List<IndexRun> runs, long floor, long count, RunCursor.Pause pause) throws IOException {
+    static IndexRun merge(Folder folder, long id, List<IndexRun> runs, long floor, long count, RunCursor.Pause pause)
+            throws IOException {
         RunCursor[] cursors = new RunCursor[runs.size()];
         for (int i = 0; i < cursors.length; i++) {
             cursors[i] = new RunCursor(runs.get(i), floor, pause);

@@ -38,12 +38,10 @@ public final class Log implements Closeable {
     private static final int FIRST_COPY_BYTES = 32;
     private static final int FIRST_READ_BYTES = 512;
 
-    /** A cut rewrites at most one part in this many of a segment. */
-    private static final int REWRITTEN_SHARE = 16;
-
     private final Folder folder;
     private final Guard guard;
     private final long segmentBytes;
+    private final long rewrittenBytes;
     private final Tail tail;
     private final OpenSegments files;
     private volatile List<Segment> segments = List.of();
@@ -58,6 +56,7 @@ public final class Log implements Closeable {
         this.end = end;
         this.clock = clock;
         segmentBytes = limits.segmentBytes();
+        rewrittenBytes = limits.rewrittenBytes();
         files = new OpenSegments(limits.openSegments());
         floor = end;
         tail = new Tail(limits.tailBytes(), end);
@@ -220,7 +219,7 @@ public final class Log implements Closeable {
                 kept.add(segment);
             } else if (cut >= info.end()) {
                 dropped.add(segment);
-            } else if (info.end() - cut <= segmentBytes / REWRITTEN_SHARE) {
+            } else if (info.end() - cut <= rewrittenBytes) {
                 kept.add(copy(cut, info.end()));
                 dropped.add(segment);
             } else {
