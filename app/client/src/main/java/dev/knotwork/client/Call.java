@@ -40,6 +40,11 @@ public final class Call {
         this.passed = encoded.mayBeNeeded() ? encoded : null;
     }
 
+    /** Names the code, and the environment that it sees. */
+    public Key bundle() {
+        return bundle;
+    }
+
     public byte[] arguments() {
         return arguments;
     }

@@ -142,7 +142,7 @@ public final class Caller {
         Method method = lambda.body();
         Body known = bodies.get(method);
         Salts salts = lease.current();
-        if (known != null && known.code.salts == salts) {
+        if (known != null && known.code.salts == salts && known.code.bundle.isCurrent()) {
             return known;
         }
         Shipped code = ship(method.getDeclaringClass().getClassLoader(), salts);
@@ -153,7 +153,7 @@ public final class Caller {
 
     private synchronized Shipped ship(ClassLoader loader, Salts salts) {
         Shipped before = shipped.get(loader);
-        if (before != null && before.salts == salts) {
+        if (before != null && before.salts == salts && before.bundle.isCurrent()) {
             return before;
         }
         Bundle bundle = (before == null ? Bundle.ofClassPath(loader) : before.bundle).with(salts);

@@ -2,6 +2,8 @@ package dev.knotwork.code;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.inputs.Environment;
+import dev.knotwork.code.inputs.EnvironmentProbe;
 import dev.knotwork.code.library.ClassPath;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Library;
@@ -22,14 +24,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.jar.Attributes;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A snapshot of a program's classes and resources. Each jar or folder is stored under its own key, so one that has not
  * changed is uploaded once and shared by every version that uses it.
  */
 public final class Bundle {
-    private static final int VERSION = 6;
+    private static final int VERSION = 7;
 
     private static final Attributes.Name SPRING_BOOT_CLASSES = new Attributes.Name("Spring-Boot-Classes");
 
@@ -41,14 +45,26 @@ public final class Bundle {
 
     private final Classes classes;
     private final Salts salts;
+    private final Environment environment;
+
+    /** Null except in the process that made the bundle. */
+    private final @Nullable EnvironmentProbe probe;
+
     private final Key key;
 
-    private Bundle(Classes classes, Map<Library, URL> origins, Salts salts) {
+    private Bundle(
+            Classes classes,
+            Map<Library, URL> origins,
+            Salts salts,
+            Environment environment,
+            @Nullable EnvironmentProbe probe) {
         this.mainClass = classes.mainClass();
         this.libraries = classes.libraries();
         this.classes = classes;
         this.origins = origins;
         this.salts = salts;
+        this.environment = environment;
+        this.probe = probe;
         this.key = Content.keyOf(open());
     }
 
@@ -61,7 +77,11 @@ public final class Bundle {
                 origins.putIfAbsent(found.library(), found.origin().toUri().toURL());
             }
         }
-        return new Bundle(new Classes(mainClass, libraries), origins, Salts.NONE);
+        Classes classes = new Classes(mainClass, libraries);
+        EnvironmentProbe probe = new EnvironmentProbe(classes.authored().stream()
+                .map(name -> Objects.requireNonNull(classes.bytes(name)))
+                .toList());
+        return new Bundle(classes, origins, Salts.NONE, probe.read(), probe);
     }
 
     /** What {@code java -jar} would run: the jar, and the libraries that its manifest's Class-Path names. */
@@ -105,18 +125,28 @@ public final class Bundle {
             for (int left = in.readInt(); left > 0; left--) {
                 libraries.add(Library.fetch(in, chunks));
             }
-            return new Bundle(new Classes(mainClass, libraries), Map.of(), Salts.read(in));
+            return new Bundle(new Classes(mainClass, libraries), Map.of(), Salts.read(in), Environment.read(in), null);
         } catch (IOException e) {
             throw ClassPath.unreadable("bundle " + key, e);
         }
     }
 
-    /** The same code, with those of a cluster's salts that name any of its functions. */
+    /** The same code in the present environment, with those of a cluster's salts that name any of its functions. */
     public Bundle with(Salts all) {
         Salts own = all.lines().isEmpty()
                 ? all
                 : all.of(classes.functions().stream().map(Symbol::of).toList());
-        return own.equals(salts) ? this : new Bundle(classes, origins, own);
+        Environment now = probe == null ? environment : probe.read();
+        return own.equals(salts) && now.equals(environment) ? this : new Bundle(classes, origins, own, now, probe);
+    }
+
+    /** Whether the process that made it still has the environment that it had then. */
+    public boolean isCurrent() {
+        return probe == null || probe.read().equals(environment);
+    }
+
+    Environment environment() {
+        return environment;
     }
 
     Salts salts() {
@@ -172,6 +202,7 @@ public final class Bundle {
                 library.write(out);
             }
             salts.write(out);
+            environment.write(out);
         }));
     }
 }

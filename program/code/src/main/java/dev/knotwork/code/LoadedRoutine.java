@@ -80,6 +80,11 @@ final class LoadedRoutine implements Routine {
     }
 
     @Override
+    public boolean acceptsFirstAnswer() {
+        return program.acceptsFirstAnswer(method);
+    }
+
+    @Override
     public Signature signature() {
         Signature known = signature;
         if (known == null) {

@@ -1,6 +1,7 @@
 package dev.knotwork.code;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.classfile.Header;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Routine;
@@ -12,9 +13,12 @@ import dev.knotwork.guard.runtime.StaticState;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.form.Values;
+import java.lang.classfile.AnnotationValue;
+import java.lang.classfile.Attributes;
 import java.lang.classfile.MethodModel;
 import java.lang.reflect.AccessFlag;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -30,11 +34,11 @@ public final class Program {
     private final StaticChecks statics;
     private final boolean runsMain;
     private final Map<String, Routine> routines = new ConcurrentHashMap<>();
-    private volatile Key published;
+    private volatile Bundle published;
 
     private Program(Bundle bundle, ChunkStore chunks, Dispatcher dispatcher, boolean fetched) {
         this.bundle = bundle;
-        this.published = bundle.key();
+        this.published = bundle;
         this.classes = bundle.classes();
         Catalog catalog = new Catalog(classes);
         this.identities = new Identities(bundle, catalog);
@@ -61,12 +65,19 @@ public final class Program {
 
     /** The key under which its calls are sent. */
     public Key bundle() {
-        return published;
+        return published.key();
     }
 
     /** Makes sure that the cluster has it, as it is with these salts, and sends its later calls under that key. */
     public void publish(ChunkStore chunks, Salts salts) {
-        published = bundle.with(salts).publish(chunks);
+        Bundle now = bundle.with(salts);
+        now.publish(chunks);
+        published = now;
+    }
+
+    /** Whether this process's environment is still the one that was published. */
+    public boolean isCurrent() {
+        return published.isCurrent();
     }
 
     /** Its class loader, which should be the context class loader of a thread that runs its code. */
@@ -145,6 +156,18 @@ public final class Program {
         if (loader.hasBound) {
             statics.checkUnbound(function);
         }
+    }
+
+    boolean acceptsFirstAnswer(Symbol function) {
+        return Objects.requireNonNull(classes.resolve(function))
+                .findAttribute(Attributes.runtimeVisibleAnnotations())
+                .stream()
+                .flatMap(attribute -> attribute.annotations().stream())
+                .filter(annotation -> annotation.className().equalsString(Header.KNOT))
+                .flatMap(annotation -> annotation.elements().stream())
+                .anyMatch(element -> element.name().equalsString("acceptFirstAnswer")
+                        && element.value() instanceof AnnotationValue.OfBoolean given
+                        && given.booleanValue());
     }
 
     ProgramLoader programLoader() {

@@ -5,6 +5,8 @@ import dev.knotwork.code.branch.Branching;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.inputs.CallSites;
+import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.statics.StaticChecks;
@@ -19,9 +21,11 @@ import java.lang.invoke.MethodHandles;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Weaves one bundle's classes as they load, and is their way to the program that they belong to. */
-final class ProgramLoader extends BundleLoader implements Hooks.Host, GuardedLoader {
+final class ProgramLoader extends BundleLoader implements Hooks.Host, GuardedLoader, Machine.Owner {
     static {
         registerAsParallelCapable();
     }
@@ -32,6 +36,7 @@ final class ProgramLoader extends BundleLoader implements Hooks.Host, GuardedLoa
     private final Dispatcher dispatcher;
     private final Function<String, Routine> routines;
     private final StaticState staticState;
+    private final @Nullable Machine machine;
     private final MethodHandles.Lookup lookup;
 
     /** Few programs bind a scoped value, and this spares the rest a check in each call. */
@@ -49,10 +54,9 @@ final class ProgramLoader extends BundleLoader implements Hooks.Host, GuardedLoa
         this.dispatcher = dispatcher;
         this.routines = routines;
         Classes classes = bundle.classes();
-        this.staticState = new StaticState(
-                place,
-                name -> classes.authored().contains(name.replace('.', '/')),
-                Set.copyOf(classes.listedIn(StaticChecks.VOUCHED)));
+        Predicate<String> isOwn = name -> classes.authored().contains(name.replace('.', '/'));
+        this.machine = place == StaticState.Place.WORKER ? new Machine(bundle.environment(), isOwn, dispatcher) : null;
+        this.staticState = new StaticState(place, isOwn, Set.copyOf(classes.listedIn(StaticChecks.VOUCHED)));
         this.branching = new Branching(dispatcher, staticState, () -> catalog);
         try (InputStream in = Objects.requireNonNull(Hooks.class.getResourceAsStream("Hooks.class"))) {
             byte[] hooks = in.readAllBytes();
@@ -75,6 +79,11 @@ final class ProgramLoader extends BundleLoader implements Hooks.Host, GuardedLoa
     @Override
     public StaticState staticState() {
         return staticState;
+    }
+
+    @Override
+    public @Nullable Machine machine() {
+        return machine;
     }
 
     @Override
@@ -103,7 +112,9 @@ final class ProgramLoader extends BundleLoader implements Hooks.Host, GuardedLoa
     byte[] prepare(String name, byte[] bytes) {
         try {
             byte[] woven = weaver.weave(bytes);
-            return Guard.isInstalled() ? WriteChecks.weave(woven) : woven;
+            byte[] checked = Guard.isInstalled() ? WriteChecks.weave(woven) : woven;
+            // This step depends on the environment, and adds no write.
+            return machine == null ? checked : CallSites.adapt(machine, weaver.classFile(), checked);
         } catch (IllegalArgumentException e) {
             throw new KnotworkException(
                     "Cannot prepare " + name + " to run on a cluster: " + e.getMessage()

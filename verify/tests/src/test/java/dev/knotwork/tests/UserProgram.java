@@ -47,9 +47,12 @@ public record UserProgram(Path jar, String mainClass) {
 
     /** What it prints with plain java, which is the definition of the right answer. */
     public String plainOutput(Object... arguments) throws IOException, InterruptedException {
-        return Command.java(Map.of(), "-Xss256m", "-cp", API + File.pathSeparator + jar, mainClass, arguments)
-                .await()
-                .output();
+        return plain(Map.of(), arguments).await().output();
+    }
+
+    /** Starts it with plain java, and with these added variables. */
+    public Command plain(Map<String, String> environment, Object... arguments) throws IOException {
+        return Command.java(environment, "-Xss256m", "-cp", API + File.pathSeparator + jar, mainClass, arguments);
     }
 
     private static void run(String tool, String... arguments) {

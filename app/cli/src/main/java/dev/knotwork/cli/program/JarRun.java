@@ -6,6 +6,7 @@ import dev.knotwork.code.Bundle;
 import dev.knotwork.code.Program;
 import dev.knotwork.code.Salts;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,15 @@ final class JarRun {
     private void publish() {
         if (published == null) {
             renew();
+        }
+        if (!program.isCurrent()) {
+            followEnvironment();
+        }
+    }
+
+    private synchronized void followEnvironment() {
+        if (!program.isCurrent()) {
+            program.publish(session.chunks(), Objects.requireNonNull(published));
         }
     }
 

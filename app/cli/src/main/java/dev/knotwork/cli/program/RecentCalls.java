@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.client.Call;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.protocol.RunSummary;
+import dev.knotwork.values.Key;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class RecentCalls {
     private static final long MOST_BYTES = 32 << 20;
 
-    private record Name(Routine function, ByteBuffer arguments) {}
+    private record Name(Key bundle, Routine function, ByteBuffer arguments) {}
 
     private final Cache<Name, Call> saved = Caffeine.newBuilder()
             .maximumWeight(MOST_BYTES)
@@ -27,7 +28,7 @@ final class RecentCalls {
     /** An answered call that is identical to this one, if there is any. */
     @Nullable
     Call find(Routine function, Call call) {
-        Call same = saved.getIfPresent(new Name(function, ByteBuffer.wrap(call.arguments())));
+        Call same = saved.getIfPresent(new Name(call.bundle(), function, ByteBuffer.wrap(call.arguments())));
         if (same != null) {
             hits.computeIfAbsent(function.label(), _ -> new LongAdder()).increment();
         }
@@ -36,7 +37,7 @@ final class RecentCalls {
 
     void keep(Routine function, Call call) {
         if (call.isSaved()) {
-            saved.put(new Name(function, ByteBuffer.wrap(call.arguments())), call);
+            saved.put(new Name(call.bundle(), function, ByteBuffer.wrap(call.arguments())), call);
         }
     }
 

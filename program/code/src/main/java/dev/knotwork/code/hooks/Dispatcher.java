@@ -1,10 +1,11 @@
 package dev.knotwork.code.hooks;
 
 import dev.knotwork.code.branch.Runner;
+import dev.knotwork.code.inputs.RunningCall;
 import org.jspecify.annotations.Nullable;
 
 /** Where a woven program's calls go: to a worker's runtime, or from {@code main} to a cluster. */
-public interface Dispatcher extends Runner {
+public interface Dispatcher extends Runner, RunningCall {
     /** Makes the dispatcher's own state for a routine. Called once for each. */
     Object attach(Routine routine);
 
@@ -17,9 +18,6 @@ public interface Dispatcher extends Runner {
 
     /** This thread takes (+1) or gives up (-1) a lock in the program's code. */
     void locking(int change);
-
-    /** This thread has met a failure of circumstance that no call threw, and the program may catch it. */
-    default void mishap(Throwable failure) {}
 
     /** Stands for {@code System.exit}, {@code Runtime.exit} and {@code Runtime.halt}. It does not return. */
     void exit(int status, boolean halt);

@@ -24,6 +24,9 @@ public interface Routine {
 
     boolean isKnot();
 
+    /** Whether it may read files, the network and the date. */
+    boolean acceptsFirstAnswer();
+
     /** A digest of all the code that it can reach. */
     Key identity();
 

@@ -73,12 +73,12 @@ record Asker(
     }
 
     private static Asker in(Machine machine, List<StackFrame> jdk, StackFrame nearest, Iterator<StackFrame> rest) {
-        boolean own = machine.host.isOwn(nearest.getClassName());
+        boolean own = machine.isOwn(nearest.getClassName());
         boolean inLogger = jdk.stream().anyMatch(Asker::isLogger);
         boolean inInitializer = false;
         StackFrame ownFrame = null;
         for (StackFrame frame = nearest; frame != null && !inLogger; frame = rest.hasNext() ? rest.next() : null) {
-            boolean isOwn = machine.host.isOwn(frame.getClassName());
+            boolean isOwn = machine.isOwn(frame.getClassName());
             if (isOwn && ownFrame == null && !frame.getDeclaringClass().isHidden()) {
                 ownFrame = frame;
             }

@@ -87,7 +87,7 @@ final class Defaults {
         if (theirs.equals(ours)) {
             return keep(Source.ZONE_RULES, PROCEED);
         }
-        if (machine.host.acceptsFirstAnswer()) {
+        if (machine.call.acceptsFirstAnswer()) {
             return PROCEED;
         }
         throw machine.refuse(
@@ -105,6 +105,7 @@ final class Defaults {
     }
 
     private Object streamParts() {
+        machine.call.splitting();
         ForkJoinPool pool = ForkJoinTask.getPool();
         return pool == null || pool.equals(ForkJoinPool.commonPool())
                 ? Integer.valueOf(Integer.parseInt(entry(Environment.PARALLELISM)) * PARTS_PER_THREAD)

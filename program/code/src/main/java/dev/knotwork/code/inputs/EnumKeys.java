@@ -27,7 +27,7 @@ final class EnumKeys {
 
     private static @Nullable Class<?> search(Class<?> type, Set<Class<?>> seen) {
         Machine machine = Machine.of(type.getClassLoader());
-        boolean own = machine != null && machine.host.isOwn(type.getName());
+        boolean own = machine != null && machine.isOwn(type.getName());
         if (type.isEnum()) {
             return own || type == Month.class || type == DayOfWeek.class ? type : null;
         }

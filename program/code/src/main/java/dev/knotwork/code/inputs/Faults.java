@@ -44,7 +44,7 @@ public final class Faults {
     void initializerFailed(@Nullable Asker asker, @Nullable Object reason) {
         spoiled = true;
         if (asker != null && asker.own()) {
-            machine.host.stick(new KnotworkException("A class initializer failed, " + asker.place() + ": " + reason));
+            machine.call.mishap(new KnotworkException("A class initializer failed, " + asker.place() + ": " + reason));
         }
     }
 
@@ -60,17 +60,17 @@ public final class Faults {
             return;
         }
         if (machine != null) {
-            machine.host.stick(error);
+            machine.call.mishap(error);
             return;
         }
-        List<Machine.Host> all;
+        List<Machine> all;
         synchronized (ALL) {
-            all = ALL.stream().map(faults -> faults.machine.host).toList();
+            all = ALL.stream().map(faults -> faults.machine).toList();
         }
-        List<Machine.Host> named = all.stream()
-                .filter(host ->
-                        Arrays.stream(error.getStackTrace()).anyMatch(frame -> host.isOwn(frame.getClassName())))
+        List<Machine> named = all.stream()
+                .filter(each ->
+                        Arrays.stream(error.getStackTrace()).anyMatch(frame -> each.isOwn(frame.getClassName())))
                 .toList();
-        (named.isEmpty() ? all : named).forEach(host -> host.stick(error));
+        (named.isEmpty() ? all : named).forEach(each -> each.call.mishap(error));
     }
 }

@@ -4,6 +4,7 @@ import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.knotwork.code.library.CodeCache;
 import dev.knotwork.guard.inputs.Source;
 import java.io.File;
 import java.nio.file.Files;
@@ -90,7 +91,9 @@ final class FileAccess {
     }
 
     private boolean mayRead(Asker asker, Source source, Path path) {
-        if (OPEN_TO_ALL.stream().anyMatch(path::startsWith) || machine.host.isProgramFile(path) || isJustMade(path)) {
+        if (OPEN_TO_ALL.stream().anyMatch(path::startsWith)
+                || path.startsWith(CodeCache.shared().root())
+                || isJustMade(path)) {
             return true;
         }
         boolean ownCall =

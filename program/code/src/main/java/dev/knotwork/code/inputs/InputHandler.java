@@ -53,7 +53,7 @@ public final class InputHandler implements Inputs.Handler {
         Class<?> type = EnumKeys.enumIn(key);
         Machine machine =
                 type == null ? null : Machine.of(Thread.currentThread().getContextClassLoader());
-        return type != null && machine != null && machine.host.traversing(type);
+        return type != null && machine != null && machine.call.traversing(type);
     }
 
     @Override

@@ -5,8 +5,8 @@ import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.Scope;
-import java.nio.file.Path;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,38 +21,25 @@ public final class Machine {
         Machine machine();
     }
 
-    /** What it needs to know about its program. */
-    public interface Host {
-        /** Whether the program's authors wrote a class. */
-        boolean isOwn(String className);
-
-        /** Whether a file holds the program's classes or resources. */
-        boolean isProgramFile(Path file);
-
-        /** Whether the function that this thread works for is declared to accept its first answer. */
-        boolean acceptsFirstAnswer();
-
-        /** This thread goes through a hash table in an order that an enum decides. Returns whether to reverse it. */
-        boolean traversing(Class<?> type);
-
-        /** Makes this thread's call fail, whether or not its code catches the failure. */
-        void stick(Throwable failure);
-    }
-
-    final Host host;
+    final RunningCall call;
     final Environment environment;
     final Defaults defaults;
     final Faults faults;
     final Registries registries = new Registries(this);
 
+    private final Predicate<String> isOwn;
     private final Stamps stamps;
     private final Settings settings = new Settings(this);
     private final FileAccess files = new FileAccess(this);
 
-    /** @throws KnotworkException if the two JVMs were started with settings that change the JDK's answers */
-    public Machine(Host host, Environment environment) {
+    /**
+     * @param isOwn whether the program's authors wrote the class with this binary name
+     * @throws KnotworkException if the two JVMs were started with settings that change the JDK's answers
+     */
+    public Machine(Environment environment, Predicate<String> isOwn, RunningCall call) {
         Settings.checkStartUp(environment);
-        this.host = host;
+        this.call = call;
+        this.isOwn = isOwn;
         this.environment = environment;
         this.stamps = new Stamps(environment);
         this.defaults = new Defaults(this);
@@ -117,6 +104,12 @@ public final class Machine {
         };
     }
 
+    /** Whether the program's authors wrote a class. A lambda's is named after the one that it is written in. */
+    boolean isOwn(String className) {
+        int lambda = className.indexOf("$$Lambda");
+        return isOwn.test(lambda < 0 ? className : className.substring(0, lambda));
+    }
+
     /** Notes that the program has read an entry of its environment. */
     void note(String entry) {
         stamps.note(entry);
@@ -124,7 +117,7 @@ public final class Machine {
 
     /** Refuses a read of something that can change between two runs, unless that is the function's own business. */
     Object outside(Asker asker, String deed) {
-        if (asker.inLogger() || host.acceptsFirstAnswer()) {
+        if (asker.inLogger() || call.acceptsFirstAnswer()) {
             return PROCEED;
         }
         throw refuse(
@@ -136,7 +129,7 @@ public final class Machine {
 
     /** Refuses a read of something that this worker cannot give as {@code main} sees it. */
     Object differing(Asker asker, String what) {
-        if (host.acceptsFirstAnswer()) {
+        if (call.acceptsFirstAnswer()) {
             return PROCEED;
         }
         throw refuse(
@@ -146,10 +139,10 @@ public final class Machine {
     }
 
     Object refuseChange(Asker asker) {
-        var call = asker.jdk().getFirst();
+        var setter = asker.jdk().getFirst();
         throw refuse(
                 asker,
-                "calls " + call.getDeclaringClass().getSimpleName() + "." + call.getMethodName(),
+                "calls " + setter.getDeclaringClass().getSimpleName() + "." + setter.getMethodName(),
                 "That would change the worker's JVM for other calls and programs. Do it in main, or pass the value to"
                         + " the code that needs it.");
     }
@@ -160,12 +153,12 @@ public final class Machine {
 
     static String culprit() {
         Scope scope = Scope.current();
-        return scope == null ? "A @Knot function" : scope.label();
+        return scope == null || scope.kind() != Scope.Kind.FUNCTION ? "A @Knot function" : scope.label();
     }
 
     KnotworkException refuse(String message) {
         KnotworkException refusal = new KnotworkException(message);
-        host.stick(refusal);
+        call.mishap(refusal);
         return refusal;
     }
 }

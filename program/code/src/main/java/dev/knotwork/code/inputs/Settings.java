@@ -164,7 +164,7 @@ final class Settings {
         String entry = Environment.VARIABLE + name;
         machine.note(entry);
         if (!machine.environment.has(entry)) {
-            return machine.host.acceptsFirstAnswer() ? PROCEED : null;
+            return machine.call.acceptsFirstAnswer() ? PROCEED : null;
         }
         return machine.environment.agrees(entry, System.getenv(name))
                 ? PROCEED
@@ -173,7 +173,7 @@ final class Settings {
 
     /** A map whose look-ups go through {@code System}. No worker has all the variables of a user's shell. */
     Object variables(Asker asker) {
-        if (asker.inLogger() || machine.host.acceptsFirstAnswer() || !asker.isDirect(ACCESSORS::contains)) {
+        if (asker.inLogger() || machine.call.acceptsFirstAnswer() || !asker.isDirect(ACCESSORS::contains)) {
             return PROCEED;
         }
         return new AbstractMap<String, String>() {

@@ -66,6 +66,11 @@ public final class Weaver {
                 + ", which is not static. Make it static, and pass what it needs from its object as parameters.";
     }
 
+    /** Reads and writes the program's classes, knowing their supertypes. */
+    public ClassFile classFile() {
+        return classFile;
+    }
+
     public byte[] weave(byte[] bytes) {
         ClassModel model = classFile.parse(bytes);
         Deferring deferring = new Deferring(classes, model);

@@ -61,6 +61,9 @@ final class Body extends UserStrand {
                 strand.tally = tally;
                 outcome = evaluate(strand, function, frame.arguments());
                 tally.add(strand.slotIndex, Tally.Figure.RESULT_BYTES, Envelope.length(outcome));
+                if (!Outcomes.isFailure(outcome)) {
+                    outcome = function.dispatcher.machine().stamps().apply(outcome);
+                }
             }
         } catch (Error exhausted) {
             strand.tainted(exhausted);
@@ -71,7 +74,7 @@ final class Body extends UserStrand {
     }
 
     /** Runs a routine's code, and then waits for the lambdas of its forks, which may be in conflict with it. */
-    private static @Nullable Object runToEnd(UserStrand strand, Function function, Received received) throws Throwable {
+    static @Nullable Object runToEnd(UserStrand strand, Function function, Received received) throws Throwable {
         Sequence outer = strand.sequence;
         strand.sequence = null;
         try {
@@ -137,6 +140,7 @@ final class Body extends UserStrand {
             if (thrown instanceof OutOfMemoryError && strand.taint == null) {
                 strand.tainted(thrown);
             }
+            function.dispatcher.reload.after(function.dispatcher.machine().faults(), thrown, strand);
             return strand.frame.isClosed()
                     ? Outcome.ABANDONED.bytes
                     : function.encodeThrown(thrown, strand.taint, arguments);

@@ -6,6 +6,8 @@ import dev.knotwork.code.branch.Batch;
 import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.inputs.Machine;
+import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
 import dev.knotwork.values.call.Arguments;
@@ -28,6 +30,8 @@ final class CallDispatcher implements Dispatcher {
     /** The program's, which its code sees as the context class loader. */
     volatile @Nullable ClassLoader loader;
 
+    final Reload reload = new Reload();
+
     private final KeyCache<Outcome> cache;
 
     static {
@@ -41,6 +45,10 @@ final class CallDispatcher implements Dispatcher {
 
     CallDispatcher(KeyCache<Outcome> cache) {
         this.cache = cache;
+    }
+
+    Machine machine() {
+        return Objects.requireNonNull(((Machine.Owner) Objects.requireNonNull(loader)).machine());
     }
 
     @Override
@@ -203,7 +211,25 @@ final class CallDispatcher implements Dispatcher {
         UserStrand strand = UserStrand.current();
         if (strand != null) {
             strand.tainted(failure);
+        } else {
+            var _ = stray("A thread inside a @Knot function met " + failure);
         }
+        Scope scope = Scope.current();
+        if (scope != null && scope.kind() == Scope.Kind.INITIALIZER) {
+            // Its class would keep whatever it does in place of what failed.
+            var _ = Scope.refuse(
+                    failure instanceof KnotworkException
+                            ? String.valueOf(failure.getMessage())
+                            : scope.label() + " met " + failure);
+        }
+    }
+
+    @Override
+    public boolean acceptsFirstAnswer() {
+        UserStrand strand = UserStrand.current();
+        return strand != null
+                && strand.frame.task() == null
+                && ((Function) strand.frame.callee()).routine.acceptsFirstAnswer();
     }
 
     @Override

@@ -102,7 +102,15 @@ final class Function implements Callee {
 
     @Override
     public @Nullable Outcome recall(Key key) {
-        return worthCaching ? cache.get(key) : null;
+        Outcome outcome = worthCaching ? cache.get(key) : null;
+        Key instead = outcome == null ? null : keyInstead(outcome);
+        return instead == null ? outcome : recall(instead);
+    }
+
+    @Override
+    public @Nullable Key keyInstead(Outcome outcome) {
+        byte[] stamp = outcome.stamp;
+        return stamp == null ? null : dispatcher.machine().stamps().keyInstead(outcome.key(), stamp);
     }
 
     @Override

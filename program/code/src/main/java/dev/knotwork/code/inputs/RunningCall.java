@@ -1,0 +1,20 @@
+package dev.knotwork.code.inputs;
+
+/** The call that the current thread works for, as far as a {@link Machine} needs it. */
+public interface RunningCall {
+    /** This thread has met a failure of circumstance that no call threw, and the program may catch it. */
+    default void mishap(Throwable failure) {}
+
+    /** Whether its function may read files, the network and the date. */
+    default boolean acceptsFirstAnswer() {
+        return false;
+    }
+
+    /** This thread goes through a hash table in an order that an enum decides. Returns whether to reverse that. */
+    default boolean traversing(Class<?> type) {
+        return false;
+    }
+
+    /** This thread shares out a parallel stream. */
+    default void splitting() {}
+}
