@@ -1,5 +1,7 @@
 package dev.knotwork.guard.jdk;
 
+import dev.knotwork.guard.weave.JdkWritingCalls;
+import dev.knotwork.guard.weave.WriteChecks;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.ZipEntry;
@@ -23,7 +26,15 @@ import java.util.zip.ZipOutputStream;
 final class PatchWriter {
     private static final String CLASS = ".class";
 
+    /** The barrier's own foundations, whose objects are never marked, and the parts of the desktop that draw. */
+    private static final Pattern UNCHECKED = Pattern.compile(PatchedJdk.RUNTIME
+            + "|jdk/internal/(misc/Unsafe|vm/|classfile/|org/|module/|jimage/)|java/lang/(ref/|invoke/(?!VarHandle))"
+            + "|java/lang/(Object|Class|Thread|VirtualThread)($|\\$)"
+            + "|(javax|sun|com/sun)/(swing|java/swing|awt|java2d|font|print|sound|media|imageio|accessibility)/");
+
     private final List<JdkPatch> patches = JdkPatch.all();
+    private final SortedMap<String, byte[]> originals = new TreeMap<>();
+    private final JdkWritingCalls calls = new JdkWritingCalls(originals::get);
 
     private PatchWriter() {}
 
@@ -40,6 +51,7 @@ final class PatchWriter {
                     }
                 });
             }
+            writer.originals.putAll(classes);
             SortedMap<String, byte[]> changed = new ConcurrentSkipListMap<>();
             List.copyOf(classes.entrySet()).parallelStream().forEach(entry -> {
                 byte[] patched = writer.patch(entry.getKey(), entry.getValue());
@@ -59,7 +71,7 @@ final class PatchWriter {
                 bytes = ClassFile.of().transformClass(ClassFile.of().parse(bytes), transform);
             }
         }
-        return bytes;
+        return UNCHECKED.matcher(name).lookingAt() ? bytes : WriteChecks.weave(bytes, calls);
     }
 
     /** The classes under a folder, by their internal names. */

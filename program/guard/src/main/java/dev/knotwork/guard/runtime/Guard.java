@@ -1,9 +1,12 @@
 package dev.knotwork.guard.runtime;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The write barrier, as the rest of Knotwork sees it. */
 public final class Guard {
+    private static volatile @Nullable Consumer<@Nullable Object> listener;
+
     private Guard() {}
 
     /** Whether this JVM runs on the patched JDK. If not, nothing is checked. */
@@ -11,10 +14,30 @@ public final class Guard {
         return Vm.isPatched();
     }
 
+    /** Marks all that an object reaches as shared for good, so that no function can change it. */
+    public static void share(@Nullable Object root) {
+        Marks.markAll(root, Marks.SHARED);
+    }
+
     /**
-     * Marks all that an object reaches as shared for good, so that no function can change it.
-     *
-     * @param what how errors name it, such as "the content of a Ref"
+     * Sets the JVM's one listener. It is called on the writing thread before a write to a lent object, and with null
+     * before {@code main} changes static state. It may wait or throw. If it returns, the write goes on.
      */
-    public static void share(@Nullable Object root, String what) {}
+    public static void listen(Consumer<@Nullable Object> beforeWrite) {
+        listener = beforeWrite;
+    }
+
+    static void beforeWrite(@Nullable Object lent) {
+        Scope scope = Scope.current();
+        if (scope != null && (scope.kind() == Scope.Kind.INITIALIZER || scope.kind() == Scope.Kind.RUNTIME)) {
+            return;
+        }
+        Consumer<@Nullable Object> told = listener;
+        if (told != null) {
+            told.accept(lent);
+        }
+        if (scope != null && lent != null) {
+            scope.beforeWriteToLent(lent);
+        }
+    }
 }

@@ -5,16 +5,51 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Marks objects for a while, such as all that a lambda has captured. A write to one of them first calls {@link
- * Scope#beforeWriteToLent}. An object belongs to the first loan that reached it, so loans that overlap must either nest
- * or be one loan. Objects that are shared for good are left out, since writes to them are refused anyway.
+ * Marks objects for a while, such as all that a lambda has captured. A write to one of them first goes to the {@link
+ * Guard#listen listener} and to {@link Scope#beforeWriteToLent}. An object belongs to the first loan that reached it, so
+ * loans that overlap must either nest or be one loan. Objects that are shared for good are left out, since writes to them
+ * are refused anyway.
  */
 public final class Loan implements AutoCloseable {
     private final List<Object> lent = new ArrayList<>();
 
+    /** How many of them have had their contents lent too. */
+    private int entered;
+
+    public static boolean isLent(@Nullable Object object) {
+        return (Marks.of(object) & Marks.LENT) != 0;
+    }
+
     /** Adds all that an object reaches. */
     public Loan add(@Nullable Object root) {
+        add(root, Integer.MAX_VALUE);
         return this;
+    }
+
+    /** The same, but stops and returns false once the loan holds more objects than the limit. */
+    public boolean add(@Nullable Object root, int limit) {
+        if (Marks.isStarted()) {
+            take(root, limit);
+            while (entered < lent.size() && lent.size() <= limit) {
+                Layout.forEachReference(lent.get(entered), (_, value) -> take(value, limit));
+                entered += lent.size() <= limit ? 1 : 0;
+            }
+        }
+        return lent.size() <= limit;
+    }
+
+    /** Adds the static state that {@code main} has changed, which is no longer marked as shared. */
+    public Loan addChanged(StaticState program) {
+        program.changedRoots().forEach(this::add);
+        return this;
+    }
+
+    private void take(@Nullable Object object, int limit) {
+        if (object != null && lent.size() <= limit && Marks.isMarkable(object, false)) {
+            Layout.of(object.getClass()).watch();
+            Marks.setLent(object, true);
+            lent.add(object);
+        }
     }
 
     /** How many objects it holds. */
@@ -24,6 +59,10 @@ public final class Loan implements AutoCloseable {
 
     @Override
     public void close() {
+        for (Object object : lent) {
+            Marks.setLent(object, false);
+        }
         lent.clear();
+        entered = 0;
     }
 }

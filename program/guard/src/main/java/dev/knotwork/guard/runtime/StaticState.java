@@ -1,10 +1,24 @@
 package dev.knotwork.guard.runtime;
 
+import dev.knotwork.guard.runtime.Layout.Slot;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** What the barrier knows about one loaded program. */
+/**
+ * What the barrier knows about one loaded program. A mark does not say which field leads to its object, so that is
+ * searched for when it is needed: to word an error, and after {@code main} has changed something.
+ */
 public final class StaticState {
     /** Where a program is loaded. */
     public enum Place {
@@ -14,18 +28,35 @@ public final class StaticState {
         MAIN
     }
 
+    /** A reference from a static field (with no holder), from an object's field, or from an array (with no field). */
+    private record Edge(@Nullable Object holder, @Nullable Slot field) {}
+
+    /** How many threads' copies of thread-locals are remembered on a worker, where they only serve to word errors. */
+    private static final int THREAD_COPIES = 256;
+
     final Place place;
     final Predicate<String> isOwn;
     final Set<String> vouched;
 
+    volatile @Nullable Refusal lastStray;
+
+    private final Set<Layout> classes = new LinkedHashSet<>();
+    private final ArrayDeque<Map.Entry<Object, Object>> threadCopies = new ArrayDeque<>();
+    private final Map<String, Slot> assigned = new ConcurrentHashMap<>();
+    private final Map<Object, String> untraced = new IdentityHashMap<>();
+    private final List<Object> changedObjects = new ArrayList<>();
+    private final Map<String, String> changed = new TreeMap<>();
+    private volatile @Nullable Map<String, String> published = Map.of();
+
     /**
      * @param isOwn whether the program's authors wrote the class with this name, such as {@code com.acme.Pricing$Leg}
-     * @param vouched fields that count as having {@code @Cache}, such as {@code org.lib.Table.rows}
+     * @param vouched fields that count as having {@code @Cache}, such as {@code org.lib.Table.rows}, and whole classes
      */
     public StaticState(Place place, Predicate<String> isOwn, Set<String> vouched) {
         this.place = place;
         this.isOwn = isOwn;
         this.vouched = vouched;
+        Marks.start();
     }
 
     /**
@@ -33,6 +64,119 @@ public final class StaticState {
      * com.acme.Config.rate}, each with the place of a write. It is cheap, and the same map, until more have changed.
      */
     public Map<String, String> changedFields() {
-        return Map.of();
+        Map<String, String> known = published;
+        return known != null ? known : publish();
+    }
+
+    /** The latest refusal on a thread that had no scope to stick to, such as one that a function started. */
+    public @Nullable Refusal lastStray() {
+        return lastStray;
+    }
+
+    private synchronized Map<String, String> publish() {
+        if (!untraced.isEmpty()) {
+            Map<Object, List<Edge>> edges = edges();
+            Set<Object> seen = Initializer.identitySet();
+            untraced.forEach((object, where) -> {
+                ArrayDeque<Object> open = new ArrayDeque<>(List.of(object));
+                while (!open.isEmpty()) {
+                    for (Edge edge : edges.getOrDefault(open.removeLast(), List.of())) {
+                        if (edge.holder == null && edge.field != null) {
+                            changed.putIfAbsent(edge.field.fullName(), where);
+                        } else if (edge.holder != null && seen.add(edge.holder)) {
+                            open.add(edge.holder);
+                        }
+                    }
+                }
+            });
+            untraced.clear();
+        }
+        Map<String, String> now = Collections.unmodifiableMap(new TreeMap<>(changed));
+        published = now;
+        return now;
+    }
+
+    /** The fields outside the JDK on a shortest way from a static field to an object, or none if there is no way. */
+    synchronized List<Slot> pathTo(Object target) {
+        Map<Object, List<Edge>> edges = edges();
+        List<Slot> path = new ArrayList<>();
+        for (Object at = target; at != null && edges.containsKey(at); ) {
+            Edge edge = edges.get(at).getFirst();
+            if (edge.field != null && edge.field.owner().author != Layout.Author.JDK) {
+                path.addFirst(edge.field);
+            }
+            at = edge.holder;
+        }
+        return path;
+    }
+
+    /** The references to each object that static fields reach, breadth first and with the program's own fields first. */
+    private Map<Object, List<Edge>> edges() {
+        Map<Object, List<Edge>> edges = new IdentityHashMap<>();
+        ArrayDeque<Object> open = new ArrayDeque<>();
+        BiConsumer<Edge, Object> follow = (edge, value) -> {
+            if (Layout.canChange(value)) {
+                if (edges.putIfAbsent(value, new ArrayList<>(1)) == null) {
+                    open.add(value);
+                }
+                edges.get(value).add(edge);
+            }
+        };
+        for (boolean own : new boolean[] {true, false}) {
+            for (Layout layout : List.copyOf(classes)) {
+                if ((layout.author == Layout.Author.PROGRAM) == own) {
+                    layout.forEachStatic((field, value) -> follow.accept(new Edge(null, field), value));
+                }
+            }
+            while (!open.isEmpty()) {
+                Object holder = open.removeFirst();
+                Layout.forEachReference(holder, (field, value) -> follow.accept(new Edge(holder, field), value));
+                if (holder instanceof ThreadLocal) {
+                    threadCopies.stream().filter(copy -> copy.getKey() == holder).forEach(copy -> follow.accept(new Edge(holder, null), copy.getValue()));
+                }
+            }
+        }
+        return edges;
+    }
+
+    /** An initializer has the rights of {@code main} even within a trial, because it cannot be run again. */
+    boolean isMainWriting() {
+        return place == Place.MAIN && !(Scope.current() instanceof Scope scope && scope.kind() != Scope.Kind.INITIALIZER);
+    }
+
+    synchronized void register(Layout layout) {
+        classes.add(layout);
+    }
+
+    boolean isAssigned(Slot field) {
+        return assigned.containsKey(field.fullName());
+    }
+
+    synchronized void recordAssigned(Slot field, String where) {
+        assigned.put(field.fullName(), field);
+        changed.putIfAbsent(field.fullName(), where);
+        published = null;
+    }
+
+    /** The object loses its mark, so that further writes to it cost nothing. */
+    synchronized void recordChanged(Object target, String where) {
+        Marks.setState(target, 0);
+        untraced.put(target, where);
+        changedObjects.add(target);
+        published = null;
+    }
+
+    synchronized void recordThreadCopy(Object local, Object value) {
+        if (place == Place.WORKER && threadCopies.size() == THREAD_COPIES) {
+            threadCopies.removeFirst();
+        }
+        threadCopies.add(Map.entry(local, value));
+    }
+
+    /** The objects that {@code main} has changed or put in a static field, and that therefore have no mark. */
+    synchronized List<@Nullable Object> changedRoots() {
+        List<@Nullable Object> roots = new ArrayList<>(changedObjects);
+        assigned.values().forEach(field -> roots.add(field.valueIn(field.owner().type)));
+        return roots;
     }
 }

@@ -1,11 +1,225 @@
 package dev.knotwork.guard.weave;
 
-/** Weaves the write barrier into a class. The result depends on that class's bytes alone. */
-public final class WriteChecks {
-    private WriteChecks() {}
+import static org.objectweb.asm.Opcodes.ACC_INTERFACE;
+import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.ACONST_NULL;
+import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.ATHROW;
+import static org.objectweb.asm.Opcodes.F_NEW;
+import static org.objectweb.asm.Opcodes.IFEQ;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
+import static org.objectweb.asm.Opcodes.RETURN;
+import static org.objectweb.asm.Opcodes.SIPUSH;
+import static org.objectweb.asm.Opcodes.V1_5;
+import static org.objectweb.asm.Opcodes.V1_6;
 
-    /** For a class of a program or of its libraries. It must be the last change before the class is defined. */
+import dev.knotwork.guard.runtime.Barrier;
+import dev.knotwork.guard.runtime.Store;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassTooLargeException;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.MethodTooLargeException;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.FrameNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.IntInsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TryCatchBlockNode;
+import org.objectweb.asm.tree.VarInsnNode;
+
+/**
+ * Weaves the write barrier into a class. The result depends on that class's bytes alone: no check adds a branch to an
+ * existing method, so the stack maps only gain variables, and no other class need be read to compute them again.
+ */
+public final class WriteChecks {
+    static final String OBJECT = "Ljava/lang/Object;";
+    static final String SITE = "Ljava/lang/String;ILjava/lang/Class;";
+
+    private static final String BARRIER = Type.getInternalName(Barrier.class);
+    private static final WritingCalls PUBLIC_CALLS = new WritingCalls();
+
+    final ClassNode type = new ClassNode();
+    final WritingCalls calls;
+    final Idioms idioms;
+    private final Map<String, MethodNode> fieldChecks = new HashMap<>();
+
+    private WriteChecks(ClassReader reader, WritingCalls calls) {
+        this.calls = calls;
+        reader.accept(type, ClassReader.EXPAND_FRAMES);
+        idioms = new Idioms(type);
+    }
+
+    /**
+     * For a class of a program or of its libraries. It must be the last change before the class is defined.
+     *
+     * @throws IllegalArgumentException if the class is malformed, or has no room for the checks
+     */
     public static byte[] weave(byte[] bytes) {
-        return bytes;
+        return weave(bytes, PUBLIC_CALLS);
+    }
+
+    /** With {@link JdkWritingCalls}, for a class of the JDK. Returns the same array if there is nothing to check. */
+    public static byte[] weave(byte[] bytes, WritingCalls calls) {
+        return weave(bytes, calls, true);
+    }
+
+    private static byte[] weave(byte[] bytes, WritingCalls calls, boolean checksInitializer) {
+        ClassReader reader = new ClassReader(bytes);
+        WriteChecks checks = new WriteChecks(reader, calls);
+        if (!checks.weaveMethods(checksInitializer)) {
+            return bytes;
+        }
+        try {
+            ClassWriter writer = new ClassWriter(reader, 0);
+            checks.type.accept(writer);
+            return writer.toByteArray();
+        } catch (MethodTooLargeException | ClassTooLargeException e) {
+            if (checksInitializer) {
+                // The largest methods by far are generated initializers, which only fill their own tables.
+                return weave(bytes, calls, false);
+            }
+            throw new IllegalArgumentException(e.getMessage(), e);
+        }
+    }
+
+    /** The JDK's own static fields are left to the checks of machine inputs. */
+    boolean watchesStatics() {
+        return calls == PUBLIC_CALLS;
+    }
+
+    private boolean weaveMethods(boolean checksInitializer) {
+        boolean changed = false;
+        for (MethodNode method : List.copyOf(type.methods)) {
+            boolean isInitializer = method.name.equals("<clinit>");
+            changed |= (checksInitializer || !isInitializer) && MethodChecks.weave(this, method);
+            if (watchesStatics() && isInitializer) {
+                bracketInitializer(method);
+                changed = true;
+            }
+        }
+        return changed;
+    }
+
+    private void bracketInitializer(MethodNode method) {
+        InsnList code = method.instructions;
+        for (AbstractInsnNode instruction : code.toArray()) {
+            if (instruction.getOpcode() == RETURN) {
+                code.insertBefore(instruction, withOwnClass("initialized"));
+            }
+        }
+        LabelNode start = new LabelNode();
+        LabelNode handler = new LabelNode();
+        code.insert(start);
+        code.insert(withOwnClass("initializing"));
+        code.add(handler);
+        addFrame(code, new Object[0], "java/lang/Throwable");
+        code.add(withOwnClass("initializerFailed"));
+        code.add(new InsnNode(ATHROW));
+        method.tryCatchBlocks.add(new TryCatchBlockNode(start, handler, handler, null));
+        method.maxStack += 2;
+    }
+
+    private InsnList withOwnClass(String hook) {
+        InsnList code = new InsnList();
+        loadOwnClass(code);
+        code.add(barrier(hook, "(Ljava/lang/Class;)V"));
+        return code;
+    }
+
+    /**
+     * Takes the object, and for a reference the value, off the stack. Each field's check is a small method of its own,
+     * so that it has its own profile. While no object of that class is marked, the JIT then drops the read of the header,
+     * which would stop it from keeping short-lived objects in registers.
+     */
+    void checkField(InsnList code, FieldInsnNode field, int kind) {
+        boolean isReference = (kind & Store.REFERENCE) != 0;
+        if ((type.access & ACC_INTERFACE) != 0) {
+            callFieldHook(code, field, kind);
+            return;
+        }
+        String key = nameOf(field).concat(Integer.toString(-kind - 1));
+        MethodNode check = fieldChecks.get(key);
+        if (check == null) {
+            String shape = isReference ? "(" + OBJECT + OBJECT + ")V" : "(" + OBJECT + ")V";
+            String name = Barrier.FIELD_CHECK.concat(Integer.toString(fieldChecks.size()));
+            check = new MethodNode(ACC_PRIVATE | ACC_STATIC | ACC_SYNTHETIC, name, shape, null, null);
+            InsnList body = check.instructions;
+            LabelNode done = new LabelNode();
+            body.add(new IntInsnNode(SIPUSH, Barrier.indexOf(field.owner)));
+            body.add(barrier("isWatched", "(I)I"));
+            body.add(new JumpInsnNode(IFEQ, done));
+            body.add(new VarInsnNode(ALOAD, 0));
+            if (isReference) {
+                body.add(new VarInsnNode(ALOAD, 1));
+            }
+            callFieldHook(body, field, kind);
+            body.add(done);
+            addFrame(body, new Object[0]);
+            body.add(new InsnNode(RETURN));
+            check.maxLocals = 2;
+            check.maxStack = 5;
+            if (!watchesStatics()) {
+                check.visitAnnotation("Ljdk/internal/vm/annotation/ForceInline;", true);
+            }
+            fieldChecks.put(key, check);
+            type.methods.add(check);
+        }
+        code.add(new MethodInsnNode(INVOKESTATIC, type.name, check.name, check.desc));
+    }
+
+    private void callFieldHook(InsnList code, FieldInsnNode field, int kind) {
+        if ((kind & Store.REFERENCE) == 0) {
+            code.add(new InsnNode(ACONST_NULL));
+        }
+        loadSite(code, field, kind);
+        code.add(barrier("field", "(" + OBJECT + OBJECT + SITE + ")V"));
+    }
+
+    void loadSite(InsnList code, FieldInsnNode field, int kind) {
+        code.add(new LdcInsnNode(nameOf(field)));
+        code.add(new IntInsnNode(SIPUSH, kind));
+        loadOwnClass(code);
+    }
+
+    private static String nameOf(FieldInsnNode field) {
+        return String.join(".", field.owner.replace('/', '.'), field.name);
+    }
+
+    private void loadOwnClass(InsnList code) {
+        if (isAtLeast(V1_5)) {
+            code.add(new LdcInsnNode(Type.getObjectType(type.name)));
+        } else {
+            String lookup = "java/lang/invoke/MethodHandles$Lookup";
+            code.add(new MethodInsnNode(INVOKESTATIC, "java/lang/invoke/MethodHandles", "lookup", "()L" + lookup + ";"));
+            code.add(new MethodInsnNode(INVOKEVIRTUAL, lookup, "lookupClass", "()Ljava/lang/Class;"));
+        }
+    }
+
+    private void addFrame(InsnList code, Object[] locals, Object... stack) {
+        if (isAtLeast(V1_6)) {
+            code.add(new FrameNode(F_NEW, locals.length, locals, stack.length, stack));
+        }
+    }
+
+    private boolean isAtLeast(int version) {
+        return (type.version & 0xffff) >= version;
+    }
+
+    static MethodInsnNode barrier(String hook, String descriptor) {
+        return new MethodInsnNode(INVOKESTATIC, BARRIER, hook, descriptor);
     }
 }

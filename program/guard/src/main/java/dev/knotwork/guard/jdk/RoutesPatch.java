@@ -1,0 +1,91 @@
+package dev.knotwork.guard.jdk;
+
+import static java.lang.constant.ConstantDescs.CD_Class;
+import static java.lang.constant.ConstantDescs.CD_MethodHandle;
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_String;
+import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_void;
+
+import dev.knotwork.guard.runtime.Barrier;
+import dev.knotwork.guard.runtime.Setters;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Hooks the ways of writing that are not store instructions: thread-locals, and method handles that set. */
+final class RoutesPatch implements JdkPatch {
+    private static final ClassDesc BARRIER = ClassDesc.of(Barrier.class.getName());
+    private static final ClassDesc SETTERS = ClassDesc.of(Setters.class.getName());
+    private static final ClassDesc LOCAL = ClassDesc.of(ThreadLocal.class.getName());
+    private static final ClassDesc MEMBER = ClassDesc.of("java.lang.invoke.MemberName");
+
+    @Override
+    public @Nullable ClassTransform transformOf(String className) {
+        return switch (className) {
+            case "java/lang/ThreadLocal" ->
+                atStart("set(Ljava/lang/Object;)V", code -> code.aload(0).invokestatic(BARRIER, "threadLocalSet", MethodTypeDesc.of(CD_void, LOCAL)))
+                        .andThen(atReturn("setInitialValue(", code -> code.dup()
+                                .aload(0)
+                                .invokestatic(BARRIER, "threadLocalStarts", MethodTypeDesc.of(CD_void, CD_Object, LOCAL))));
+            case "java/lang/invoke/MethodHandles$Lookup" ->
+                atReturn("getDirectFieldCommon(", code -> code.iload(1)
+                        .aload(3)
+                        .invokevirtual(MEMBER, "getDeclaringClass", MethodTypeDesc.of(CD_Class))
+                        .aload(3)
+                        .invokevirtual(MEMBER, "getName", MethodTypeDesc.of(CD_String))
+                        .invokestatic(SETTERS, "ofField", MethodTypeDesc.of(CD_MethodHandle, CD_MethodHandle, CD_int, CD_Class, CD_String)));
+            case "java/lang/invoke/MethodHandles" ->
+                atReturn("arrayElementSetter(", code -> code.invokestatic(SETTERS, "ofElement", MethodTypeDesc.of(CD_MethodHandle, CD_MethodHandle)));
+            case "java/util/Random", "java/util/SplittableRandom" ->
+                atReturn("<init>()V", code -> code.aload(0).invokestatic(BARRIER, "unseeded", MethodTypeDesc.of(CD_void, CD_Object)));
+            default -> null;
+        };
+    }
+
+    private static ClassTransform atStart(String signature, Consumer<CodeBuilder> hook) {
+        return inMethod(signature, new CodeTransform() {
+            @Override
+            public void atStart(CodeBuilder code) {
+                hook.accept(code);
+            }
+
+            @Override
+            public void accept(CodeBuilder code, CodeElement element) {
+                code.with(element);
+            }
+        });
+    }
+
+    private static ClassTransform atReturn(String signature, Consumer<CodeBuilder> hook) {
+        return inMethod(signature, (code, element) -> {
+            if (element instanceof ReturnInstruction) {
+                hook.accept(code);
+            }
+            code.with(element);
+        });
+    }
+
+    /** Fails if this JDK has no such method, since a missing hook would let writes through. */
+    private static ClassTransform inMethod(String signature, CodeTransform transform) {
+        boolean[] found = {false};
+        Predicate<MethodModel> matches = method -> {
+            boolean match = (method.methodName().stringValue() + method.methodType().stringValue()).startsWith(signature);
+            found[0] |= match;
+            return match;
+        };
+        return ClassTransform.transformingMethodBodies(matches, transform).andThen(ClassTransform.endHandler(_ -> {
+            if (!found[0]) {
+                throw new IllegalStateException("This JDK has no method " + signature);
+            }
+        }));
+    }
+}

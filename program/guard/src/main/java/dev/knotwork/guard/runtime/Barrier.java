@@ -1,0 +1,120 @@
+package dev.knotwork.guard.runtime;
+
+import dev.knotwork.guard.runtime.Jit.ForceInline;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What woven code calls before a write. Each check reads the target's mark, and leaves the rare marked one to {@link
+ * Rules}. This class is in use from the JVM's first bytecodes on, so its initializer must stay this small.
+ */
+public final class Barrier {
+    /** How the names of the methods that the weaver adds to a class begin. */
+    public static final String FIELD_CHECK = "knotwork$write";
+
+    private static final int CLASS_GROUPS = 1 << 15;
+
+    /** Not zero once an object of a class in that group has been marked. Programs seldom store shorts, so the JIT can keep it in a register. */
+    private static final short[] WATCHED = new short[CLASS_GROUPS];
+
+    private Barrier() {}
+
+    /** The group of a class, by its internal name. */
+    public static int indexOf(String className) {
+        return className.hashCode() & (CLASS_GROUPS - 1);
+    }
+
+    static void watch(Class<?> type) {
+        WATCHED[indexOf(type.getName().replace('.', '/'))] = 1;
+    }
+
+    @ForceInline
+    public static int isWatched(int index) {
+        return WATCHED[index];
+    }
+
+    @ForceInline
+    public static int markOf(@Nullable Object target) {
+        return Marks.of(target);
+    }
+
+    @ForceInline
+    public static void field(Object target, @Nullable Object value, String field, int kind, Class<?> writer) {
+        if (Marks.of(target) != 0) {
+            Rules.field(target, value, field, kind, writer);
+        }
+    }
+
+    public static void staticField(@Nullable Object value, String field, int kind, Class<?> writer) {
+        Rules.staticField(Layout.of(writer).staticNamed(field), value, kind, writer);
+    }
+
+    /** A store of a reference in an array, or any store by {@code Unsafe}. */
+    @ForceInline
+    public static void element(Object target, @Nullable Object value, int kind) {
+        if (Marks.of(target) != 0) {
+            Rules.unnamed(target, value, kind);
+        }
+    }
+
+    @ForceInline
+    public static void array(Object target) {
+        arrayWithMark(target, Marks.of(target));
+    }
+
+    @ForceInline
+    public static void arrayWithMark(Object target, int mark) {
+        if (mark != 0) {
+            Rules.unnamed(target, null, 0);
+        }
+    }
+
+    @ForceInline
+    public static Object arrayUnlessLast(Object target, @Nullable Object last) {
+        if (target != last) {
+            array(target);
+        }
+        return target;
+    }
+
+    @ForceInline
+    public static void arrayCopy(Object target, int length) {
+        if (Marks.of(target) != 0 && length != 0) {
+            Rules.unnamed(target, null, target instanceof Object[] ? Store.REFERENCE : 0);
+        }
+    }
+
+    /** {@code Unsafe} reaches a static field as an offset in its class's object. */
+    @ForceInline
+    public static void unsafeStatic(@Nullable Object base, long offset) {
+        if (base instanceof Class<?> type && type.getClassLoader() instanceof GuardedLoader) {
+            Rules.staticField(Layout.of(type).staticAt(offset), null, Store.ATOMIC, null);
+        }
+    }
+
+    public static void threadLocalSet(ThreadLocal<?> local) {
+        element(local, null, Store.REFERENCE | Store.ATOMIC);
+    }
+
+    public static void threadLocalStarts(@Nullable Object value, ThreadLocal<?> local) {
+        if (Marks.state(local) == Marks.SHARED && value != null) {
+            Rules.threadLocalStarts(local, value);
+        }
+    }
+
+    /** A generator that seeds itself is as random when it is shared as when it is not. */
+    public static void unseeded(Object generator) {
+        Marks.exempt(generator);
+    }
+
+    public static void initializing(Class<?> type) {
+        Initializer.begin(type);
+    }
+
+    public static void initialized(Class<?> type) {
+        Initializer.end(type, true);
+    }
+
+    public static void initializerFailed(Class<?> type) {
+        Initializer.end(type, false);
+    }
+}

@@ -1,0 +1,235 @@
+package dev.knotwork.guard.runtime;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.annotation.Annotation;
+import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.FieldModel;
+import java.lang.reflect.Array;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Who wrote a class, and where its objects keep their references. */
+final class Layout {
+    enum Author {
+        JDK,
+        KNOTWORK,
+        LIBRARY,
+        PROGRAM
+    }
+
+    /** A field. If it is vouched for, anybody may write to it and to what it holds. */
+    record Slot(Layout owner, String name, String fullName, int modifiers, boolean isReference, long offset, boolean isVouched, boolean isCache) {
+        @Nullable
+        Object valueIn(Object base) {
+            return isReference ? Vm.getReference(base, offset) : null;
+        }
+    }
+
+    private static final String CACHE = "dev.knotwork.Cache";
+
+    private static final ClassValue<Layout> ALL = new ClassValue<>() {
+        @Override
+        protected Layout computeValue(Class<?> type) {
+            return new Layout(type);
+        }
+    };
+
+    final Class<?> type;
+    final Author author;
+    final @Nullable StaticState program;
+
+    /** Its objects are never marked, and its code may write to anything of its own. */
+    final boolean isOpaque;
+
+    /** A library's class that calls itself a cache. */
+    final boolean isCache;
+
+    private final Map<String, Slot> staticsNamed = new ConcurrentHashMap<>(2);
+    private volatile @Nullable List<Slot> declared;
+    private volatile Slot @Nullable [] references;
+    private boolean watched;
+
+    private Layout(Class<?> type) {
+        this.type = type;
+        ClassLoader loader = type.getClassLoader();
+        program = loader instanceof GuardedLoader guarded ? guarded.staticState() : null;
+        String name = (type.isHidden() ? type.getNestHost() : type).getName();
+        if (loader == null || loader == ClassLoader.getPlatformClassLoader() || type.getModule().getLayer() == ModuleLayer.boot()) {
+            author = Author.JDK;
+        } else if (program != null && program.isOwn.test(name)) {
+            author = Author.PROGRAM;
+        } else {
+            author = name.startsWith("dev.knotwork.") || (program == null && Trust.isKnotworks(loader)) ? Author.KNOTWORK : Author.LIBRARY;
+        }
+        isOpaque = !type.isArray() && (Trust.isOpaque(type, author) || (program != null && program.vouched.contains(name)));
+        isCache = author == Author.LIBRARY && !type.isArray() && Trust.isCacheClass(name);
+    }
+
+    static Layout of(Class<?> type) {
+        return ALL.get(type);
+    }
+
+    static boolean canChange(Object object) {
+        Class<?> type = object.getClass();
+        return type.isArray() ? Array.getLength(object) > 0 : type != String.class && !of(type).isOpaque;
+    }
+
+    /** Visits what an object holds, apart from vouched fields. An array's elements come with no field. */
+    static void forEachReference(Object object, BiConsumer<@Nullable Slot, Object> visitor) {
+        if (object instanceof @Nullable Object[] array) {
+            for (Object element : array) {
+                if (element != null) {
+                    visitor.accept(null, element);
+                }
+            }
+        } else if (!object.getClass().isArray()) {
+            for (Slot field : of(object.getClass()).references()) {
+                Object value = field.valueIn(object);
+                if (value != null) {
+                    visitor.accept(field, value);
+                }
+            }
+        }
+    }
+
+    void forEachStatic(BiConsumer<Slot, Object> visitor) {
+        for (Slot field : declared()) {
+            Object value = Modifier.isStatic(field.modifiers) && !field.isVouched ? field.valueIn(type) : null;
+            if (value != null) {
+                visitor.accept(field, value);
+            }
+        }
+    }
+
+    /** Turns on the checks of this class's fields. It must come before any of its objects is marked. */
+    void watch() {
+        if (!watched) {
+            for (Class<?> above = type; above != null; above = above.getSuperclass()) {
+                Barrier.watch(above);
+            }
+            watched = true;
+        }
+    }
+
+    private Slot[] references() {
+        Slot[] known = references;
+        if (known == null) {
+            List<Slot> found = new ArrayList<>();
+            for (Class<?> above = type; above != null; above = above.getSuperclass()) {
+                for (Slot field : of(above).declared()) {
+                    if (field.isReference && !field.isVouched && !Modifier.isStatic(field.modifiers)) {
+                        found.add(field);
+                    }
+                }
+            }
+            known = found.toArray(new Slot[0]);
+            references = known;
+        }
+        return known;
+    }
+
+    /** The field of this class, or of one above it, that an instruction names, as in {@code java.util.HashMap.size}. */
+    @Nullable
+    Slot fieldNamed(String reference) {
+        for (Class<?> above = type; above != null; above = above.getSuperclass()) {
+            for (Slot field : of(above).declared()) {
+                int dot = reference.length() - field.name.length() - 1;
+                if (dot > 0 && reference.charAt(dot) == '.' && reference.endsWith(field.name)) {
+                    return field;
+                }
+            }
+        }
+        return null;
+    }
+
+    /** The static field that an instruction in this class names, or null if the instruction is about to fail. */
+    @Nullable
+    Slot staticNamed(String reference) {
+        Slot field = staticsNamed.get(reference);
+        if (field == null) {
+            try {
+                String owner = reference.substring(0, reference.lastIndexOf('.'));
+                field = of(Class.forName(owner, false, type.getClassLoader())).fieldNamed(reference);
+            } catch (ClassNotFoundException missing) {
+                return null;
+            }
+            if (field != null) {
+                staticsNamed.put(reference, field);
+            }
+        }
+        return field;
+    }
+
+    @Nullable
+    Slot staticAt(long offset) {
+        for (Slot field : declared()) {
+            if (field.offset == offset && Modifier.isStatic(field.modifiers)) {
+                return field;
+            }
+        }
+        return null;
+    }
+
+    List<Slot> declared() {
+        List<Slot> known = declared;
+        if (known == null) {
+            known = new ArrayList<>();
+            try {
+                for (Field field : type.getDeclaredFields()) {
+                    known.add(slot(field.getName(), field.getModifiers(), !field.getType().isPrimitive(), isAnnotated(field)));
+                }
+            } catch (LinkageError typeOfAFieldIsMissing) {
+                known = declaredInClassFile();
+            }
+            declared = known;
+        }
+        return known;
+    }
+
+    private boolean isAnnotated(Field field) {
+        if (author == Author.PROGRAM) {
+            for (Annotation annotation : field.getDeclaredAnnotations()) {
+                if (annotation.annotationType().getName().equals(CACHE)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Reflection fails on a class with a field whose type is in an optional dependency. */
+    private List<Slot> declaredInClassFile() {
+        try (InputStream in = type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
+            List<Slot> fields = new ArrayList<>();
+            for (FieldModel field : ClassFile.of().parse(Objects.requireNonNull(in, type.getName()).readAllBytes()).fields()) {
+                boolean isAnnotated = field.findAttribute(Attributes.runtimeVisibleAnnotations()).stream()
+                        .flatMap(attribute -> attribute.annotations().stream())
+                        .anyMatch(annotation -> annotation.className().equalsString("L" + CACHE.replace('.', '/') + ";"));
+                fields.add(slot(field.fieldName().stringValue(), field.flags().flagsMask(), !field.fieldTypeSymbol().isPrimitive(), isAnnotated));
+            }
+            return fields;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Slot slot(String name, int modifiers, boolean isReference, boolean isAnnotated) {
+        boolean isLibrary = author == Author.LIBRARY;
+        String fullName = type.getName() + "." + name;
+        boolean isVouched = isAnnotated
+                || isOpaque
+                || (program != null && program.vouched.contains(fullName))
+                || (isLibrary && Trust.isHarmlessField(fullName, name));
+        return new Slot(this, name, fullName, modifiers, isReference, Vm.objectFieldOffset(type, name), isVouched, isLibrary && Trust.isCacheField(name));
+    }
+}

@@ -1,0 +1,163 @@
+package dev.knotwork.guard.runtime;
+
+import dev.knotwork.guard.runtime.Jit.DontInline;
+import dev.knotwork.guard.runtime.Layout.Author;
+import dev.knotwork.guard.runtime.Layout.Slot;
+import java.lang.reflect.Modifier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides about a write to a marked object or to a static field.
+ *
+ * <p>The program's own code may not change shared state, unless the field has {@code @Cache} or is a constant that is
+ * computed when first read. Libraries could not live by that rule, since nearly all keep caches. So a library may also
+ * fill a lazy field, write inside what it calls a cache, and store objects in a thread-safe way when the program has
+ * asked it a question and not for a change. It may not count, step a generator, or keep working state in a shared
+ * object. Whatever it stores is marked in turn, so the program cannot change a cached value either.
+ *
+ * <p>Any other write is refused in a function, and recorded in {@code main}. The cheap tests come first: a stack walk
+ * takes microseconds, so an object that has passed one is marked as part of a cache and not asked about again.
+ */
+final class Rules {
+    private Rules() {}
+
+    @DontInline
+    static void field(Object target, @Nullable Object value, String name, int kind, Class<?> writerClass) {
+        if (writerClass.getClassLoader() == null && (kind & Store.GETTER) != 0) {
+            return;
+        }
+        int state = Marks.state(target);
+        Author author = Layout.of(writerClass).author;
+        if (state == Marks.CACHE_PART || (state == Marks.CACHED && author == Author.LIBRARY && (kind & Store.SETTER) == 0)) {
+            admit(value, Marks.CACHED);
+            return;
+        }
+        Slot field = Layout.of(target.getClass()).fieldNamed(name);
+        if (field != null && field.isVouched()) {
+            return;
+        }
+        if ((kind & Store.CONSTANT) != 0 || (author != Author.PROGRAM && (kind & Store.GETTER) != 0)) {
+            if (state != 0) {
+                admit(value, author == Author.PROGRAM ? Marks.SHARED : Marks.CACHED);
+            }
+        } else if (state == 0) {
+            Guard.beforeWrite(target);
+        } else if (author == Author.LIBRARY && ((kind & Store.LAZY) != 0 || (field != null && field.isCache()))) {
+            admit(value, Marks.CACHED);
+        } else {
+            judge(target, value, field, author == Author.JDK ? kind & Store.REFERENCE : kind);
+        }
+    }
+
+    /** A write to an array, or by a route that does not name the field. */
+    @DontInline
+    static void unnamed(Object target, @Nullable Object value, int kind) {
+        int state = Marks.state(target);
+        if (state == Marks.CACHE_PART) {
+            admit(value, Marks.CACHED);
+        } else if (Layout.of(target.getClass()).author == Author.KNOTWORK) {
+            return; // A Ref notes where it was stored.
+        } else if (state != 0) {
+            judge(target, value, null, kind);
+        } else if (Loan.isLent(target)) {
+            Guard.beforeWrite(target);
+        }
+    }
+
+    private static void judge(Object target, @Nullable Object value, @Nullable Slot field, int kind) {
+        if (Initializer.allowsAnything(value)) {
+            return;
+        }
+        Writer writer = Writer.find();
+        boolean isAllowed = Marks.state(target) == Marks.SHARED
+                ? ((kind & Store.LAZY) != 0 && writer.isLibrary()) || writer.isFillingCache(kind, isVolatile(field))
+                : writer.isLibrary() && !writer.isCommanded();
+        if (isAllowed || writer.isJdkAlone()) {
+            Class<?> type = target.getClass();
+            if (type.isArray() && type.componentType().isPrimitive()) {
+                Marks.exempt(target);
+            } else if (type.isArray() || Layout.of(type).author == Author.JDK || (Marks.state(target) == Marks.CACHED && field == null)) {
+                Marks.setState(target, Marks.CACHE_PART);
+            }
+            admit(value, Marks.CACHED);
+            return;
+        }
+        StaticState program = writer.program();
+        if (program != null && program.isMainWriting()) {
+            Guard.beforeWrite(null);
+            program.recordChanged(target, writer.place());
+        } else if (!isRuntime()) {
+            throw refuse(program, Wording.ofObject(target, field, writer));
+        }
+    }
+
+    /** @param writerClass null if the write comes through reflection or a handle */
+    static void staticField(@Nullable Slot field, @Nullable Object value, int kind, @Nullable Class<?> writerClass) {
+        StaticState program = field == null ? null : field.owner().program;
+        if (field == null || program == null || field.isVouched() || Initializer.isRunning(field.owner().type)) {
+            return;
+        }
+        if ((kind & Store.CONSTANT) != 0) {
+            program.register(field.owner());
+            Marks.markAll(value, field.owner().author == Author.PROGRAM ? Marks.SHARED : Marks.CACHED);
+            return;
+        }
+        boolean isMain = program.isMainWriting();
+        if (isMain && program.isAssigned(field)) {
+            Guard.beforeWrite(null);
+            return;
+        }
+        boolean isLibrarys = field.owner().author == Author.LIBRARY && (writerClass == null || Layout.of(writerClass).author == Author.LIBRARY);
+        if (isLibrarys && Initializer.allowsAnything(value)) {
+            return;
+        }
+        Writer writer = isLibrarys && (field.isCache() || field.owner().isCache) && (kind & Store.SETTER) == 0 ? null : Writer.find();
+        if (writer == null
+                || (isLibrarys && (((kind & Store.LAZY) != 0 && !writer.isCommanded()) || writer.isFillingCache(kind | (field.isReference() ? Store.REFERENCE : 0), isVolatile(field))))) {
+            program.register(field.owner());
+            Marks.markAll(value, Marks.CACHED);
+        } else if (isMain) {
+            Guard.beforeWrite(null);
+            program.recordAssigned(field, writer.place());
+        } else if (!isRuntime()) {
+            throw refuse(program, Wording.ofStatic(field, writer));
+        }
+    }
+
+    /** A thread's own copy outlives the call in plain Java, so for the program it is static state like any other. */
+    static void threadLocalStarts(ThreadLocal<?> local, Object value) {
+        if (Trust.isScratch(value) || !Marks.isMarkable(value, true)) {
+            return;
+        }
+        Writer writer = Writer.find();
+        StaticState program = writer.program();
+        if (writer.isLibrary()) {
+            Marks.setState(local, Marks.CACHE_PART);
+        } else if (program != null) {
+            program.recordThreadCopy(local, value);
+            Marks.markAll(value, Marks.SHARED);
+        }
+    }
+
+    private static Refusal refuse(@Nullable StaticState program, String message) {
+        Refusal refusal = Scope.refuse(message);
+        if (program != null && Scope.current() == null) {
+            program.lastStray = refusal;
+        }
+        return refusal;
+    }
+
+    private static void admit(@Nullable Object value, int state) {
+        if (value != null && Marks.isMarkable(value, true) && !Initializer.allowsAnything(value)) {
+            Marks.markAll(value, state);
+        }
+    }
+
+    private static boolean isVolatile(@Nullable Slot field) {
+        return field != null && Modifier.isVolatile(field.modifiers());
+    }
+
+    private static boolean isRuntime() {
+        return Scope.current() instanceof Scope scope && scope.kind() == Scope.Kind.RUNTIME;
+    }
+}

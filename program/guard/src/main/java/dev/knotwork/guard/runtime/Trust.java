@@ -1,0 +1,146 @@
+package dev.knotwork.guard.runtime;
+
+import java.io.File;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.FileWriter;
+import java.io.PrintStream;
+import java.lang.ref.ReferenceQueue;
+import java.net.URI;
+import java.net.URL;
+import java.nio.charset.Charset;
+import java.nio.file.FileSystem;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.Provider;
+import java.security.SecureRandom;
+import java.text.Collator;
+import java.text.Format;
+import java.util.Currency;
+import java.util.List;
+import java.util.Locale;
+import java.util.ResourceBundle;
+import java.util.Set;
+import java.util.Timer;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.AbstractOwnableSynchronizer;
+import java.util.regex.Pattern;
+
+/** Everything that the barrier takes on trust from a type or a name. None of it applies to the program's own classes. */
+final class Trust {
+    /** Values that only fill in their own details, and machinery that holds no part of an answer. */
+    private static final List<Class<?>> OPAQUE_TYPES = List.of(
+            Class.class, ClassLoader.class, ClassValue.class, Module.class, ModuleLayer.class, Package.class,
+            Thread.class, ThreadGroup.class, ThreadFactory.class, Executor.class, Timer.class, Throwable.class,
+            AbstractOwnableSynchronizer.class, ReferenceQueue.class,
+            Locale.class, Currency.class, Charset.class, Pattern.class, ResourceBundle.class, Provider.class,
+            URL.class, URI.class, Path.class, FileSystem.class, File.class, FileDescriptor.class,
+            PrintStream.class, FileOutputStream.class, FileWriter.class,
+            SecureRandom.class, ThreadLocalRandom.class, ScopedValue.class, Runtime.class);
+
+    private static final Set<Class<?>> BOXES = Set.of(
+            Object.class, Boolean.class, Byte.class, Character.class, Short.class, Integer.class, Long.class, Float.class, Double.class);
+
+    private static final List<String> OPAQUE_PACKAGES = List.of(
+            "java.lang.invoke.", "java.lang.reflect.", "java.lang.constant.", "java.lang.ref.Cleaner", "java.math.", "java.time.",
+            "java.net.http.", "java.nio.channels.", "java.util.logging.", "java.util.concurrent.locks.", "java.util.jar.", "java.util.zip.ZipFile",
+            "javax.management.", "jdk.internal.loader.", "jdk.internal.logger.", "jdk.internal.reflect.", "jdk.internal.ref.", "jdk.internal.net.",
+            "sun.reflect.", "sun.invoke.", "sun.misc.", "sun.util.", "sun.nio.ch.", "sun.management.", "sun.security.jca.", "dev.knotwork.");
+
+    private static final Set<String> LOGGING_PACKAGES = Set.of("slf4j", "log4j", "logback", "logging", "tinylog", "flogger");
+
+    /** Counters that number a library's objects for its own use. */
+    private static final Set<String> KNOWN_FIELDS = Set.of(
+            "net.finmath.montecarlo.automaticdifferentiation.backward.RandomVariableDifferentiableAAD.indexOfNextRandomVariable",
+            "net.finmath.montecarlo.automaticdifferentiation.forward.RandomVariableDifferentiableAD.indexOfNextRandomVariable");
+
+    private static final Set<String> CACHE_WORDS = Set.of(
+            "cache", "caches", "cached", "caching", "memo", "memoized", "memoizing", "memoizer", "interner", "interned", "canonicalizer", "lazy");
+
+    private static final Set<String> POOL_WORDS = Set.of("pool", "pools", "recycler", "recyclers");
+
+    /** A method whose name starts with one of these was called for the sake of the change. */
+    private static final Set<String> COMMANDS = Set.of(
+            "set", "put", "add", "register", "unregister", "remove", "clear", "reset", "next", "increment", "decrement", "inc", "dec",
+            "update", "configure", "enable", "disable", "push", "pop", "offer", "poll", "accept", "record", "install", "mark",
+            "append", "insert", "accumulate", "define", "use");
+
+    private static final Pattern WORD_BREAK = Pattern.compile("[^A-Za-z]+|(?<=[a-z])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z])");
+
+    private Trust() {}
+
+    static boolean isOpaque(Class<?> type, Layout.Author author) {
+        String name = type.getName();
+        if (author == Layout.Author.KNOTWORK) {
+            return !type.getPackageName().equals("dev.knotwork"); // A Ref is entered, for its content.
+        }
+        if (author == Layout.Author.JDK && (BOXES.contains(type) || startsWithAny(name, OPAQUE_PACKAGES))) {
+            return true;
+        }
+        if (author == Layout.Author.LIBRARY
+                && (hasWord(type.getPackageName().split("\\."), LOGGING_PACKAGES) || hasWord(words(simple(name)), POOL_WORDS))) {
+            return true;
+        }
+        for (Class<?> opaque : OPAQUE_TYPES) {
+            if (opaque.isAssignableFrom(type) && (author != Layout.Author.PROGRAM || !opaque.isInterface())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    static boolean isKnotworks(ClassLoader loader) {
+        return loader.getClass().getName().startsWith("jdk.internal.loader.ClassLoaders");
+    }
+
+    static boolean isCacheClass(String name) {
+        return hasWord(words(name), CACHE_WORDS);
+    }
+
+    static boolean isCacheField(String name) {
+        return hasWord(words(name), CACHE_WORDS);
+    }
+
+    /** What is in a pool belongs to whoever has taken it out. */
+    static boolean isHarmlessField(String fullName, String name) {
+        return KNOWN_FIELDS.contains(fullName) || hasWord(words(name), POOL_WORDS);
+    }
+
+    static boolean isCommand(String method) {
+        String[] words = words(method);
+        return method.startsWith("getAnd") || (words.length > 0 && COMMANDS.contains(words[0]));
+    }
+
+    /** Objects that are kept for each thread because they are not thread-safe, and that forget each use. */
+    static boolean isScratch(Object value) {
+        return value instanceof Format || value instanceof Collator || value instanceof MessageDigest;
+    }
+
+    private static String simple(String className) {
+        return className.substring(className.lastIndexOf('.') + 1);
+    }
+
+    private static String[] words(String name) {
+        return WORD_BREAK.split(name, -1);
+    }
+
+    private static boolean hasWord(String[] words, Set<String> sought) {
+        for (String word : words) {
+            if (sought.contains(word.toLowerCase(Locale.ROOT))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean startsWithAny(String name, List<String> prefixes) {
+        for (String prefix : prefixes) {
+            if (name.startsWith(prefix)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

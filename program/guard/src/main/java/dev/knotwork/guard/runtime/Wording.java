@@ -1,0 +1,52 @@
+package dev.knotwork.guard.runtime;
+
+import dev.knotwork.guard.runtime.Layout.Author;
+import dev.knotwork.guard.runtime.Layout.Slot;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The errors for refused writes. Each names the function, the field and the line, and says what to write. */
+final class Wording {
+    private static final String WHY =
+            ". Calls run in any order and on many machines, so a function may change only what it made. ";
+
+    private Wording() {}
+
+    static String ofStatic(Slot field, Writer writer) {
+        return who() + " assigns the static field " + field.fullName() + " at " + writer.place() + WHY
+                + (field.owner().author == Author.PROGRAM
+                        ? "Use a local variable, a parameter or a result instead, or compute the field in its declaration. "
+                        : "Give the setting to the objects that need it instead. ")
+                + exception(field);
+    }
+
+    static String ofObject(Object target, @Nullable Slot written, Writer writer) {
+        StaticState program = writer.program();
+        List<Slot> path = program == null ? List.of() : program.pathTo(target);
+        String part = written != null && written.owner().author != Author.JDK ? written.fullName() : "a " + target.getClass().getTypeName();
+        if (path.isEmpty()) {
+            return who() + " changes " + part + " at " + writer.place()
+                    + ", which it shares with other calls, as it does the content of a Ref" + WHY + "Change a copy instead.";
+        }
+        Slot root = path.getFirst();
+        if (Marks.state(target) != Marks.SHARED && !writer.isLibrary()) {
+            return who() + " changes " + part + " at " + writer.place() + ", which came from the cache in " + root.fullName() + WHY + "Change a copy instead.";
+        }
+        Slot nearest = written != null && written.owner().author != Author.JDK ? written : path.getLast();
+        return who() + " changes the static state in " + root.fullName() + (nearest == root ? "" : " (its part " + nearest.fullName() + ")")
+                + " at " + writer.place() + WHY + "Make the object inside the function, or pass it as a parameter and change a copy. "
+                + exception(root.owner().author == Author.PROGRAM ? root : nearest);
+    }
+
+    private static String exception(Slot field) {
+        return "If " + field.name() + " is a thread-safe cache that never changes an answer, "
+                + (field.owner().author == Author.PROGRAM
+                        ? "mark it @Cache."
+                        : "add the line " + field.fullName() + " to the program's resource META-INF/knotwork/caches.");
+    }
+
+    private static String who() {
+        Scope scope = Scope.current();
+        return scope == null ? "A thread that a function started" : scope.label();
+    }
+}

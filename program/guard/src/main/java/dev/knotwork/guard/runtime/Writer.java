@@ -1,0 +1,177 @@
+package dev.knotwork.guard.runtime;
+
+import java.lang.StackWalker.Option;
+import java.lang.StackWalker.StackFrame;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.Hashtable;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who is making the present write, read from the stack. From the top, that holds frames of the JDK, then those of
+ * libraries, and then the program's line that led here. Either of the first two may be absent.
+ */
+final class Writer {
+    /** A command that is further than this above a write only happens to fill a cache on its way. */
+    private static final int COMMAND_DEPTH = 4;
+
+    private static final Set<Option> OPTIONS = EnumSet.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_HIDDEN_FRAMES);
+    private static final StackWalker WALKER = StackWalker.getInstance(OPTIONS);
+    private static final Set<String> TALLIES = Set.of("merge", "compute", "computeIfPresent", "replaceAll");
+
+    /** Stack walks that also tell which monitors each frame holds, which the JDK does not export. */
+    private static final class Monitors {
+        static final StackWalker WALKER;
+        static final Method HELD;
+
+        static {
+            try {
+                Class<?> frame = Class.forName("java.lang.LiveStackFrame");
+                Method walker = frame.getMethod("getStackWalker", Set.class);
+                walker.setAccessible(true);
+                WALKER = (StackWalker) walker.invoke(null, OPTIONS);
+                HELD = frame.getMethod("getMonitors");
+                HELD.setAccessible(true);
+            } catch (ReflectiveOperationException e) {
+                throw new IllegalStateException(e);
+            }
+        }
+    }
+
+    /** The JDK's frames above the first other one, innermost first. */
+    private final List<StackFrame> jdk = new ArrayList<>();
+
+    private final List<StackFrame> library = new ArrayList<>();
+    private @Nullable StackFrame programLine;
+    private boolean isKnotwork;
+    private boolean inCache;
+
+    private Writer() {}
+
+    static Writer find() {
+        return WALKER.walk(frames -> new Writer().read(frames.iterator()));
+    }
+
+    private Writer read(Iterator<StackFrame> frames) {
+        while (frames.hasNext()) {
+            StackFrame frame = frames.next();
+            Layout layout = Layout.of(frame.getDeclaringClass());
+            if (layout.author != Layout.Author.JDK && library.isEmpty() && frame.getMethodName().startsWith(Barrier.FIELD_CHECK)) {
+                continue;
+            }
+            switch (layout.author) {
+                case JDK -> {
+                    if (library.isEmpty() && !frame.getClassName().startsWith("dev.knotwork.")) {
+                        jdk.add(frame);
+                    }
+                }
+                case LIBRARY -> {
+                    library.add(frame);
+                    inCache |= layout.isCache || layout.isOpaque;
+                }
+                case KNOTWORK -> isKnotwork |= library.isEmpty();
+                case PROGRAM -> {
+                    programLine = frame;
+                    return this;
+                }
+            }
+        }
+        return this;
+    }
+
+    boolean isLibrary() {
+        return !library.isEmpty() && !isKnotwork;
+    }
+
+    /** The JDK at work for itself, as in a cleaner's thread. */
+    boolean isJdkAlone() {
+        return library.isEmpty() && programLine == null && !isKnotwork;
+    }
+
+    /** Whether the program asked a library for this very change, as with {@code register} or {@code nextId}. */
+    boolean isCommanded() {
+        return programLine != null
+                && !inCache
+                && !library.isEmpty()
+                && library.size() <= COMMAND_DEPTH
+                && Trust.isCommand(library.getLast().getMethodName());
+    }
+
+    /**
+     * Whether a library is storing an object, and not counting, in a way that was built for many threads. Code that does
+     * so in answer to a question is filling a cache.
+     */
+    boolean isFillingCache(int kind, boolean isVolatile) {
+        if (!isLibrary() || isCommanded()) {
+            return false;
+        }
+        StackFrame entry = jdk.isEmpty() ? null : jdk.getLast();
+        Class<?> used = entry == null ? Object.class : entry.getDeclaringClass();
+        boolean isContainer = Map.class.isAssignableFrom(used) || Collection.class.isAssignableFrom(used);
+        if (isContainer ? entry != null && TALLIES.contains(entry.getMethodName()) && !inCache : (kind & Store.REFERENCE) == 0) {
+            return false;
+        }
+        return isVolatile
+                || (kind & Store.ATOMIC) != 0
+                || used.getName().startsWith("java.util.concurrent.")
+                || used == Hashtable.class
+                || holdsLock();
+    }
+
+    /** The JVM knows who holds a monitor. For other locks, it has to do that the class has one. */
+    private boolean holdsLock() {
+        for (StackFrame frame : library.subList(0, Math.min(library.size(), COMMAND_DEPTH))) {
+            for (Layout.Slot field : Layout.of(frame.getDeclaringClass()).declared()) {
+                if (field.name().toLowerCase(Locale.ROOT).endsWith("lock") && field.isReference()) {
+                    return true;
+                }
+            }
+        }
+        return Monitors.WALKER.walk(frames -> frames.takeWhile(frame -> Layout.of(frame.getDeclaringClass()).author != Layout.Author.PROGRAM)
+                .anyMatch(Writer::holdsMonitor));
+    }
+
+    private static boolean holdsMonitor(StackFrame frame) {
+        try {
+            return ((Object[]) Monitors.HELD.invoke(frame)).length > 0;
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** The program whose code this is, if any is on the stack. */
+    @Nullable
+    StaticState program() {
+        if (programLine != null) {
+            return Layout.of(programLine.getDeclaringClass()).program;
+        }
+        for (StackFrame frame : library) {
+            StaticState program = Layout.of(frame.getDeclaringClass()).program;
+            if (program != null) {
+                return program;
+            }
+        }
+        return null;
+    }
+
+    /** The program's line, and the library's if it is one that writes. */
+    String place() {
+        String own = programLine == null ? "" : describe(programLine);
+        String other = library.isEmpty() ? "" : describe(library.getFirst());
+        return own.isEmpty() ? (other.isEmpty() ? "an unknown line" : other) : other.isEmpty() ? own : own + ", by way of " + other;
+    }
+
+    private static String describe(StackFrame frame) {
+        Class<?> type = frame.getDeclaringClass();
+        return type.isHidden()
+                ? "a method reference in " + type.getNestHost().getName()
+                : type.getName() + "." + frame.getMethodName() + "(" + frame.getFileName() + ":" + frame.getLineNumber() + ")";
+    }
+}
