@@ -1,0 +1,44 @@
+package com.acme;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.library.Tables;
+
+/** Things that a main does, some of which change static state. */
+@SuppressWarnings("all")
+public final class Mains {
+
+static final class Settings { static final Map<String, double[]> CURVES = new HashMap<>(Map.of("usd", new double[2])); static final double[] USD = CURVES.get("usd"); static final int[] OTHER = {1}; static int scale; }
+private static final ObjectMapper MAPPER = new ObjectMapper();
+private static final ObjectMapper UNTOUCHED = new ObjectMapper();
+private static final ThreadLocal<int[]> LOCAL = ThreadLocal.withInitial(() -> new int[1]);
+
+private Mains() {}
+
+public static void assigns() throws Throwable {
+Settings.scale = 2;
+}
+
+public static void changesAnAlias() throws Throwable {
+Settings.USD[1] = Settings.OTHER[0];
+}
+
+public static void configuresALibrary() throws Throwable {
+MAPPER.enable(SerializationFeature.INDENT_OUTPUT);
+}
+
+public static void fillsACache() throws Throwable {
+UNTOUCHED.readValue("[1]", List.class);
+}
+
+public static void registers() throws Throwable {
+Tables.register("a", "b");
+}
+
+public static void writesToItsThreadsCopy() throws Throwable {
+LOCAL.get()[0]++;
+}
+}
