@@ -11,34 +11,40 @@ import org.library.Tables;
 @SuppressWarnings("all")
 public final class Mains {
 
-static final class Settings { static final Map<String, double[]> CURVES = new HashMap<>(Map.of("usd", new double[2])); static final double[] USD = CURVES.get("usd"); static final int[] OTHER = {1}; static int scale; }
-private static final ObjectMapper MAPPER = new ObjectMapper();
-private static final ObjectMapper UNTOUCHED = new ObjectMapper();
-private static final ThreadLocal<int[]> LOCAL = ThreadLocal.withInitial(() -> new int[1]);
+    static final class Settings {
+        static final Map<String, double[]> CURVES = new HashMap<>(Map.of("usd", new double[2]));
+        static final double[] USD = CURVES.get("usd");
+        static final int[] OTHER = {1};
+        static int scale;
+    }
 
-private Mains() {}
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+    private static final ObjectMapper UNTOUCHED = new ObjectMapper();
+    private static final ThreadLocal<int[]> LOCAL = ThreadLocal.withInitial(() -> new int[1]);
 
-public static void assigns() throws Throwable {
-Settings.scale = 2;
-}
+    private Mains() {}
 
-public static void changesAnAlias() throws Throwable {
-Settings.USD[1] = Settings.OTHER[0];
-}
+    public static void assigns() throws Throwable {
+        Settings.scale = 2;
+    }
 
-public static void configuresALibrary() throws Throwable {
-MAPPER.enable(SerializationFeature.INDENT_OUTPUT);
-}
+    public static void changesAnAlias() throws Throwable {
+        Settings.USD[1] = Settings.OTHER[0];
+    }
 
-public static void fillsACache() throws Throwable {
-UNTOUCHED.readValue("[1]", List.class);
-}
+    public static void configuresALibrary() throws Throwable {
+        MAPPER.enable(SerializationFeature.INDENT_OUTPUT);
+    }
 
-public static void registers() throws Throwable {
-Tables.register("a", "b");
-}
+    public static void fillsACache() throws Throwable {
+        UNTOUCHED.readValue("[1]", List.class);
+    }
 
-public static void writesToItsThreadsCopy() throws Throwable {
-LOCAL.get()[0]++;
-}
+    public static void registers() throws Throwable {
+        Tables.register("a", "b");
+    }
+
+    public static void writesToItsThreadsCopy() throws Throwable {
+        LOCAL.get()[0]++;
+    }
 }

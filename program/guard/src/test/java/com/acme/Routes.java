@@ -75,127 +75,147 @@ public final class Routes {
     }
 
     public static String field() throws Throwable {
- return coldAndHot(t -> t.number = 1);
-}
+        return coldAndHot(t -> t.number = 1);
+    }
 
     public static String wideField() throws Throwable {
- return coldAndHot(t -> t.wide++);
-}
+        return coldAndHot(t -> t.wide++);
+    }
 
     public static String element() throws Throwable {
- return coldAndHot(t -> t.doubles[3] = 1);
-}
+        return coldAndHot(t -> t.doubles[3] = 1);
+    }
 
     public static String referenceElement() throws Throwable {
- return coldAndHot(t -> t.objects[0] = "x");
-}
+        return coldAndHot(t -> t.objects[0] = "x");
+    }
 
     public static String hoistedLoop() throws Throwable {
- return coldAndHot(t -> { double[] a = t.doubles; for (int i = 0; i < a.length; i++) { a[i] = i; } });
-}
+        return coldAndHot(t -> {
+            double[] a = t.doubles;
+            for (int i = 0; i < a.length; i++) {
+                a[i] = i;
+            }
+        });
+    }
 
     public static String loopThatChangesArrays() throws Throwable {
- return coldAndHot(t -> { double[][] rows = {new double[4], t.grid[2]}; for (int i = 0; i < 2; i++) { for (int j = 0; j < 4; j++) { rows[i][j] = j; } } });
-}
+        return coldAndHot(t -> {
+            double[][] rows = {new double[4], t.grid[2]};
+            for (int i = 0; i < 2; i++) {
+                for (int j = 0; j < 4; j++) {
+                    rows[i][j] = j;
+                }
+            }
+        });
+    }
 
     public static String newOnOnePathOnly() throws Throwable {
- return coldAndHot(t -> { double[] a = t.number < 0 ? new double[1] : t.doubles; a[0] = 1; });
-}
+        return coldAndHot(t -> {
+            double[] a = t.number < 0 ? new double[1] : t.doubles;
+            a[0] = 1;
+        });
+    }
 
     public static String fill() throws Throwable {
- return coldAndHot(t -> Arrays.fill(t.doubles, 1));
-}
+        return coldAndHot(t -> Arrays.fill(t.doubles, 1));
+    }
 
     public static String arrayCopy() throws Throwable {
- return coldAndHot(t -> System.arraycopy(SOURCE, 0, t.bytes, 0, 9));
-}
+        return coldAndHot(t -> System.arraycopy(SOURCE, 0, t.bytes, 0, 9));
+    }
 
     public static String sort() throws Throwable {
- return coldAndHot(t -> Arrays.sort(t.ints));
-}
+        return coldAndHot(t -> Arrays.sort(t.ints));
+    }
 
     public static String nextBytes() throws Throwable {
- return coldAndHot(t -> new Random(1).nextBytes(t.bytes));
-}
+        return coldAndHot(t -> new Random(1).nextBytes(t.bytes));
+    }
 
     public static String byteBuffer() throws Throwable {
- return coldAndHot(t -> ByteBuffer.wrap(t.bytes).putLong(5));
-}
+        return coldAndHot(t -> ByteBuffer.wrap(t.bytes).putLong(5));
+    }
 
     public static String segment() throws Throwable {
- return coldAndHot(t -> MemorySegment.ofArray(t.bytes).fill((byte) 3));
-}
+        return coldAndHot(t -> MemorySegment.ofArray(t.bytes).fill((byte) 3));
+    }
 
     public static String getChars() throws Throwable {
- return coldAndHot(t -> "y".repeat(100).getChars(0, 100, t.chars, 0));
-}
+        return coldAndHot(t -> "y".repeat(100).getChars(0, 100, t.chars, 0));
+    }
 
     public static String getWideChars() throws Throwable {
- return coldAndHot(t -> "\u20ac".repeat(100).getChars(0, 100, t.chars, 0));
-}
+        return coldAndHot(t -> "\u20ac".repeat(100).getChars(0, 100, t.chars, 0));
+    }
 
     public static String base64() throws Throwable {
- return coldAndHot(t -> Base64.getEncoder().encode(SOURCE, t.bytes));
-}
+        return coldAndHot(t -> Base64.getEncoder().encode(SOURCE, t.bytes));
+    }
 
     public static String decoder() throws Throwable {
- return coldAndHot(t -> UTF_8.newDecoder().decode(ByteBuffer.wrap(SOURCE), CharBuffer.wrap(t.chars), true));
-}
+        return coldAndHot(t -> UTF_8.newDecoder().decode(ByteBuffer.wrap(SOURCE), CharBuffer.wrap(t.chars), true));
+    }
 
     public static String nativeMethod() throws Throwable {
- return coldAndHot(t -> { try (Deflater deflater = new Deflater(0)) { deflater.setInput(SOURCE); deflater.deflate(t.bytes); } });
-}
+        return coldAndHot(t -> {
+            try (Deflater deflater = new Deflater(0)) {
+                deflater.setInput(SOURCE);
+                deflater.deflate(t.bytes);
+            }
+        });
+    }
 
     public static String reflectiveArray() throws Throwable {
- return coldAndHot(t -> Array.setInt(t.ints, 0, 4));
-}
+        return coldAndHot(t -> Array.setInt(t.ints, 0, 4));
+    }
 
     public static String listSet() throws Throwable {
- return coldAndHot(t -> t.list.set(0, 5));
-}
+        return coldAndHot(t -> t.list.set(0, 5));
+    }
 
     public static String listSort() throws Throwable {
- return coldAndHot(t -> Collections.sort(t.list));
-}
+        return coldAndHot(t -> Collections.sort(t.list));
+    }
 
     public static String mapPut() throws Throwable {
- return coldAndHot(t -> t.map.put("key", 2));
-}
+        return coldAndHot(t -> t.map.put("key", 2));
+    }
 
     public static String mapEntry() throws Throwable {
- return coldAndHot(t -> t.map.entrySet().iterator().next().setValue(3));
-}
+        return coldAndHot(t -> t.map.entrySet().iterator().next().setValue(3));
+    }
 
     public static String builder() throws Throwable {
- return coldAndHot(t -> t.text.setCharAt(0, 'z'));
-}
+        return coldAndHot(t -> t.text.setCharAt(0, 'z'));
+    }
 
     public static String atomic() throws Throwable {
- return coldAndHot(t -> t.counter.incrementAndGet());
-}
+        return coldAndHot(t -> t.counter.incrementAndGet());
+    }
 
     public static String varHandle() throws Throwable {
-VarHandle handle = MethodHandles.lookup().findVarHandle(Targets.class, "number", int.class);
- return coldAndHot(t -> handle.set(t, 1));
-}
+        VarHandle handle = MethodHandles.lookup().findVarHandle(Targets.class, "number", int.class);
+        return coldAndHot(t -> handle.set(t, 1));
+    }
 
     public static String arrayVarHandle() throws Throwable {
-VarHandle handle = MethodHandles.arrayElementVarHandle(int[].class);
- return coldAndHot(t -> handle.setVolatile(t.ints, 0, 1));
-}
+        VarHandle handle = MethodHandles.arrayElementVarHandle(int[].class);
+        return coldAndHot(t -> handle.setVolatile(t.ints, 0, 1));
+    }
 
     public static String setterHandle() throws Throwable {
-MethodHandle handle = MethodHandles.lookup().findSetter(Targets.class, "number", int.class);
- return coldAndHot(t -> handle.invoke(t, 3));
-}
+        MethodHandle handle = MethodHandles.lookup().findSetter(Targets.class, "number", int.class);
+        return coldAndHot(t -> handle.invoke(t, 3));
+    }
 
     public static String elementSetterHandle() throws Throwable {
-MethodHandle handle = MethodHandles.arrayElementSetter(int[].class);
- return coldAndHot(t -> handle.invoke(t.ints, 0, 3));
-}
+        MethodHandle handle = MethodHandles.arrayElementSetter(int[].class);
+        return coldAndHot(t -> handle.invoke(t.ints, 0, 3));
+    }
 
     public static String reflection() throws Throwable {
-Field field = Targets.class.getDeclaredField("number");
- return coldAndHot(t -> field.setInt(t, 2));
-}
+        Field field = Targets.class.getDeclaredField("number");
+        return coldAndHot(t -> field.setInt(t, 2));
+    }
 }

@@ -43,102 +43,191 @@ import org.slf4j.MDC;
 @SuppressWarnings("all")
 public final class Sound {
 
-record Trade(String name, List<Integer> legs, Map<String, Double> rates) {}
-enum Side { BUY, SELL; static final Map<String, Side> BY_NAME = new HashMap<>(); static { for (Side side : values()) { BY_NAME.put(side.name(), side); } } }
-static final class Key { private int hash; @Override public int hashCode() { if (hash == 0) { hash = 31; } return hash; } }
-static final class Outer { static final List<Object> PARTS = new ArrayList<>(); static { PARTS.add(Inner.OWNER.size()); } }
-static final class Inner { static final List<Object> OWNER = Outer.PARTS; }
-@Cache private static final Map<Integer, Integer> SQUARES = new ConcurrentHashMap<>();
-@Cache private static volatile String lastName;
-private static double[] table;
-private static final Key KEY = new Key();
-private static final byte[] BYTES = new byte[200];
-private static final char[] CHARS = new char[200];
-private static final Map<String, Integer> SORTED = Collections.unmodifiableMap(new TreeMap<>(Map.of("a", 1)));
-private static final Map<Side, Integer> SIGNS = new EnumMap<>(Map.of(Side.BUY, 1));
-private static final Map<String, Integer> HASHED = Collections.synchronizedMap(new HashMap<>(Map.of("a", 1)));
-private static final Pattern WORD = Pattern.compile("a+");
-private static final BigDecimal RATE = new BigDecimal("1.25");
-private static final DateTimeFormatter DAY = DateTimeFormatter.ofPattern("d MMM yyyy");
-private static final Random UNSEEDED = new Random();
-private static final ThreadLocal<DecimalFormat> MONEY = ThreadLocal.withInitial(() -> new DecimalFormat("0.00"));
-private static final ObjectMapper MAPPER = new ObjectMapper();
-private static final ImmutableMap<String, Integer> FIXED = ImmutableMap.of("a", 1, "b", 2);
-private static final Supplier<List<Integer>> MEMOIZED = Suppliers.memoize(() -> new ArrayList<>(List.of(1)));
-private static final com.github.benmanes.caffeine.cache.LoadingCache<Integer, double[]> CAFFEINE = Caffeine.newBuilder().maximumSize(50).recordStats().build(double[]::new);
-private static final com.google.common.cache.LoadingCache<Integer, String> GUAVA = CacheBuilder.newBuilder().maximumSize(50).recordStats().build(CacheLoader.from(String::valueOf));
-private static final NormalDistribution NORMAL = new NormalDistribution();
-private static final WeibullDistribution WEIBULL = new WeibullDistribution(1, 2);
-private static final org.slf4j.Logger SLF4J = LoggerFactory.getLogger(Sound.class);
-private static final org.apache.logging.log4j.Logger LOG4J = LogManager.getLogger(Sound.class);
+    record Trade(String name, List<Integer> legs, Map<String, Double> rates) {}
 
-private static double[] table() { if (table == null) { table = new double[] {1, 2}; } return table; }
+    enum Side {
+        BUY,
+        SELL;
+        static final Map<String, Side> BY_NAME = new HashMap<>();
 
-private static long inParallel(java.util.function.IntUnaryOperator work) { return IntStream.range(0, 5000).parallel().map(work).sum(); }
+        static {
+            for (Side side : values()) {
+                BY_NAME.put(side.name(), side);
+            }
+        }
+    }
 
-private Sound() {}
+    static final class Key {
+        private int hash;
 
-public static Object annotated() throws Throwable {
-lastName = "x"; return SQUARES.computeIfAbsent(3, n -> n * n);
-}
+        @Override
+        public int hashCode() {
+            if (hash == 0) {
+                hash = 31;
+            }
+            return hash;
+        }
+    }
 
-public static Object lazyConstant() throws Throwable {
-return table()[1] + KEY.hashCode();
-}
+    static final class Outer {
+        static final List<Object> PARTS = new ArrayList<>();
 
-public static Object enumLookup() throws Throwable {
-return Side.BY_NAME.get("BUY");
-}
+        static {
+            PARTS.add(Inner.OWNER.size());
+        }
+    }
 
-public static Object initializersInACycle() throws Throwable {
-return Outer.PARTS;
-}
+    static final class Inner {
+        static final List<Object> OWNER = Outer.PARTS;
+    }
 
-public static Object copies() throws Throwable {
-byte[] copy = BYTES.clone(); copy[0] = 1; Arrays.sort(Arrays.copyOf(CHARS, 9)); return copy[0];
-}
+    @Cache
+    private static final Map<Integer, Integer> SQUARES = new ConcurrentHashMap<>();
 
-public static Object readersOfArrays() throws Throwable {
-CRC32 sum = new CRC32(); sum.update(BYTES); return new String(CHARS).length() + new String(BYTES, "UTF-8").length() + MessageDigest.getInstance("SHA-256").digest(BYTES).length + Base64.getEncoder().encode(BYTES).length + Arrays.hashCode(BYTES) + Arrays.mismatch(BYTES, new byte[200]);
-}
+    @Cache
+    private static volatile String lastName;
 
-public static Object views() throws Throwable {
-return List.of(SORTED.entrySet(), SORTED.keySet(), SORTED.values(), SIGNS.entrySet(), SIGNS.keySet(), HASHED.entrySet(), HASHED.values()).toString();
-}
+    private static double[] table;
+    private static final Key KEY = new Key();
+    private static final byte[] BYTES = new byte[200];
+    private static final char[] CHARS = new char[200];
+    private static final Map<String, Integer> SORTED = Collections.unmodifiableMap(new TreeMap<>(Map.of("a", 1)));
+    private static final Map<Side, Integer> SIGNS = new EnumMap<>(Map.of(Side.BUY, 1));
+    private static final Map<String, Integer> HASHED = Collections.synchronizedMap(new HashMap<>(Map.of("a", 1)));
+    private static final Pattern WORD = Pattern.compile("a+");
+    private static final BigDecimal RATE = new BigDecimal("1.25");
+    private static final DateTimeFormatter DAY = DateTimeFormatter.ofPattern("d MMM yyyy");
+    private static final Random UNSEEDED = new Random();
+    private static final ThreadLocal<DecimalFormat> MONEY = ThreadLocal.withInitial(() -> new DecimalFormat("0.00"));
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+    private static final ImmutableMap<String, Integer> FIXED = ImmutableMap.of("a", 1, "b", 2);
+    private static final Supplier<List<Integer>> MEMOIZED = Suppliers.memoize(() -> new ArrayList<>(List.of(1)));
+    private static final com.github.benmanes.caffeine.cache.LoadingCache<Integer, double[]> CAFFEINE =
+            Caffeine.newBuilder().maximumSize(50).recordStats().build(double[]::new);
+    private static final com.google.common.cache.LoadingCache<Integer, String> GUAVA =
+            CacheBuilder.newBuilder().maximumSize(50).recordStats().build(CacheLoader.from(String::valueOf));
+    private static final NormalDistribution NORMAL = new NormalDistribution();
+    private static final WeibullDistribution WEIBULL = new WeibullDistribution(1, 2);
+    private static final org.slf4j.Logger SLF4J = LoggerFactory.getLogger(Sound.class);
+    private static final org.apache.logging.log4j.Logger LOG4J = LogManager.getLogger(Sound.class);
 
-public static Object jdkValues() throws Throwable {
-return WORD.matcher("aa").matches() + RATE.toString() + RATE.precision() + DAY.format(LocalDate.EPOCH) + MONEY.get().format(1.5);
-}
+    private static double[] table() {
+        if (table == null) {
+            table = new double[] {1, 2};
+        }
+        return table;
+    }
 
-public static Object unseededGenerator() throws Throwable {
-return UNSEEDED.nextGaussian() < 100;
-}
+    private static long inParallel(java.util.function.IntUnaryOperator work) {
+        return IntStream.range(0, 5000).parallel().map(work).sum();
+    }
 
-public static Object jackson() throws Throwable {
-Trade trade = new Trade("t", List.of(1), Map.of("r", 0.5)); String json = MAPPER.writeValueAsString(trade); return MAPPER.readValue(json, Trade.class).equals(trade) + MAPPER.readTree(json).toString() + MAPPER.convertValue(trade, Map.class) + MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(trade).length;
-}
+    private Sound() {}
 
-public static Object guava() throws Throwable {
-return FIXED.entrySet().asList().toString() + FIXED.values() + FIXED.keySet() + MEMOIZED.get() + inParallel(i -> GUAVA.getUnchecked(i % 200).length());
-}
+    public static Object annotated() throws Throwable {
+        lastName = "x";
+        return SQUARES.computeIfAbsent(3, n -> n * n);
+    }
 
-public static Object caffeine() throws Throwable {
-CAFFEINE.put(1000, new double[1]); return inParallel(i -> CAFFEINE.get(i % 200).length);
-}
+    public static Object lazyConstant() throws Throwable {
+        return table()[1] + KEY.hashCode();
+    }
 
-public static Object commonsMath() throws Throwable {
-return NORMAL.cumulativeProbability(1) + WEIBULL.getNumericalMean() + CombinatoricsUtils.stirlingS2(9, 3) + new IterativeLegendreGaussIntegrator(5, 1e-6, 1e-6).integrate(1000, x -> x, 0, 1) + new IterativeLegendreGaussIntegrator(9, 1e-6, 1e-6).integrate(1000, x -> x, 0, 1);
-}
+    public static Object enumLookup() throws Throwable {
+        return Side.BY_NAME.get("BUY");
+    }
 
-public static Object commonsLang() throws Throwable {
-return FastDateFormat.getInstance("yyyy").format(0L).length() + ToStringBuilder.reflectionToString(KEY, ToStringStyle.NO_CLASS_NAME_STYLE);
-}
+    public static Object initializersInACycle() throws Throwable {
+        return Outer.PARTS;
+    }
 
-public static Object loggers() throws Throwable {
-int[] own = {1}; MDC.put("a", "b"); SLF4J.info("{}", own); LOG4J.error("{}", own); LoggerFactory.getLogger("other").warn("x"); return own[0]++;
-}
+    public static Object copies() throws Throwable {
+        byte[] copy = BYTES.clone();
+        copy[0] = 1;
+        Arrays.sort(Arrays.copyOf(CHARS, 9));
+        return copy[0];
+    }
 
-public static Object vouchedField() throws Throwable {
-return Tables.lookUp("a");
-}
+    public static Object readersOfArrays() throws Throwable {
+        CRC32 sum = new CRC32();
+        sum.update(BYTES);
+        return new String(CHARS).length()
+                + new String(BYTES, "UTF-8").length()
+                + MessageDigest.getInstance("SHA-256").digest(BYTES).length
+                + Base64.getEncoder().encode(BYTES).length
+                + Arrays.hashCode(BYTES)
+                + Arrays.mismatch(BYTES, new byte[200]);
+    }
+
+    public static Object views() throws Throwable {
+        return List.of(
+                        SORTED.entrySet(),
+                        SORTED.keySet(),
+                        SORTED.values(),
+                        SIGNS.entrySet(),
+                        SIGNS.keySet(),
+                        HASHED.entrySet(),
+                        HASHED.values())
+                .toString();
+    }
+
+    public static Object jdkValues() throws Throwable {
+        return WORD.matcher("aa").matches()
+                + RATE.toString()
+                + RATE.precision()
+                + DAY.format(LocalDate.EPOCH)
+                + MONEY.get().format(1.5);
+    }
+
+    public static Object unseededGenerator() throws Throwable {
+        return UNSEEDED.nextGaussian() < 100;
+    }
+
+    public static Object jackson() throws Throwable {
+        Trade trade = new Trade("t", List.of(1), Map.of("r", 0.5));
+        String json = MAPPER.writeValueAsString(trade);
+        return MAPPER.readValue(json, Trade.class).equals(trade)
+                + MAPPER.readTree(json).toString()
+                + MAPPER.convertValue(trade, Map.class)
+                + MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(trade).length;
+    }
+
+    public static Object guava() throws Throwable {
+        return FIXED.entrySet().asList().toString()
+                + FIXED.values()
+                + FIXED.keySet()
+                + MEMOIZED.get()
+                + inParallel(i -> GUAVA.getUnchecked(i % 200).length());
+    }
+
+    public static Object caffeine() throws Throwable {
+        CAFFEINE.put(1000, new double[1]);
+        return inParallel(i -> CAFFEINE.get(i % 200).length);
+    }
+
+    public static Object commonsMath() throws Throwable {
+        return NORMAL.cumulativeProbability(1)
+                + WEIBULL.getNumericalMean()
+                + CombinatoricsUtils.stirlingS2(9, 3)
+                + new IterativeLegendreGaussIntegrator(5, 1e-6, 1e-6).integrate(1000, x -> x, 0, 1)
+                + new IterativeLegendreGaussIntegrator(9, 1e-6, 1e-6).integrate(1000, x -> x, 0, 1);
+    }
+
+    public static Object commonsLang() throws Throwable {
+        return FastDateFormat.getInstance("yyyy").format(0L).length()
+                + ToStringBuilder.reflectionToString(KEY, ToStringStyle.NO_CLASS_NAME_STYLE);
+    }
+
+    public static Object loggers() throws Throwable {
+        int[] own = {1};
+        MDC.put("a", "b");
+        SLF4J.info("{}", own);
+        LOG4J.error("{}", own);
+        LoggerFactory.getLogger("other").warn("x");
+        return own[0]++;
+    }
+
+    public static Object vouchedField() throws Throwable {
+        return Tables.lookUp("a");
+    }
 }

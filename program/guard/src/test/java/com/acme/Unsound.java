@@ -36,167 +36,224 @@ import org.library.Tables;
 @SuppressWarnings("all")
 public final class Unsound {
 
-static final class Bean { double rate; }
-static final class Registry { static final List<String> NAMES = new ArrayList<>(); }
-static final class Plugin { static { try { Registry.NAMES.add("plugin"); } catch (Refusal ignored) { System.out.println("swallowed"); } } static int one() { return 1; } }
-private static final Map<String, Double> CONTEXT = new HashMap<>();
-private static final Map<String, Double> CONCURRENT = new ConcurrentHashMap<>();
-private static final AtomicInteger NEXT = new AtomicInteger();
-private static final Bean BEAN = new Bean();
-private static final Random SEEDED = new Random(1);
-private static final ThreadLocal<Random> FOR_THREAD = ThreadLocal.withInitial(() -> new Random(1));
-private static final ThreadLocal<String> CURRENCY = new ThreadLocal<>();
-private static final Point2D POINT = new Point2D.Double();
-private static final IntSupplier COUNTER = counter();
-private static final List<int[]> MANY = IntStream.range(0, 50_000).mapToObj(_ -> new int[1]).toList();
-private static final MersenneTwister TWISTER = new MersenneTwister(1);
-private static final BrentSolver SOLVER = new BrentSolver();
-private static final SynchronizedSummaryStatistics STATISTICS = new SynchronizedSummaryStatistics();
-private static final MutableInt TOTAL = new MutableInt();
-private static final AtomicLongMap<String> TALLY = AtomicLongMap.create();
-private static final Multiset<String> SEEN = ConcurrentHashMultiset.create();
-private static final Table<String, String, Integer> TABLE = HashBasedTable.create();
-private static final ObjectMapper MAPPER = new ObjectMapper();
-private static final com.github.benmanes.caffeine.cache.LoadingCache<Integer, double[]> CURVES = Caffeine.newBuilder().maximumSize(10).build(double[]::new);
-private static final com.google.common.cache.LoadingCache<String, AtomicInteger> COUNTERS = CacheBuilder.newBuilder().build(CacheLoader.from(_ -> new AtomicInteger()));
-private static double last = 1;
-private static double[] firstSeen;
-private static double[] lazy;
-private static int reflected;
+    static final class Bean {
+        double rate;
+    }
 
-private static IntSupplier counter() { int[] count = {0}; return () -> count[0]++; }
+    static final class Registry {
+        static final List<String> NAMES = new ArrayList<>();
+    }
 
-private static double[] firstSeen(double value) { if (firstSeen == null) { firstSeen = new double[] {value}; } return firstSeen; }
+    static final class Plugin {
+        static {
+            try {
+                Registry.NAMES.add("plugin");
+            } catch (Refusal ignored) {
+                System.out.println("swallowed");
+            }
+        }
 
-private static double[] lazy() { if (lazy == null) { lazy = new double[3]; } return lazy; }
+        static int one() {
+            return 1;
+        }
+    }
 
-private Unsound() {}
+    private static final Map<String, Double> CONTEXT = new HashMap<>();
+    private static final Map<String, Double> CONCURRENT = new ConcurrentHashMap<>();
+    private static final AtomicInteger NEXT = new AtomicInteger();
+    private static final Bean BEAN = new Bean();
+    private static final Random SEEDED = new Random(1);
+    private static final ThreadLocal<Random> FOR_THREAD = ThreadLocal.withInitial(() -> new Random(1));
+    private static final ThreadLocal<String> CURRENCY = new ThreadLocal<>();
+    private static final Point2D POINT = new Point2D.Double();
+    private static final IntSupplier COUNTER = counter();
+    private static final List<int[]> MANY =
+            IntStream.range(0, 50_000).mapToObj(_ -> new int[1]).toList();
+    private static final MersenneTwister TWISTER = new MersenneTwister(1);
+    private static final BrentSolver SOLVER = new BrentSolver();
+    private static final SynchronizedSummaryStatistics STATISTICS = new SynchronizedSummaryStatistics();
+    private static final MutableInt TOTAL = new MutableInt();
+    private static final AtomicLongMap<String> TALLY = AtomicLongMap.create();
+    private static final Multiset<String> SEEN = ConcurrentHashMultiset.create();
+    private static final Table<String, String, Integer> TABLE = HashBasedTable.create();
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+    private static final com.github.benmanes.caffeine.cache.LoadingCache<Integer, double[]> CURVES =
+            Caffeine.newBuilder().maximumSize(10).build(double[]::new);
+    private static final com.google.common.cache.LoadingCache<String, AtomicInteger> COUNTERS =
+            CacheBuilder.newBuilder().build(CacheLoader.from(_ -> new AtomicInteger()));
+    private static double last = 1;
+    private static double[] firstSeen;
+    private static double[] lazy;
+    private static int reflected;
 
-public static Object fixedKey() throws Throwable {
-return CONTEXT.put("notional", 1.0);
-}
+    private static IntSupplier counter() {
+        int[] count = {0};
+        return () -> count[0]++;
+    }
 
-public static Object concurrentContext() throws Throwable {
-return CONCURRENT.put("spot", 1.0);
-}
+    private static double[] firstSeen(double value) {
+        if (firstSeen == null) {
+            firstSeen = new double[] {value};
+        }
+        return firstSeen;
+    }
 
-public static Object idCounter() throws Throwable {
-return NEXT.incrementAndGet();
-}
+    private static double[] lazy() {
+        if (lazy == null) {
+            lazy = new double[3];
+        }
+        return lazy;
+    }
 
-public static Object warmStart() throws Throwable {
-return last = Math.sqrt(last + 2);
-}
+    private Unsound() {}
 
-public static Object caught() throws Throwable {
-try { return NEXT.incrementAndGet(); } catch (Throwable any) { return 0; }
-}
+    public static Object fixedKey() throws Throwable {
+        return CONTEXT.put("notional", 1.0);
+    }
 
-public static Object reflectiveReset() throws Throwable {
-Bean.class.getDeclaredField("rate").set(BEAN, 1.0); return BEAN.rate;
-}
+    public static Object concurrentContext() throws Throwable {
+        return CONCURRENT.put("spot", 1.0);
+    }
 
-public static Object reflectiveStatic() throws Throwable {
-Unsound.class.getDeclaredField("reflected").set(null, 1); return reflected;
-}
+    public static Object idCounter() throws Throwable {
+        return NEXT.incrementAndGet();
+    }
 
-public static Object staticVarHandle() throws Throwable {
-return (int) MethodHandles.lookup().findStaticVarHandle(Unsound.class, "reflected", int.class).getAndAdd(1);
-}
+    public static Object warmStart() throws Throwable {
+        return last = Math.sqrt(last + 2);
+    }
 
-public static Object seededGenerator() throws Throwable {
-return SEEDED.nextGaussian();
-}
+    public static Object caught() throws Throwable {
+        try {
+            return NEXT.incrementAndGet();
+        } catch (Throwable any) {
+            return 0;
+        }
+    }
 
-public static Object generatorForEachThread() throws Throwable {
-return FOR_THREAD.get().nextInt();
-}
+    public static Object reflectiveReset() throws Throwable {
+        Bean.class.getDeclaredField("rate").set(BEAN, 1.0);
+        return BEAN.rate;
+    }
 
-public static Object threadLocalContext() throws Throwable {
-CURRENCY.set("USD"); return CURRENCY.get();
-}
+    public static Object reflectiveStatic() throws Throwable {
+        Unsound.class.getDeclaredField("reflected").set(null, 1);
+        return reflected;
+    }
 
-public static Object otherJdkModule() throws Throwable {
-POINT.setLocation(1, 2); return POINT;
-}
+    public static Object staticVarHandle() throws Throwable {
+        return (int) MethodHandles.lookup()
+                .findStaticVarHandle(Unsound.class, "reflected", int.class)
+                .getAndAdd(1);
+    }
 
-public static Object closure() throws Throwable {
-return COUNTER.getAsInt();
-}
+    public static Object seededGenerator() throws Throwable {
+        return SEEDED.nextGaussian();
+    }
 
-public static Object methodReference() throws Throwable {
-ImmutableSet.of(1).forEach(NEXT::addAndGet); return NEXT;
-}
+    public static Object generatorForEachThread() throws Throwable {
+        return FOR_THREAD.get().nextInt();
+    }
 
-public static Object lazyFromAnArgument() throws Throwable {
-return firstSeen(2);
-}
+    public static Object threadLocalContext() throws Throwable {
+        CURRENCY.set("USD");
+        return CURRENCY.get();
+    }
 
-public static Object lazyConstantChanged() throws Throwable {
-return lazy()[0] = 1;
-}
+    public static Object otherJdkModule() throws Throwable {
+        POINT.setLocation(1, 2);
+        return POINT;
+    }
 
-public static Object registeringInitializer() throws Throwable {
-return Plugin.one();
-}
+    public static Object closure() throws Throwable {
+        return COUNTER.getAsInt();
+    }
 
-public static Object afterCollectionsAndLocks() throws Throwable {
-int[] cell = MANY.get(31_000); synchronized (cell) { cell.wait(1); System.gc(); } System.gc(); return cell[0]++;
-}
+    public static Object methodReference() throws Throwable {
+        ImmutableSet.of(1).forEach(NEXT::addAndGet);
+        return NEXT;
+    }
 
-public static Object refContent() throws Throwable {
-double[] content = new double[1]; Guard.share(List.of(content)); return content[0] = 1;
-}
+    public static Object lazyFromAnArgument() throws Throwable {
+        return firstSeen(2);
+    }
 
-public static Object librarySetting() throws Throwable {
-ToStringBuilder.setDefaultStyle(ToStringStyle.JSON_STYLE); return 0;
-}
+    public static Object lazyConstantChanged() throws Throwable {
+        return lazy()[0] = 1;
+    }
 
-public static Object libraryGenerator() throws Throwable {
-return TWISTER.nextDouble();
-}
+    public static Object registeringInitializer() throws Throwable {
+        return Plugin.one();
+    }
 
-public static Object librarySolver() throws Throwable {
-return SOLVER.solve(100, x -> x - 1, 0, 3);
-}
+    public static Object afterCollectionsAndLocks() throws Throwable {
+        int[] cell = MANY.get(31_000);
+        synchronized (cell) {
+            cell.wait(1);
+            System.gc();
+        }
+        System.gc();
+        return cell[0]++;
+    }
 
-public static Object libraryStatistics() throws Throwable {
-STATISTICS.addValue(1); return STATISTICS.getN();
-}
+    public static Object refContent() throws Throwable {
+        double[] content = new double[1];
+        Guard.share(List.of(content));
+        return content[0] = 1;
+    }
 
-public static Object libraryNumber() throws Throwable {
-return TOTAL.incrementAndGet();
-}
+    public static Object librarySetting() throws Throwable {
+        ToStringBuilder.setDefaultStyle(ToStringStyle.JSON_STYLE);
+        return 0;
+    }
 
-public static Object libraryTally() throws Throwable {
-return TALLY.incrementAndGet("a");
-}
+    public static Object libraryGenerator() throws Throwable {
+        return TWISTER.nextDouble();
+    }
 
-public static Object libraryMultiset() throws Throwable {
-return SEEN.add("a");
-}
+    public static Object librarySolver() throws Throwable {
+        return SOLVER.solve(100, x -> x - 1, 0, 3);
+    }
 
-public static Object libraryTable() throws Throwable {
-return TABLE.put("a", "b", 1);
-}
+    public static Object libraryStatistics() throws Throwable {
+        STATISTICS.addValue(1);
+        return STATISTICS.getN();
+    }
 
-public static Object libraryConfiguration() throws Throwable {
-return MAPPER.enable(SerializationFeature.INDENT_OUTPUT);
-}
+    public static Object libraryNumber() throws Throwable {
+        return TOTAL.incrementAndGet();
+    }
 
-public static Object libraryRegistry() throws Throwable {
-Tables.register("a", "b"); return 0;
-}
+    public static Object libraryTally() throws Throwable {
+        return TALLY.incrementAndGet("a");
+    }
 
-public static Object libraryTicket() throws Throwable {
-return Tables.ticket();
-}
+    public static Object libraryMultiset() throws Throwable {
+        return SEEN.add("a");
+    }
 
-public static Object cachedValueChanged() throws Throwable {
-return CURVES.get(3)[0] = 1;
-}
+    public static Object libraryTable() throws Throwable {
+        return TABLE.put("a", "b", 1);
+    }
 
-public static Object cachedCounter() throws Throwable {
-return COUNTERS.get("a").incrementAndGet();
-}
+    public static Object libraryConfiguration() throws Throwable {
+        return MAPPER.enable(SerializationFeature.INDENT_OUTPUT);
+    }
+
+    public static Object libraryRegistry() throws Throwable {
+        Tables.register("a", "b");
+        return 0;
+    }
+
+    public static Object libraryTicket() throws Throwable {
+        return Tables.ticket();
+    }
+
+    public static Object cachedValueChanged() throws Throwable {
+        return CURVES.get(3)[0] = 1;
+    }
+
+    public static Object cachedCounter() throws Throwable {
+        return COUNTERS.get("a").incrementAndGet();
+    }
 }

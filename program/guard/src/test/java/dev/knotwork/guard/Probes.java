@@ -73,16 +73,21 @@ public final class Probes {
     /** What each method returned, or why it was refused. In {@code MAIN} it is the fields that had changed by then. */
     static Map<String, String> run(StaticState.Place place, String className, String... flags) throws IOException {
         List<String> command = new ArrayList<>(PatchedJdk.launcher());
-        command.addAll(List.of("-XX:+UseParallelGC", "-XX:+UseCompactObjectHeaders", "-Xmx512m", "-XX:ActiveProcessorCount=4"));
+        command.addAll(List.of(
+                "-XX:+UseParallelGC", "-XX:+UseCompactObjectHeaders", "-Xmx512m", "-XX:ActiveProcessorCount=4"));
         command.addAll(List.of(flags));
-        command.addAll(List.of("-cp", System.getProperty("java.class.path"), Probes.class.getName(), place.name(), className));
+        command.addAll(
+                List.of("-cp", System.getProperty("java.class.path"), Probes.class.getName(), place.name(), className));
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         if (process.onExit().join().exitValue() != 0) {
             throw new AssertionError(output);
         }
         Map<String, String> outcomes = new TreeMap<>();
-        output.lines().filter(line -> line.startsWith(LINE)).map(line -> line.split("\t", 3)).forEach(words -> outcomes.put(words[1], words[2]));
+        output.lines()
+                .filter(line -> line.startsWith(LINE))
+                .map(line -> line.split("\t", 3))
+                .forEach(words -> outcomes.put(words[1], words[2]));
         return outcomes;
     }
 
@@ -103,7 +108,9 @@ public final class Probes {
     private static Object inMain(Method method, Loader loader) throws ReflectiveOperationException {
         Set<String> before = loader.state.changedFields().keySet();
         method.invoke(null);
-        return loader.state.changedFields().keySet().stream().filter(field -> !before.contains(field)).toList();
+        return loader.state.changedFields().keySet().stream()
+                .filter(field -> !before.contains(field))
+                .toList();
     }
 
     private static Object asFunction(Method method) throws ReflectiveOperationException {

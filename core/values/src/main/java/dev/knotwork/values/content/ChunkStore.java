@@ -2,6 +2,7 @@ package dev.knotwork.values.content;
 
 import dev.knotwork.values.Key;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's store of content, in chunks named by {@link Key#ofContent}. Code, the content of a {@code Ref} and
@@ -25,6 +26,11 @@ public interface ChunkStore {
      * fallback value must not be saved.
      */
     default void fetchFailed(Throwable failure) {}
+
+    /** Makes the fetched content of a {@code Ref} read-only, if this process can, and returns whether it did. */
+    default boolean protect(@Nullable Object content) {
+        return false;
+    }
 
     /**
      * Told, on the thread that called it, that {@code Ref.get()} hands out mutable content. Returns whether the seal

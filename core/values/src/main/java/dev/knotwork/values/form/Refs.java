@@ -43,7 +43,7 @@ final class Refs {
         }
     }
 
-    /** One copy of stored content. It has no seal if it is deeply immutable. */
+    /** One copy of stored content. It has no seal if it is deeply immutable, or if writes to it are refused. */
     record Copy(@Nullable Object content, @Nullable RefSeal seal) {}
 
     private static final VarHandle RECEIPT =
@@ -192,6 +192,9 @@ final class Refs {
                 Copy copy = held.get();
                 if (copy == null || isSpoilt(copy)) {
                     copy = Refs.this.fetch(key);
+                    if (copy.seal != null && values.store.protect(copy.content)) {
+                        copy = new Copy(copy.content, null);
+                    }
                     held = new SoftReference<>(copy);
                     unwatched = false;
                 }

@@ -18,7 +18,7 @@ public interface JdkPatch {
     static List<JdkPatch> all() {
         return List.of(
                 new VmPatch(),
-new RoutesPatch(),
+                new RoutesPatch(),
                 new LoaderPatch(),
                 new SourcePatch(),
                 new HashPatch(),

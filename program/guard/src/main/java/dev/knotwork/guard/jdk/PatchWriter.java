@@ -33,7 +33,7 @@ final class PatchWriter {
             + "|(javax|sun|com/sun)/(swing|java/swing|awt|java2d|font|print|sound|media|imageio|accessibility)/");
 
     private final List<JdkPatch> patches = JdkPatch.all();
-    private final SortedMap<String, byte[]> originals = new TreeMap<>();
+    private final Map<String, byte[]> originals = new TreeMap<>();
     private final JdkWritingCalls calls = new JdkWritingCalls(originals::get);
 
     private PatchWriter() {}

@@ -32,21 +32,40 @@ final class RoutesPatch implements JdkPatch {
     public @Nullable ClassTransform transformOf(String className) {
         return switch (className) {
             case "java/lang/ThreadLocal" ->
-                atStart("set(Ljava/lang/Object;)V", code -> code.aload(0).invokestatic(BARRIER, "threadLocalSet", MethodTypeDesc.of(CD_void, LOCAL)))
-                        .andThen(atReturn("setInitialValue(", code -> code.dup()
-                                .aload(0)
-                                .invokestatic(BARRIER, "threadLocalStarts", MethodTypeDesc.of(CD_void, CD_Object, LOCAL))));
+                atStart(
+                                "set(Ljava/lang/Object;)V",
+                                code -> code.aload(0)
+                                        .invokestatic(BARRIER, "threadLocalSet", MethodTypeDesc.of(CD_void, LOCAL)))
+                        .andThen(atReturn(
+                                "setInitialValue(",
+                                code -> code.dup()
+                                        .aload(0)
+                                        .invokestatic(
+                                                BARRIER,
+                                                "threadLocalStarts",
+                                                MethodTypeDesc.of(CD_void, CD_Object, LOCAL))));
             case "java/lang/invoke/MethodHandles$Lookup" ->
-                atReturn("getDirectFieldCommon(", code -> code.iload(1)
-                        .aload(3)
-                        .invokevirtual(MEMBER, "getDeclaringClass", MethodTypeDesc.of(CD_Class))
-                        .aload(3)
-                        .invokevirtual(MEMBER, "getName", MethodTypeDesc.of(CD_String))
-                        .invokestatic(SETTERS, "ofField", MethodTypeDesc.of(CD_MethodHandle, CD_MethodHandle, CD_int, CD_Class, CD_String)));
+                atReturn(
+                        "getDirectFieldCommon(",
+                        code -> code.iload(1)
+                                .aload(3)
+                                .invokevirtual(MEMBER, "getDeclaringClass", MethodTypeDesc.of(CD_Class))
+                                .aload(3)
+                                .invokevirtual(MEMBER, "getName", MethodTypeDesc.of(CD_String))
+                                .invokestatic(
+                                        SETTERS,
+                                        "ofField",
+                                        MethodTypeDesc.of(
+                                                CD_MethodHandle, CD_MethodHandle, CD_int, CD_Class, CD_String)));
             case "java/lang/invoke/MethodHandles" ->
-                atReturn("arrayElementSetter(", code -> code.invokestatic(SETTERS, "ofElement", MethodTypeDesc.of(CD_MethodHandle, CD_MethodHandle)));
+                atReturn(
+                        "arrayElementSetter(",
+                        code -> code.invokestatic(
+                                SETTERS, "ofElement", MethodTypeDesc.of(CD_MethodHandle, CD_MethodHandle)));
             case "java/util/Random", "java/util/SplittableRandom" ->
-                atReturn("<init>()V", code -> code.aload(0).invokestatic(BARRIER, "unseeded", MethodTypeDesc.of(CD_void, CD_Object)));
+                atReturn(
+                        "<init>()V",
+                        code -> code.aload(0).invokestatic(BARRIER, "unseeded", MethodTypeDesc.of(CD_void, CD_Object)));
             default -> null;
         };
     }
@@ -78,7 +97,8 @@ final class RoutesPatch implements JdkPatch {
     private static ClassTransform inMethod(String signature, CodeTransform transform) {
         boolean[] found = {false};
         Predicate<MethodModel> matches = method -> {
-            boolean match = (method.methodName().stringValue() + method.methodType().stringValue()).startsWith(signature);
+            boolean match =
+                    (method.methodName().stringValue() + method.methodType().stringValue()).startsWith(signature);
             found[0] |= match;
             return match;
         };

@@ -44,7 +44,8 @@ final class Initializer extends Scope {
         }
         program.register(layout);
         Marks.Marking marking = new Marks.Marking(unfinished());
-        layout.forEachStatic((field, value) -> marking.add(value, field.isCache() || layout.isCache ? Marks.CACHED : Marks.SHARED));
+        layout.forEachStatic((field, value) ->
+                marking.add(value, field.holdsCache(value) || layout.isCache ? Marks.CACHED : Marks.SHARED));
         stored.forEach(value -> marking.add(value, Marks.CACHED));
         marking.finish();
     }
@@ -53,7 +54,9 @@ final class Initializer extends Scope {
     private Set<Object> unfinished() {
         Set<Object> found = identitySet();
         ArrayDeque<Object> open = new ArrayDeque<>();
-        for (Scope scope = outer(); layout.author == Layout.Author.PROGRAM && scope instanceof Initializer above; scope = scope.outer()) {
+        for (Scope scope = outer();
+                layout.author == Layout.Author.PROGRAM && scope instanceof Initializer above;
+                scope = scope.outer()) {
             above.layout.forEachStatic((_, value) -> open.add(value));
         }
         while (!open.isEmpty()) {

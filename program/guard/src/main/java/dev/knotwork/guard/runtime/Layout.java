@@ -28,7 +28,19 @@ final class Layout {
     }
 
     /** A field. If it is vouched for, anybody may write to it and to what it holds. */
-    record Slot(Layout owner, String name, String fullName, int modifiers, boolean isReference, long offset, boolean isVouched, boolean isCache) {
+    record Slot(
+            Layout owner,
+            String name,
+            String fullName,
+            int modifiers,
+            boolean isReference,
+            long offset,
+            boolean isVouched,
+            boolean isCache) {
+        boolean holdsCache(Object value) {
+            return isCache || (owner.author == Author.LIBRARY && Trust.isCacheContainer(value));
+        }
+
         @Nullable
         Object valueIn(Object base) {
             return isReference ? Vm.getReference(base, offset) : null;
@@ -64,14 +76,19 @@ final class Layout {
         ClassLoader loader = type.getClassLoader();
         program = loader instanceof GuardedLoader guarded ? guarded.staticState() : null;
         String name = (type.isHidden() ? type.getNestHost() : type).getName();
-        if (loader == null || loader == ClassLoader.getPlatformClassLoader() || type.getModule().getLayer() == ModuleLayer.boot()) {
+        if (loader == null
+                || loader == ClassLoader.getPlatformClassLoader()
+                || type.getModule().getLayer() == ModuleLayer.boot()) {
             author = Author.JDK;
         } else if (program != null && program.isOwn.test(name)) {
             author = Author.PROGRAM;
         } else {
-            author = name.startsWith("dev.knotwork.") || (program == null && Trust.isKnotworks(loader)) ? Author.KNOTWORK : Author.LIBRARY;
+            author = name.startsWith("dev.knotwork.") || (program == null && Trust.isKnotworks(loader))
+                    ? Author.KNOTWORK
+                    : Author.LIBRARY;
         }
-        isOpaque = !type.isArray() && (Trust.isOpaque(type, author) || (program != null && program.vouched.contains(name)));
+        isOpaque = !type.isArray()
+                && (Trust.isOpaque(type, author) || (program != null && program.vouched.contains(name)));
         isCache = author == Author.LIBRARY && !type.isArray() && Trust.isCacheClass(name);
     }
 
@@ -186,7 +203,11 @@ final class Layout {
             known = new ArrayList<>();
             try {
                 for (Field field : type.getDeclaredFields()) {
-                    known.add(slot(field.getName(), field.getModifiers(), !field.getType().isPrimitive(), isAnnotated(field)));
+                    known.add(slot(
+                            field.getName(),
+                            field.getModifiers(),
+                            !field.getType().isPrimitive(),
+                            isAnnotated(field)));
                 }
             } catch (LinkageError typeOfAFieldIsMissing) {
                 known = declaredInClassFile();
@@ -211,11 +232,18 @@ final class Layout {
     private List<Slot> declaredInClassFile() {
         try (InputStream in = type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
             List<Slot> fields = new ArrayList<>();
-            for (FieldModel field : ClassFile.of().parse(Objects.requireNonNull(in, type.getName()).readAllBytes()).fields()) {
+            for (FieldModel field : ClassFile.of()
+                    .parse(Objects.requireNonNull(in, type.getName()).readAllBytes())
+                    .fields()) {
                 boolean isAnnotated = field.findAttribute(Attributes.runtimeVisibleAnnotations()).stream()
                         .flatMap(attribute -> attribute.annotations().stream())
-                        .anyMatch(annotation -> annotation.className().equalsString("L" + CACHE.replace('.', '/') + ";"));
-                fields.add(slot(field.fieldName().stringValue(), field.flags().flagsMask(), !field.fieldTypeSymbol().isPrimitive(), isAnnotated));
+                        .anyMatch(
+                                annotation -> annotation.className().equalsString("L" + CACHE.replace('.', '/') + ";"));
+                fields.add(slot(
+                        field.fieldName().stringValue(),
+                        field.flags().flagsMask(),
+                        !field.fieldTypeSymbol().isPrimitive(),
+                        isAnnotated));
             }
             return fields;
         } catch (IOException e) {
@@ -230,6 +258,14 @@ final class Layout {
                 || isOpaque
                 || (program != null && program.vouched.contains(fullName))
                 || (isLibrary && Trust.isHarmlessField(fullName, name));
-        return new Slot(this, name, fullName, modifiers, isReference, Vm.objectFieldOffset(type, name), isVouched, isLibrary && Trust.isCacheField(name));
+        return new Slot(
+                this,
+                name,
+                fullName,
+                modifiers,
+                isReference,
+                Vm.objectFieldOffset(type, name),
+                isVouched,
+                isLibrary && Trust.isCacheField(name));
     }
 }

@@ -112,7 +112,8 @@ final class Marks {
         }
 
         void addContents(Object object, int state) {
-            Layout.forEachReference(object, (field, value) -> add(value, field != null && field.isCache() ? CACHED : state));
+            Layout.forEachReference(
+                    object, (field, value) -> add(value, field != null && field.holdsCache(value) ? CACHED : state));
         }
 
         void finish() {

@@ -28,7 +28,8 @@ final class Rules {
         }
         int state = Marks.state(target);
         Author author = Layout.of(writerClass).author;
-        if (state == Marks.CACHE_PART || (state == Marks.CACHED && author == Author.LIBRARY && (kind & Store.SETTER) == 0)) {
+        if (state == Marks.CACHE_PART
+                || (state == Marks.CACHED && author == Author.LIBRARY && (kind & Store.SETTER) == 0)) {
             admit(value, Marks.CACHED);
             return;
         }
@@ -76,7 +77,9 @@ final class Rules {
             Class<?> type = target.getClass();
             if (type.isArray() && type.componentType().isPrimitive()) {
                 Marks.exempt(target);
-            } else if (type.isArray() || Layout.of(type).author == Author.JDK || (Marks.state(target) == Marks.CACHED && field == null)) {
+            } else if (type.isArray()
+                    || Layout.of(type).author == Author.JDK
+                    || (Marks.state(target) == Marks.CACHED && field == null)) {
                 Marks.setState(target, Marks.CACHE_PART);
             }
             admit(value, Marks.CACHED);
@@ -107,13 +110,19 @@ final class Rules {
             Guard.beforeWrite(null);
             return;
         }
-        boolean isLibrarys = field.owner().author == Author.LIBRARY && (writerClass == null || Layout.of(writerClass).author == Author.LIBRARY);
+        boolean isLibrarys = field.owner().author == Author.LIBRARY
+                && (writerClass == null || Layout.of(writerClass).author == Author.LIBRARY);
         if (isLibrarys && Initializer.allowsAnything(value)) {
             return;
         }
-        Writer writer = isLibrarys && (field.isCache() || field.owner().isCache) && (kind & Store.SETTER) == 0 ? null : Writer.find();
+        Writer writer = isLibrarys && (field.isCache() || field.owner().isCache) && (kind & Store.SETTER) == 0
+                ? null
+                : Writer.find();
         if (writer == null
-                || (isLibrarys && (((kind & Store.LAZY) != 0 && !writer.isCommanded()) || writer.isFillingCache(kind | (field.isReference() ? Store.REFERENCE : 0), isVolatile(field))))) {
+                || (isLibrarys
+                        && (((kind & Store.LAZY) != 0 && !writer.isCommanded())
+                                || writer.isFillingCache(
+                                        kind | (field.isReference() ? Store.REFERENCE : 0), isVolatile(field))))) {
             program.register(field.owner());
             Marks.markAll(value, Marks.CACHED);
         } else if (isMain) {

@@ -18,7 +18,8 @@ public final class Setters {
 
         private static MethodHandle find(String name, Class<?>... parameters) {
             try {
-                return MethodHandles.lookup().findStatic(Setters.class, name, MethodType.methodType(void.class, parameters));
+                return MethodHandles.lookup()
+                        .findStatic(Setters.class, name, MethodType.methodType(void.class, parameters));
             } catch (ReflectiveOperationException e) {
                 throw new IllegalStateException(e);
             }
@@ -30,7 +31,8 @@ public final class Setters {
     /** Takes any handle on a field, of a kind from {@link MethodHandleInfo}. */
     public static MethodHandle ofField(MethodHandle handle, int kind, Class<?> owner, String name) {
         boolean isStatic = kind == MethodHandleInfo.REF_putStatic;
-        if ((!isStatic && kind != MethodHandleInfo.REF_putField) || !(owner.getClassLoader() instanceof GuardedLoader)) {
+        if ((!isStatic && kind != MethodHandleInfo.REF_putField)
+                || !(owner.getClassLoader() instanceof GuardedLoader)) {
             return handle;
         }
         Layout.Slot field = Layout.of(owner).fieldNamed(owner.getName() + "." + name);
@@ -43,7 +45,8 @@ public final class Setters {
 
     public static MethodHandle ofElement(MethodHandle handle) {
         return Marks.isStarted()
-                ? MethodHandles.foldArguments(handle, Checks.ELEMENT.asType(handle.type().dropParameterTypes(1, 3)))
+                ? MethodHandles.foldArguments(
+                        handle, Checks.ELEMENT.asType(handle.type().dropParameterTypes(1, 3)))
                 : handle;
     }
 

@@ -132,7 +132,9 @@ public final class StaticState {
                 Object holder = open.removeFirst();
                 Layout.forEachReference(holder, (field, value) -> follow.accept(new Edge(holder, field), value));
                 if (holder instanceof ThreadLocal) {
-                    threadCopies.stream().filter(copy -> copy.getKey() == holder).forEach(copy -> follow.accept(new Edge(holder, null), copy.getValue()));
+                    threadCopies.stream()
+                            .filter(copy -> copy.getKey() == holder)
+                            .forEach(copy -> follow.accept(new Edge(holder, null), copy.getValue()));
                 }
             }
         }
@@ -141,7 +143,8 @@ public final class StaticState {
 
     /** An initializer has the rights of {@code main} even within a trial, because it cannot be run again. */
     boolean isMainWriting() {
-        return place == Place.MAIN && !(Scope.current() instanceof Scope scope && scope.kind() != Scope.Kind.INITIALIZER);
+        return place == Place.MAIN
+                && !(Scope.current() instanceof Scope scope && scope.kind() != Scope.Kind.INITIALIZER);
     }
 
     synchronized void register(Layout layout) {

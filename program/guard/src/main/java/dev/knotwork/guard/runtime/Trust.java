@@ -6,6 +6,7 @@ import java.io.FileOutputStream;
 import java.io.FileWriter;
 import java.io.PrintStream;
 import java.lang.ref.ReferenceQueue;
+import java.lang.ref.SoftReference;
 import java.net.URI;
 import java.net.URL;
 import java.nio.charset.Charset;
@@ -22,6 +23,8 @@ import java.util.Locale;
 import java.util.ResourceBundle;
 import java.util.Set;
 import java.util.Timer;
+import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
@@ -32,24 +35,81 @@ import java.util.regex.Pattern;
 final class Trust {
     /** Values that only fill in their own details, and machinery that holds no part of an answer. */
     private static final List<Class<?>> OPAQUE_TYPES = List.of(
-            Class.class, ClassLoader.class, ClassValue.class, Module.class, ModuleLayer.class, Package.class,
-            Thread.class, ThreadGroup.class, ThreadFactory.class, Executor.class, Timer.class, Throwable.class,
-            AbstractOwnableSynchronizer.class, ReferenceQueue.class,
-            Locale.class, Currency.class, Charset.class, Pattern.class, ResourceBundle.class, Provider.class,
-            URL.class, URI.class, Path.class, FileSystem.class, File.class, FileDescriptor.class,
-            PrintStream.class, FileOutputStream.class, FileWriter.class,
-            SecureRandom.class, ThreadLocalRandom.class, ScopedValue.class, Runtime.class);
+            Class.class,
+            ClassLoader.class,
+            ClassValue.class,
+            Module.class,
+            ModuleLayer.class,
+            Package.class,
+            Thread.class,
+            ThreadGroup.class,
+            ThreadFactory.class,
+            Executor.class,
+            Timer.class,
+            Throwable.class,
+            AbstractOwnableSynchronizer.class,
+            ReferenceQueue.class,
+            Locale.class,
+            Currency.class,
+            Charset.class,
+            Pattern.class,
+            ResourceBundle.class,
+            Provider.class,
+            URL.class,
+            URI.class,
+            Path.class,
+            FileSystem.class,
+            File.class,
+            FileDescriptor.class,
+            PrintStream.class,
+            FileOutputStream.class,
+            FileWriter.class,
+            SecureRandom.class,
+            ThreadLocalRandom.class,
+            ScopedValue.class,
+            Runtime.class);
 
     private static final Set<Class<?>> BOXES = Set.of(
-            Object.class, Boolean.class, Byte.class, Character.class, Short.class, Integer.class, Long.class, Float.class, Double.class);
+            Object.class,
+            Boolean.class,
+            Byte.class,
+            Character.class,
+            Short.class,
+            Integer.class,
+            Long.class,
+            Float.class,
+            Double.class);
 
     private static final List<String> OPAQUE_PACKAGES = List.of(
-            "java.lang.invoke.", "java.lang.reflect.", "java.lang.constant.", "java.lang.ref.Cleaner", "java.math.", "java.time.",
-            "java.net.http.", "java.nio.channels.", "java.util.logging.", "java.util.concurrent.locks.", "java.util.jar.", "java.util.zip.ZipFile",
-            "javax.management.", "jdk.internal.loader.", "jdk.internal.logger.", "jdk.internal.reflect.", "jdk.internal.ref.", "jdk.internal.net.",
-            "sun.reflect.", "sun.invoke.", "sun.misc.", "sun.util.", "sun.nio.ch.", "sun.management.", "sun.security.jca.", "dev.knotwork.");
+            "java.lang.invoke.",
+            "java.lang.reflect.",
+            "java.lang.constant.",
+            "java.lang.ref.Cleaner",
+            "java.math.",
+            "java.time.",
+            "java.net.http.",
+            "java.nio.channels.",
+            "java.util.logging.",
+            "java.util.concurrent.locks.",
+            "java.util.jar.",
+            "java.util.zip.ZipFile",
+            "javax.management.",
+            "jdk.internal.loader.",
+            "jdk.internal.logger.",
+            "jdk.internal.reflect.",
+            "jdk.internal.ref.",
+            "jdk.internal.net.",
+            "sun.reflect.",
+            "sun.invoke.",
+            "sun.misc.",
+            "sun.util.",
+            "sun.nio.ch.",
+            "sun.management.",
+            "sun.security.jca.",
+            "dev.knotwork.");
 
-    private static final Set<String> LOGGING_PACKAGES = Set.of("slf4j", "log4j", "logback", "logging", "tinylog", "flogger");
+    private static final Set<String> LOGGING_PACKAGES =
+            Set.of("slf4j", "log4j", "logback", "logging", "tinylog", "flogger");
 
     /** Counters that number a library's objects for its own use. */
     private static final Set<String> KNOWN_FIELDS = Set.of(
@@ -57,17 +117,57 @@ final class Trust {
             "net.finmath.montecarlo.automaticdifferentiation.forward.RandomVariableDifferentiableAD.indexOfNextRandomVariable");
 
     private static final Set<String> CACHE_WORDS = Set.of(
-            "cache", "caches", "cached", "caching", "memo", "memoized", "memoizing", "memoizer", "interner", "interned", "canonicalizer", "lazy");
+            "cache",
+            "caches",
+            "cached",
+            "caching",
+            "memo",
+            "memoized",
+            "memoizing",
+            "memoizer",
+            "interner",
+            "interned",
+            "canonicalizer",
+            "lazy",
+            "lru");
 
     private static final Set<String> POOL_WORDS = Set.of("pool", "pools", "recycler", "recyclers");
 
     /** A method whose name starts with one of these was called for the sake of the change. */
     private static final Set<String> COMMANDS = Set.of(
-            "set", "put", "add", "register", "unregister", "remove", "clear", "reset", "next", "increment", "decrement", "inc", "dec",
-            "update", "configure", "enable", "disable", "push", "pop", "offer", "poll", "accept", "record", "install", "mark",
-            "append", "insert", "accumulate", "define", "use");
+            "set",
+            "put",
+            "add",
+            "register",
+            "unregister",
+            "remove",
+            "clear",
+            "reset",
+            "next",
+            "increment",
+            "decrement",
+            "inc",
+            "dec",
+            "update",
+            "configure",
+            "enable",
+            "disable",
+            "push",
+            "pop",
+            "offer",
+            "poll",
+            "accept",
+            "record",
+            "install",
+            "mark",
+            "append",
+            "insert",
+            "accumulate",
+            "define",
+            "use");
 
-    private static final Pattern WORD_BREAK = Pattern.compile("[^A-Za-z]+|(?<=[a-z])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z])");
+    private static final Pattern WORD_BREAK =
+            Pattern.compile("[^A-Za-z]+|(?<=[a-z])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z])");
 
     private Trust() {}
 
@@ -80,7 +180,8 @@ final class Trust {
             return true;
         }
         if (author == Layout.Author.LIBRARY
-                && (hasWord(type.getPackageName().split("\\."), LOGGING_PACKAGES) || hasWord(words(simple(name)), POOL_WORDS))) {
+                && (hasWord(type.getPackageName().split("\\."), LOGGING_PACKAGES)
+                        || hasWord(words(simple(name)), POOL_WORDS))) {
             return true;
         }
         for (Class<?> opaque : OPAQUE_TYPES) {
@@ -97,6 +198,13 @@ final class Trust {
 
     static boolean isCacheClass(String name) {
         return hasWord(words(name), CACHE_WORDS);
+    }
+
+    /** A library has no other use for what may vanish, or for a concurrent map of its own make. */
+    static boolean isCacheContainer(Object value) {
+        return value instanceof SoftReference
+                || value instanceof WeakHashMap
+                || (value instanceof ConcurrentMap && value.getClass().getClassLoader() != null);
     }
 
     static boolean isCacheField(String name) {

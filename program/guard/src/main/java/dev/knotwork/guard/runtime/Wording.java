@@ -23,18 +23,24 @@ final class Wording {
     static String ofObject(Object target, @Nullable Slot written, Writer writer) {
         StaticState program = writer.program();
         List<Slot> path = program == null ? List.of() : program.pathTo(target);
-        String part = written != null && written.owner().author != Author.JDK ? written.fullName() : "a " + target.getClass().getTypeName();
+        String part = written != null && written.owner().author != Author.JDK
+                ? written.fullName()
+                : "a " + target.getClass().getTypeName();
         if (path.isEmpty()) {
             return who() + " changes " + part + " at " + writer.place()
-                    + ", which it shares with other calls, as it does the content of a Ref" + WHY + "Change a copy instead.";
+                    + ", which it shares with other calls, as it does the content of a Ref" + WHY
+                    + "Change a copy instead.";
         }
         Slot root = path.getFirst();
         if (Marks.state(target) != Marks.SHARED && !writer.isLibrary()) {
-            return who() + " changes " + part + " at " + writer.place() + ", which came from the cache in " + root.fullName() + WHY + "Change a copy instead.";
+            return who() + " changes " + part + " at " + writer.place() + ", which came from the cache in "
+                    + root.fullName() + WHY + "Change a copy instead.";
         }
         Slot nearest = written != null && written.owner().author != Author.JDK ? written : path.getLast();
-        return who() + " changes the static state in " + root.fullName() + (nearest == root ? "" : " (its part " + nearest.fullName() + ")")
-                + " at " + writer.place() + WHY + "Make the object inside the function, or pass it as a parameter and change a copy. "
+        return who() + " changes the static state in " + root.fullName()
+                + (nearest == root ? "" : " (its part " + nearest.fullName() + ")")
+                + " at " + writer.place() + WHY
+                + "Make the object inside the function, or pass it as a parameter and change a copy. "
                 + exception(root.owner().author == Author.PROGRAM ? root : nearest);
     }
 

@@ -24,6 +24,7 @@ final class Writer {
 
     private static final Set<Option> OPTIONS = EnumSet.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_HIDDEN_FRAMES);
     private static final StackWalker WALKER = StackWalker.getInstance(OPTIONS);
+    private static final Set<String> FILLS = Set.of("put", "putIfAbsent", "computeIfAbsent");
     private static final Set<String> TALLIES = Set.of("merge", "compute", "computeIfPresent", "replaceAll");
 
     /** Stack walks that also tell which monitors each frame holds, which the JDK does not export. */
@@ -63,7 +64,9 @@ final class Writer {
         while (frames.hasNext()) {
             StackFrame frame = frames.next();
             Layout layout = Layout.of(frame.getDeclaringClass());
-            if (layout.author != Layout.Author.JDK && library.isEmpty() && frame.getMethodName().startsWith(Barrier.FIELD_CHECK)) {
+            if (layout.author != Layout.Author.JDK
+                    && library.isEmpty()
+                    && frame.getMethodName().startsWith(Barrier.FIELD_CHECK)) {
                 continue;
             }
             switch (layout.author) {
@@ -105,8 +108,8 @@ final class Writer {
     }
 
     /**
-     * Whether a library is storing an object, and not counting, in a way that was built for many threads. Code that does
-     * so in answer to a question is filling a cache.
+     * Whether a library is storing an object, and not counting, either in a map or in a way that was built for many
+     * threads. Code that does so in answer to a question is filling a cache.
      */
     boolean isFillingCache(int kind, boolean isVolatile) {
         if (!isLibrary() || isCommanded()) {
@@ -115,10 +118,13 @@ final class Writer {
         StackFrame entry = jdk.isEmpty() ? null : jdk.getLast();
         Class<?> used = entry == null ? Object.class : entry.getDeclaringClass();
         boolean isContainer = Map.class.isAssignableFrom(used) || Collection.class.isAssignableFrom(used);
-        if (isContainer ? entry != null && TALLIES.contains(entry.getMethodName()) && !inCache : (kind & Store.REFERENCE) == 0) {
+        if (isContainer
+                ? entry != null && TALLIES.contains(entry.getMethodName()) && !inCache
+                : (kind & Store.REFERENCE) == 0) {
             return false;
         }
         return isVolatile
+                || (entry != null && Map.class.isAssignableFrom(used) && FILLS.contains(entry.getMethodName()))
                 || (kind & Store.ATOMIC) != 0
                 || used.getName().startsWith("java.util.concurrent.")
                 || used == Hashtable.class
@@ -134,7 +140,8 @@ final class Writer {
                 }
             }
         }
-        return Monitors.WALKER.walk(frames -> frames.takeWhile(frame -> Layout.of(frame.getDeclaringClass()).author != Layout.Author.PROGRAM)
+        return Monitors.WALKER.walk(frames -> frames.takeWhile(
+                        frame -> Layout.of(frame.getDeclaringClass()).author != Layout.Author.PROGRAM)
                 .anyMatch(Writer::holdsMonitor));
     }
 
@@ -165,13 +172,16 @@ final class Writer {
     String place() {
         String own = programLine == null ? "" : describe(programLine);
         String other = library.isEmpty() ? "" : describe(library.getFirst());
-        return own.isEmpty() ? (other.isEmpty() ? "an unknown line" : other) : other.isEmpty() ? own : own + ", by way of " + other;
+        return own.isEmpty()
+                ? (other.isEmpty() ? "an unknown line" : other)
+                : other.isEmpty() ? own : own + ", by way of " + other;
     }
 
     private static String describe(StackFrame frame) {
         Class<?> type = frame.getDeclaringClass();
         return type.isHidden()
                 ? "a method reference in " + type.getNestHost().getName()
-                : type.getName() + "." + frame.getMethodName() + "(" + frame.getFileName() + ":" + frame.getLineNumber() + ")";
+                : type.getName() + "." + frame.getMethodName() + "(" + frame.getFileName() + ":" + frame.getLineNumber()
+                        + ")";
     }
 }

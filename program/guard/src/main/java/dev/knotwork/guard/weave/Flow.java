@@ -38,8 +38,7 @@ final class Flow {
      * @param fields the fields that it was computed from
      * @param parameters the slots of the parameters that it was computed from, apart from {@code this}
      */
-    record Operand(int size, int site, long allocations, int local, long fields, long parameters)
-            implements Value {
+    record Operand(int size, int site, long allocations, int local, long fields, long parameters) implements Value {
         boolean isNew() {
             return site != SEEN;
         }
@@ -135,7 +134,10 @@ final class Flow {
         }
 
         private static Operand seen(Operand value, Operand escaped) {
-            return value.isNew() && (escaped.isNew() ? escaped.site == value.site : (value.allocations & escaped.allocations) != 0)
+            return value.isNew()
+                            && (escaped.isNew()
+                                    ? escaped.site == value.site
+                                    : (value.allocations & escaped.allocations) != 0)
                     ? new Operand(1, SEEN, 0, value.local, value.fields, value.parameters)
                     : value;
         }
@@ -171,7 +173,13 @@ final class Flow {
         @Override
         public Operand copyOperation(AbstractInsnNode instruction, Operand value) {
             return instruction.getOpcode() == Opcodes.ALOAD
-                    ? new Operand(1, value.site, value.allocations, ((VarInsnNode) instruction).var, value.fields, value.parameters)
+                    ? new Operand(
+                            1,
+                            value.site,
+                            value.allocations,
+                            ((VarInsnNode) instruction).var,
+                            value.fields,
+                            value.parameters)
                     : value;
         }
 
@@ -197,7 +205,8 @@ final class Flow {
         }
 
         @Override
-        public @Nullable Operand ternaryOperation(AbstractInsnNode instruction, Operand array, Operand index, Operand value) {
+        public @Nullable Operand ternaryOperation(
+                AbstractInsnNode instruction, Operand array, Operand index, Operand value) {
             escape(value);
             return null;
         }
@@ -206,11 +215,15 @@ final class Flow {
         public @Nullable Operand naryOperation(AbstractInsnNode instruction, List<? extends Operand> values)
                 throws AnalyzerException {
             boolean constructs = instruction instanceof MethodInsnNode call && call.name.equals("<init>");
-            boolean copies = instruction instanceof MethodInsnNode call && call.name.equals("arraycopy") && call.owner.equals("java/lang/System");
+            boolean copies = instruction instanceof MethodInsnNode call
+                    && call.name.equals("arraycopy")
+                    && call.owner.equals("java/lang/System");
             long fields = 0;
             long parameters = 0;
             for (Operand value : values.subList(constructs ? 1 : 0, values.size())) {
-                if (!copies) { escape(value); }
+                if (!copies) {
+                    escape(value);
+                }
                 fields |= value.fields;
                 parameters |= value.parameters;
             }
@@ -223,15 +236,28 @@ final class Flow {
             }
         }
 
-        private @Nullable Operand result(AbstractInsnNode instruction, @Nullable BasicValue type, long fields, long parameters) {
+        private @Nullable Operand result(
+                AbstractInsnNode instruction, @Nullable BasicValue type, long fields, long parameters) {
             if (type == null) {
                 return null;
             }
             return switch (instruction.getOpcode()) {
                 case Opcodes.NEW, Opcodes.NEWARRAY, Opcodes.ANEWARRAY, Opcodes.MULTIANEWARRAY ->
-                    new Operand(1, method.instructions.indexOf(instruction), 1L << method.instructions.indexOf(instruction), -1, 0, 0);
+                    new Operand(
+                            1,
+                            method.instructions.indexOf(instruction),
+                            1L << method.instructions.indexOf(instruction),
+                            -1,
+                            0,
+                            0);
                 case Opcodes.GETFIELD, Opcodes.GETSTATIC ->
-                    new Operand(type.getSize(), SEEN, 0, -1, fields | fieldBit.applyAsLong(((FieldInsnNode) instruction).name), parameters);
+                    new Operand(
+                            type.getSize(),
+                            SEEN,
+                            0,
+                            -1,
+                            fields | fieldBit.applyAsLong(((FieldInsnNode) instruction).name),
+                            parameters);
                 case Opcodes.AALOAD -> new Operand(1, SEEN, 0, -1, fields | fieldBit.applyAsLong(ELEMENTS), parameters);
                 default -> new Operand(type.getSize(), SEEN, 0, -1, fields, parameters);
             };

@@ -83,8 +83,11 @@ final class Idioms {
                 }
                 if ((opcode >= IFEQ && opcode <= IF_ACMPNE) || opcode == IFNULL || opcode == IFNONNULL) {
                     tested |= flow.operand(at, 0).fields();
-                    tested |= opcode >= IF_ICMPEQ && opcode <= IF_ACMPNE ? flow.operand(at, 1).fields() : 0;
-                } else if (opcode == PUTSTATIC || (opcode == PUTFIELD && !flow.operand(at, 1).isNew())) {
+                    tested |= opcode >= IF_ICMPEQ && opcode <= IF_ACMPNE
+                            ? flow.operand(at, 1).fields()
+                            : 0;
+                } else if (opcode == PUTSTATIC
+                        || (opcode == PUTFIELD && !flow.operand(at, 1).isNew())) {
                     long bit = bitOf(((FieldInsnNode) flow.code[at]).name);
                     stored |= bit;
                     stores++;
@@ -108,16 +111,25 @@ final class Idioms {
             boolean isPublic = (method.access & ACC_PUBLIC) != 0;
             boolean hasParameters = !method.desc.startsWith("()");
             if (method.name.equals("hashCode") && !hasParameters && (tested & stored) != 0) {
-                return kind | Store.LAZY | Store.GETTER | (usedInSeveralMethods.contains(field.name) ? 0 : Store.CONSTANT);
+                return kind
+                        | Store.LAZY
+                        | Store.GETTER
+                        | (usedInSeveralMethods.contains(field.name) ? 0 : Store.CONSTANT);
             }
-            if (isPublic && value.parameters() != 0 && (returnsNothing || method.name.startsWith("set") || method.desc.endsWith(")L" + type.name + ";")) && (tested & bit) == 0) {
+            if (isPublic
+                    && value.parameters() != 0
+                    && (returnsNothing || method.name.startsWith("set") || method.desc.endsWith(")L" + type.name + ";"))
+                    && (tested & bit) == 0) {
                 return kind | ((type.access & ACC_PUBLIC) != 0 ? Store.SETTER : 0);
             }
             if ((value.fields() & bit) != 0 || storesNull(at) || (isPublic && returnsNothing)) {
                 return kind;
             }
             if (!hasParameters && !steps && (tested & stored) != 0) {
-                return kind | Store.LAZY | (returnsNothing ? 0 : Store.GETTER) | (isConstant(field) ? Store.CONSTANT : 0);
+                return kind
+                        | Store.LAZY
+                        | (returnsNothing ? 0 : Store.GETTER)
+                        | (isConstant(field) ? Store.CONSTANT : 0);
             }
             boolean fills = (tested & bit) != 0 || (value.parameters() == 0 && testedForNull.contains(field.name));
             return kind | (isReference && fills && !steps ? Store.LAZY : 0);
@@ -129,7 +141,10 @@ final class Idioms {
 
         /** Only this method can see the field, and it returns the finished value as soon as it has stored it. */
         private boolean isConstant(FieldInsnNode store) {
-            if (stores != 1 || usedInSeveralMethods.contains(store.name) || !method.desc.equals("()" + store.desc) || !isPrivate(store)) {
+            if (stores != 1
+                    || usedInSeveralMethods.contains(store.name)
+                    || !method.desc.equals("()" + store.desc)
+                    || !isPrivate(store)) {
                 return false;
             }
             AbstractInsnNode next = store.getNext();
@@ -137,7 +152,11 @@ final class Idioms {
                 int opcode = next.getOpcode();
                 if (opcode == GOTO) {
                     next = ((JumpInsnNode) next).label;
-                } else if (opcode < 0 || opcode == ALOAD || opcode == ASTORE || opcode == MONITOREXIT || (next instanceof FieldInsnNode read && read.name.equals(store.name))) {
+                } else if (opcode < 0
+                        || opcode == ALOAD
+                        || opcode == ASTORE
+                        || opcode == MONITOREXIT
+                        || (next instanceof FieldInsnNode read && read.name.equals(store.name))) {
                     next = next.getNext();
                 } else {
                     return false;

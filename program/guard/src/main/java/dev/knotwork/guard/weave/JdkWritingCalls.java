@@ -19,8 +19,8 @@ import org.objectweb.asm.tree.MethodNode;
  */
 public final class JdkWritingCalls extends WritingCalls {
     /** Native methods that only read their arrays. Any other is taken to fill its last array of numbers. */
-    private static final Pattern READERS = Pattern.compile(
-            "(write|update|send|define|setDictionary|multiNewArray|forkAndExec|getHostBy|initIDs).*");
+    private static final Pattern READERS =
+            Pattern.compile("(write|update|send|define|setDictionary|multiNewArray|forkAndExec|getHostBy|initIDs).*");
 
     private static final int DEPTH = 4;
 
@@ -38,7 +38,9 @@ public final class JdkWritingCalls extends WritingCalls {
             return 1 << 1; // Its intrinsics take an array of any type.
         }
         MethodNode callee = takesArray(call) ? find(call) : null;
-        return callee != null && (isNative(callee) || isIntrinsic(callee)) ? written(call, DEPTH) : super.writtenBy(call);
+        return callee != null && (isNative(callee) || isIntrinsic(callee))
+                ? written(call, DEPTH)
+                : super.writtenBy(call);
     }
 
     private long written(MethodInsnNode call, int depth) {
@@ -75,7 +77,9 @@ public final class JdkWritingCalls extends WritingCalls {
             } else if (flow.isReachable(at) && flow.code[at] instanceof MethodInsnNode call) {
                 long written = written(call, depth - 1);
                 for (int i = 0, count = Type.getArgumentCount(call.desc); i < count; i++) {
-                    slots |= (written >> i & 1) != 0 ? flow.operand(at, count - 1 - i).parameters() : 0;
+                    slots |= (written >> i & 1) != 0
+                            ? flow.operand(at, count - 1 - i).parameters()
+                            : 0;
                 }
             }
         }

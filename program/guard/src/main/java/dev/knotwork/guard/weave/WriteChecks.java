@@ -204,7 +204,8 @@ public final class WriteChecks {
             code.add(new LdcInsnNode(Type.getObjectType(type.name)));
         } else {
             String lookup = "java/lang/invoke/MethodHandles$Lookup";
-            code.add(new MethodInsnNode(INVOKESTATIC, "java/lang/invoke/MethodHandles", "lookup", "()L" + lookup + ";"));
+            code.add(
+                    new MethodInsnNode(INVOKESTATIC, "java/lang/invoke/MethodHandles", "lookup", "()L" + lookup + ";"));
             code.add(new MethodInsnNode(INVOKEVIRTUAL, lookup, "lookupClass", "()Ljava/lang/Class;"));
         }
     }

@@ -13,7 +13,9 @@ public class WritingCalls {
             return 1 << 2;
         }
         if (isUnsafe(call)) {
-            return call.name.startsWith("copy") ? 1 << 2 : UNSAFE_WRITE.matcher(call.name).matches() ? 1 : 0;
+            return call.name.startsWith("copy")
+                    ? 1 << 2
+                    : UNSAFE_WRITE.matcher(call.name).matches() ? 1 : 0;
         }
         return call.owner.equals("java/lang/reflect/Array") && call.name.startsWith("set") ? 1 : 0;
     }

@@ -2,11 +2,13 @@ package dev.knotwork.worker.call;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.HeldNames;
 import dev.knotwork.values.content.Seal;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The cluster's content, with the chunks that this worker has read or written of late kept in memory. */
 final class CachedChunks implements ChunkStore {
@@ -54,6 +56,12 @@ final class CachedChunks implements ChunkStore {
             return CompletableFuture.completedFuture(chunk);
         }
         return cluster.write(key, chunk).thenRun(() -> durable.put(key, chunk));
+    }
+
+    @Override
+    public boolean protect(@Nullable Object content) {
+        Guard.share(content);
+        return Guard.isInstalled();
     }
 
     @Override

@@ -1,0 +1,69 @@
+package dev.knotwork.guard;
+
+import static dev.knotwork.guard.runtime.StaticState.Place.MAIN;
+import static dev.knotwork.guard.runtime.StaticState.Place.WORKER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.acme.Mains;
+import com.acme.Routes;
+import com.acme.Sound;
+import com.acme.Unsound;
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class BarrierTest {
+    @Test
+    void everyRouteIsCaughtColdAndCompiled() throws IOException {
+        Map<String, String> outcomes = Probes.run(
+                WORKER,
+                Routes.class.getName(),
+                "-Xbatch",
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:+BytecodeVerificationLocal");
+
+        assertThat(outcomes)
+                .isNotEmpty()
+                .allSatisfy((route, outcome) -> assertThat(outcome).as(route).isEqualTo("caught, caught"));
+    }
+
+    @Test
+    void functionsThatChangeSharedStateAreRefused() throws IOException {
+        Map<String, String> outcomes = Probes.run(WORKER, Unsound.class.getName());
+
+        assertThat(outcomes)
+                .allSatisfy((name, outcome) -> assertThat(outcome)
+                        .as(name)
+                        .startsWith(Probes.REFUSED)
+                        .containsPattern("at (com.acme|a method reference)"));
+        assertThat(outcomes.get("fixedKey"))
+                .contains("fixedKey changes the static state in com.acme.Unsound.CONTEXT", "(Unsound.java:", "@Cache");
+        assertThat(outcomes.get("warmStart")).contains("assigns the static field com.acme.Unsound.last");
+        assertThat(outcomes.get("reflectiveReset")).contains("com.acme.Unsound.BEAN", "Bean.rate");
+        assertThat(outcomes.get("libraryTicket"))
+                .contains("add the line org.library.Tables.tickets", "META-INF/knotwork/caches");
+    }
+
+    @Test
+    void soundFunctionsAndLibrariesGiveTheirPlainAnswers() throws Exception {
+        Map<String, String> outcomes = Probes.run(WORKER, Sound.class.getName());
+
+        assertThat(outcomes).isNotEmpty();
+        for (Map.Entry<String, String> outcome : outcomes.entrySet()) {
+            Object plain = Sound.class.getMethod(outcome.getKey()).invoke(null);
+            assertThat(outcome.getValue()).as(outcome.getKey()).isEqualTo(plain.toString());
+        }
+    }
+
+    @Test
+    void whatMainChangesIsTracedToEveryFieldThatReachesIt() throws IOException {
+        assertThat(Probes.run(MAIN, Mains.class.getName()))
+                .isEqualTo(Map.of(
+                        "assigns", "[com.acme.Mains$Settings.scale]",
+                        "changesAnAlias", "[com.acme.Mains$Settings.CURVES, com.acme.Mains$Settings.USD]",
+                        "configuresALibrary", "[com.acme.Mains.MAPPER]",
+                        "fillsACache", "[]",
+                        "registers", "[org.library.Tables.ENTRIES]",
+                        "writesToItsThreadsCopy", "[com.acme.Mains.LOCAL]"));
+    }
+}
