@@ -167,6 +167,7 @@ final class Rules {
     }
 
     private static boolean isRuntime() {
-        return Scope.current() instanceof Scope scope && scope.kind() == Scope.Kind.RUNTIME;
+        Scope scope = Scope.current();
+        return scope != null && scope.kind() == Scope.Kind.RUNTIME;
     }
 }

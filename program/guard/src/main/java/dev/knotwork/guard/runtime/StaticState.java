@@ -43,7 +43,7 @@ public final class StaticState {
     private final Set<Layout> classes = new LinkedHashSet<>();
     private final ArrayDeque<Map.Entry<Object, Object>> threadCopies = new ArrayDeque<>();
     private final Map<String, Slot> assigned = new ConcurrentHashMap<>();
-    private final Map<Object, String> untraced = new IdentityHashMap<>();
+    private final IdentityHashMap<Object, String> untraced = new IdentityHashMap<>();
     private final List<Object> changedObjects = new ArrayList<>();
     private final Map<String, String> changed = new TreeMap<>();
     private volatile @Nullable Map<String, String> published = Map.of();
@@ -75,7 +75,7 @@ public final class StaticState {
 
     private synchronized Map<String, String> publish() {
         if (!untraced.isEmpty()) {
-            Map<Object, List<Edge>> edges = edges();
+            IdentityHashMap<Object, List<Edge>> edges = edges();
             Set<Object> seen = Initializer.identitySet();
             untraced.forEach((object, where) -> {
                 ArrayDeque<Object> open = new ArrayDeque<>(List.of(object));
@@ -98,7 +98,7 @@ public final class StaticState {
 
     /** The fields outside the JDK on a shortest way from a static field to an object, or none if there is no way. */
     synchronized List<Slot> pathTo(Object target) {
-        Map<Object, List<Edge>> edges = edges();
+        IdentityHashMap<Object, List<Edge>> edges = edges();
         List<Slot> path = new ArrayList<>();
         for (Object at = target; at != null && edges.containsKey(at); ) {
             Edge edge = edges.get(at).getFirst();
@@ -111,8 +111,8 @@ public final class StaticState {
     }
 
     /** The references to each object that static fields reach, breadth first and with the program's own fields first. */
-    private Map<Object, List<Edge>> edges() {
-        Map<Object, List<Edge>> edges = new IdentityHashMap<>();
+    private IdentityHashMap<Object, List<Edge>> edges() {
+        IdentityHashMap<Object, List<Edge>> edges = new IdentityHashMap<>();
         ArrayDeque<Object> open = new ArrayDeque<>();
         BiConsumer<Edge, Object> follow = (edge, value) -> {
             if (Layout.canChange(value)) {
@@ -143,8 +143,8 @@ public final class StaticState {
 
     /** An initializer has the rights of {@code main} even within a trial, because it cannot be run again. */
     boolean isMainWriting() {
-        return place == Place.MAIN
-                && !(Scope.current() instanceof Scope scope && scope.kind() != Scope.Kind.INITIALIZER);
+        Scope scope = Scope.current();
+        return place == Place.MAIN && (scope == null || scope.kind() == Scope.Kind.INITIALIZER);
     }
 
     synchronized void register(Layout layout) {

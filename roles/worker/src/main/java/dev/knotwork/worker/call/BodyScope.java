@@ -5,6 +5,7 @@ import dev.knotwork.guard.runtime.GuardedLoader;
 import dev.knotwork.guard.runtime.Refusal;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.guard.runtime.StaticState;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a body under the guard. A refusal fails the call even if the body catches it, so nothing is saved. */
@@ -14,7 +15,7 @@ final class BodyScope extends Scope {
 
     BodyScope(Function function) {
         super(Kind.FUNCTION, function.label());
-        program = ((GuardedLoader) function.dispatcher.loader).staticState();
+        program = ((GuardedLoader) Objects.requireNonNull(function.dispatcher.loader)).staticState();
         strayBefore = program.lastStray();
     }
 
