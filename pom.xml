@@ -34,7 +34,6 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
-    <ratis.version>3.3.0</ratis.version>
     <!-- One test class at a time for each four cores, since many start a cluster of their own. -->
     <test.forks>0.25C</test.forks>
     <test.cluster.forks>${test.forks}</test.cluster.forks>
@@ -70,11 +69,6 @@
         <version>2.0.20</version>
         <type>pom</type>
         <scope>import</scope>
-      </dependency>
-      <dependency>
-        <groupId>org.apache.ratis</groupId>
-        <artifactId>ratis-server</artifactId>
-        <version>${ratis.version}</version>
       </dependency>
       <dependency>
         <groupId>com.github.ben-manes.caffeine</groupId>

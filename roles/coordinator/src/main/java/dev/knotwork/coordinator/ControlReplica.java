@@ -5,10 +5,12 @@ import dev.knotwork.coordinator.control.Ledger;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.replication.Group;
 import dev.knotwork.replication.Replica;
+import dev.knotwork.values.DamagedDataException;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -95,10 +97,12 @@ final class ControlReplica implements Replica {
         try (DataInputStream in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
             for (int length = in.readInt(); length != END; length = in.readInt()) {
                 if (length < 0 || length > Group.MAX_ENTRY_BYTES) {
-                    throw new IOException(file + " is corrupt.");
+                    throw new DamagedDataException(file + " is corrupt.");
                 }
                 ledger.apply(ByteBuffer.wrap(in.readNBytes(length)));
             }
+        } catch (EOFException e) {
+            throw new DamagedDataException(file + " is cut short.");
         }
     }
 

@@ -16,6 +16,7 @@ import dev.knotwork.protocol.Status;
 import dev.knotwork.replication.Replica;
 import dev.knotwork.replication.member.Replication;
 import dev.knotwork.store.ResultStore;
+import dev.knotwork.store.base.Format;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.FileStore;
@@ -25,6 +26,7 @@ import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,6 +38,10 @@ import org.slf4j.LoggerFactory;
 /** A running coordinator: its member of the control group and of each shard, each on a thread of its own. */
 public final class Coordinator implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+
+    /** Coordinators copy entries and checkpoints from each other, so they link only if this is the same. */
+    private static final String FORMATS =
+            "store format " + Format.VERSION + " and control log format " + Control.FORMAT;
 
     private final CoordinatorConfig config;
     private final long heapBytes = Runtime.getRuntime().maxMemory();
@@ -100,7 +106,8 @@ public final class Coordinator implements AutoCloseable {
                 config.coordinators(),
                 config.dir(),
                 config.credentials(),
-                groups);
+                groups,
+                FORMATS);
     }
 
     private void addShard(int number) {
@@ -125,6 +132,7 @@ public final class Coordinator implements AutoCloseable {
         addLoop(Hello.CONTROL, "control", loop -> {
             Control control = new Control(
                     loop, new ControlConfig(config.name(), config.coordinators(), config.shards(), heapBytes / 4));
+            control.explainWith(this::obstacle);
             groups.put("control", (dir, group) -> new ControlReplica(dir, group, loop, control));
             addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, replicas, control, loop));
             retention = new RetentionRule(
@@ -140,7 +148,13 @@ public final class Coordinator implements AutoCloseable {
         loops.put(service, SocketLoop.start(name, config.credentials(), factory));
     }
 
-    private Status.Coordinator status() {
+    /** Why this coordinator cannot help to elect a leader of the control group, if it cannot. */
+    private Optional<String> obstacle() {
+        return Optional.ofNullable(replication)
+                .map(started -> started.group("control").status().obstacle());
+    }
+
+    Status.Coordinator status() {
         String address = config.advertised().toString();
         Replication started = replication;
         boolean catchingUp = started == null

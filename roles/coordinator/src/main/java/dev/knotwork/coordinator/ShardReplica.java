@@ -161,10 +161,10 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
         }
     }
 
-    /** Any failed read counts as damage. A shard that only stopped answering would keep the lead of its group. */
+    /** Any failed read stops the member. A shard that only stopped answering would keep the lead of its group. */
     private void unreadable(IOException cause) {
         if (closed.getCount() > 0) {
-            group.rebuild(cause.toString());
+            group.failed(cause);
         }
     }
 }

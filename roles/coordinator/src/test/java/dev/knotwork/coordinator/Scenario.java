@@ -97,7 +97,7 @@ abstract class Scenario {
         }
 
         @Override
-        public void rebuild(String why) {
+        public void failed(IOException cause) {
             throw new UnsupportedOperationException();
         }
 

@@ -7,6 +7,7 @@ import dev.knotwork.replication.Group;
 import dev.knotwork.replication.GroupStatus;
 import dev.knotwork.store.ResultStore;
 import dev.knotwork.store.log.Batch;
+import dev.knotwork.values.DamagedDataException;
 import dev.knotwork.values.Key;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,7 +24,7 @@ class ShardReplicaTest {
     private static final byte[] VALUE = {1, 2, 3};
     private static final Key KEY = Key.ofContent(VALUE);
 
-    private final List<String> rebuilds = new ArrayList<>();
+    private final List<IOException> failures = new ArrayList<>();
 
     @TempDir
     Path dir;
@@ -39,7 +40,7 @@ class ShardReplicaTest {
     }
 
     @Test
-    void aReadThatFailsWithoutCorruptionHasTheMemberRebuilt() throws IOException {
+    void aReadThatFailsWithoutCorruptionHasTheMemberReopenedButNotRebuilt() throws IOException {
         try (ShardReplica replica = open()) {
             assertThat(replica.get(KEY)).isEqualTo(VALUE);
             // An interrupt closes the file under the store, which then fails reads as a bad disk does.
@@ -49,7 +50,7 @@ class ShardReplicaTest {
             } finally {
                 Thread.interrupted();
             }
-            assertThat(rebuilds).hasSize(1);
+            assertThat(failures).singleElement().isNotInstanceOf(DamagedDataException.class);
         }
     }
 
@@ -58,18 +59,18 @@ class ShardReplicaTest {
         ShardReplica replica = open();
         replica.close();
         assertThatThrownBy(() -> replica.get(KEY)).isInstanceOf(UncheckedIOException.class);
-        assertThat(rebuilds).isEmpty();
+        assertThat(failures).isEmpty();
     }
 
     /** It never leads, so it needs no loop and no shard. */
     private ShardReplica open() throws IOException {
-        return new ShardReplica(ResultStore.open(dir, 1 << 20), new Rebuilds(), null, null);
+        return new ShardReplica(ResultStore.open(dir, 1 << 20), new Failures(), null, null);
     }
 
-    private final class Rebuilds implements Group {
+    private final class Failures implements Group {
         @Override
-        public void rebuild(String why) {
-            rebuilds.add(why);
+        public void failed(IOException cause) {
+            failures.add(cause);
         }
 
         @Override

@@ -21,8 +21,6 @@ import java.util.Map;
 final class Clients {
     private static final int MAX_RUNS = 4096;
     private static final int MAX_QUERIES = 256;
-    private static final String NO_LEADER =
-            "The cluster has no leader. Check that a majority of its coordinators are up and can reach each other.";
 
     private final Upstream control;
     private final Map<Link, Long> arrivals = new LinkedHashMap<>();
@@ -30,6 +28,7 @@ final class Clients {
     private final Map<Long, Asked> queries = new LinkedHashMap<>();
     private long lastQuery;
     private boolean unavailable;
+    private String noLeader = "";
 
     private record Route(Link client, Open open) {}
 
@@ -86,7 +85,7 @@ final class Clients {
                 routes.put(open.run(), new Route(client, open));
                 control.send(open, 0);
                 if (unavailable) {
-                    client.send(new Unavailable(open.run(), NO_LEADER), 0);
+                    client.send(new Unavailable(open.run(), noLeader), 0);
                 }
             }
             case Submit submit when routes.containsKey(submit.run()) -> control.send(submit, Patience.upFrom(client));
@@ -103,7 +102,7 @@ final class Clients {
     void query(Link client, Query query) {
         Asked asked = new Asked(client, query.id(), new Query(++lastQuery, query.verb(), query.arguments()));
         if (unavailable) {
-            asked.reply(false, NO_LEADER);
+            asked.reply(false, noLeader);
         } else if (queries.size() >= MAX_QUERIES) {
             asked.reply(false, "Too many queries are waiting. Try again in a moment.");
         } else {
@@ -138,11 +137,12 @@ final class Clients {
     }
 
     /** There has been no control leader for some seconds. */
-    void noLeader() {
-        if (!unavailable) {
+    void noLeader(String why) {
+        if (!unavailable || !why.equals(noLeader)) {
+            noLeader = why;
             unavailable = true;
-            routes.forEach((run, route) -> route.client().send(new Unavailable(run, NO_LEADER), 0));
-            queries.values().forEach(asked -> asked.reply(false, NO_LEADER));
+            routes.forEach((run, route) -> route.client().send(new Unavailable(run, noLeader), 0));
+            queries.values().forEach(asked -> asked.reply(false, noLeader));
             queries.clear();
         }
     }

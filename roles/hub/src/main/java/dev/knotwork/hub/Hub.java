@@ -12,6 +12,7 @@ import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Alarm;
+import dev.knotwork.protocol.NodeMessage.CannotVote;
 import dev.knotwork.protocol.NodeMessage.Census;
 import dev.knotwork.protocol.NodeMessage.Counted;
 import dev.knotwork.protocol.NodeMessage.Departed;
@@ -69,6 +70,7 @@ public final class Hub implements Endpoint {
     private final Workers workers = new Workers(this::reconsider, this::quiet);
     private final HubClaims claims = new HubClaims(shards, workers::isLate, memoryBytes);
     private final Polls polls = new Polls(workers::staying, POLL_NANOS);
+    private final NoLeaderReason noLeaderReason = new NoLeaderReason();
     private final Clients clients;
     private final Outages outages;
     private final Alarms alarms;
@@ -192,7 +194,7 @@ public final class Hub implements Endpoint {
         long silence = shards.longest(shard -> shard.silence(now));
         heardShards(silence);
         if (control.silence(now) >= OUTAGE_NANOS) {
-            clients.noLeader();
+            clients.noLeader(noLeaderReason.text(now));
         }
         long outage = Math.max(control.outage(now), shards.longest(shard -> shard.outage(now)));
         stranded = referrals.evacuate(directory, outage, Math.max(silence, control.silence(now)), now);
@@ -291,6 +293,7 @@ public final class Hub implements Endpoint {
             case Leading leading when upstream == control || gate.mayUse(leading) -> upstream.leading(link, leading);
             case Leading unused -> upstream.following(link);
             case Following unused -> upstream.following(link);
+            case CannotVote member -> noLeaderReason.heard(member.why(), loop.now());
             // Any coordinator can show a new hub the way. After that only the leader knows best.
             case Directory latest when directory == null || link == control.leader() -> learn(latest);
             default -> {

@@ -40,7 +40,9 @@ final class Outages {
         if (allLed) {
             leader.present(now);
         } else {
-            leader.missing(now, "calls wait until a majority of the coordinators are up and can reach each other");
+            leader.missing(
+                    now,
+                    "calls wait until a majority of the coordinators are up, have their data and can reach each other");
         }
         coordinators.values().forEach(absence -> absence.tick(now));
         leader.tick(now);

@@ -1,5 +1,6 @@
 package dev.knotwork.replication;
 
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 
 /** This coordinator's member of one Raft group. Any thread may call it. No call waits for an entry to be written. */
@@ -12,12 +13,15 @@ public interface Group {
      *
      * @return completes once the entry is on a majority's disks and applied here. After a failure it may or may not be
      *     applied later, and this member gives up the lead if it still has it.
-     * @throws IllegalArgumentException if the entry is over {@link #MAX_ENTRY_BYTES}
+     * @throws IllegalArgumentException if the entry is empty, or over {@link #MAX_ENTRY_BYTES}
      */
     CompletableFuture<?> append(byte[] entry);
 
-    /** Reports that the replica's files are corrupt or unreadable. It is closed, and opened on a peer's copy. */
-    void rebuild(String why);
+    /**
+     * Reports that the replica's files could not be read. It is closed and opened again, on a peer's copy if the cause
+     * is a {@code DamagedDataException}.
+     */
+    void failed(IOException cause);
 
     GroupStatus status();
 }

@@ -9,6 +9,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param applied the index of the last entry applied here
  * @param catchingUp whether this member is stopped, or may still lack entries that it once acknowledged
+ * @param obstacle a sentence on why this member cannot help to elect a leader, or null if it can or there is one
  */
 public record GroupStatus(
-        String name, @Nullable Address leader, long term, long applied, List<Address> members, boolean catchingUp) {}
+        String name,
+        @Nullable Address leader,
+        long term,
+        long applied,
+        List<Address> members,
+        boolean catchingUp,
+        @Nullable String obstacle) {}

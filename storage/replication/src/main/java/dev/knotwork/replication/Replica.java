@@ -9,8 +9,8 @@ import java.util.List;
 public interface Replica extends AutoCloseable {
     /**
      * Opens the state. This happens again, after the last replica was closed, whenever the folder is replaced by a
-     * peer's. An IOException from here or from the replica has the folder replaced, unless the disk is full. Any other
-     * exception halts the process.
+     * peer's. An IOException from here or from the replica stops the member, which then tries its folder again. Only
+     * a {@code DamagedDataException} has the folder replaced. Any other exception halts the process.
      */
     @FunctionalInterface
     interface Factory {

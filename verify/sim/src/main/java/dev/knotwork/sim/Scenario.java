@@ -4,12 +4,14 @@ import static dev.knotwork.sim.net.Clock.MICROS;
 
 import dev.knotwork.sim.cluster.Faults;
 import dev.knotwork.sim.program.Programs;
+import dev.knotwork.sim.replication.ReplicationChaos;
 import java.util.Locale;
 
 /** What {@code bin/simulate} can play. */
 enum Scenario {
     CALM,
     CHAOS,
+    REPLICATION,
     HOT_KEY,
     DEEP,
     KILLED_WORKER,
@@ -39,6 +41,7 @@ enum Scenario {
         switch (this) {
             case CALM -> Chaos.play(trial, false);
             case CHAOS -> Chaos.play(trial, true);
+            case REPLICATION -> ReplicationChaos.play(trial.clock, trial::log).forEach(trial::note);
             case HOT_KEY -> Scale.hotKey(trial);
             case DEEP -> Scale.deep(trial);
             case KILLED_WORKER -> Scale.lostWorker(trial, Faults.Kind.KILL, false);

@@ -9,7 +9,6 @@ import dev.knotwork.sim.net.SimLink;
 import dev.knotwork.sim.program.Program;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -43,12 +42,15 @@ final class Trial {
         try {
             scenario.play(this);
         } catch (RuntimeException | AssertionError e) {
-            log("So far " + world().oracle.executions() + " executions of "
-                    + world().oracle.distinct() + " calls");
+            if (world != null) {
+                log("So far " + world.oracle.executions() + " executions of " + world.oracle.distinct() + " calls");
+            }
             throw new AssertionError("At %.3f s: %s%nReplay: %s".formatted(clock.now() / 1e9, e, command()), e);
         }
-        note("calls", world().oracle.distinct());
-        note("executions", world().oracle.executions());
+        if (world != null) {
+            note("calls", world.oracle.distinct());
+            note("executions", world.oracle.executions());
+        }
         return this;
     }
 
@@ -57,7 +59,7 @@ final class Trial {
     }
 
     long digest() {
-        return world().network.digest();
+        return world == null ? figures.hashCode() : world.network.digest();
     }
 
     int workers(int usual) {
@@ -88,10 +90,6 @@ final class Trial {
         if (trace != null) {
             System.out.printf("%.6f %s%n", clock.now() / 1e9, line);
         }
-    }
-
-    private World world() {
-        return Objects.requireNonNull(world);
     }
 
     private final class Tracer implements Network.Tap {

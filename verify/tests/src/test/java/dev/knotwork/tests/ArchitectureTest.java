@@ -42,7 +42,27 @@ class ArchitectureTest {
                 .resideInAnyPackage("dev.knotwork.worker..", "dev.knotwork.hub..", "dev.knotwork.protocol..")
                 .should()
                 .dependOnClassesThat()
-                .resideInAnyPackage("dev.knotwork.net..", "io.netty..", "org.apache.ratis..")
+                .resideInAnyPackage("dev.knotwork.net..", "io.netty..")
+                .check(PRODUCT);
+    }
+
+    /** That is what lets the simulator run the real elections, admission and catch-up. */
+    @Test
+    void raftTouchesNoFilesSocketsOrThreads() {
+        classes()
+                .that()
+                .resideInAPackage("dev.knotwork.replication.raft")
+                .should()
+                .onlyDependOnClassesThat()
+                .resideInAnyPackage(
+                        "dev.knotwork.replication.raft",
+                        "java.lang..",
+                        "java.util",
+                        "java.util.function",
+                        "java.util.random",
+                        "java.util.stream",
+                        "org.jspecify..",
+                        "")
                 .check(PRODUCT);
     }
 

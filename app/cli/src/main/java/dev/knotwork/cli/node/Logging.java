@@ -19,9 +19,6 @@ import org.slf4j.LoggerFactory;
 public final class Logging extends ContextAwareBase implements Configurator {
     private static final String OURS = "dev.knotwork";
 
-    /** It warns of ordinary events, such as an election. The replication module reports those that matter. */
-    private static final String RATIS = "org.apache.ratis";
-
     @Override
     public ExecutionStatus configure(LoggerContext loggers) {
         QuietAppender appender = new QuietAppender(System.err);
@@ -30,14 +27,12 @@ public final class Logging extends ContextAwareBase implements Configurator {
         Logger root = loggers.getLogger(Logger.ROOT_LOGGER_NAME);
         root.setLevel(Level.WARN);
         root.addAppender(appender);
-        loggers.getLogger(RATIS).setLevel(Level.ERROR);
         return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
     }
 
     /** Commands log only warnings, but a node also says what happens to it. */
     static void forNode(boolean verbose) {
         ((Logger) LoggerFactory.getLogger(OURS)).setLevel(verbose ? Level.DEBUG : Level.INFO);
-        ((Logger) LoggerFactory.getLogger(RATIS)).setLevel(verbose ? Level.INFO : Level.ERROR);
     }
 
     /** Libraries complain at every retry while a peer is down or a disk is full, so each of their loggers gets one short warning and one error a minute. */

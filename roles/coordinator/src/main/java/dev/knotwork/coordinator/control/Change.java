@@ -1,6 +1,7 @@
 package dev.knotwork.coordinator.control;
 
 import dev.knotwork.replication.Group;
+import dev.knotwork.values.DamagedDataException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -107,7 +108,7 @@ sealed interface Change {
         int length = entry.remaining() - Integer.BYTES;
         ByteBuffer in = entry.slice(entry.position(), Math.max(0, length));
         if (length < 1 || checksum(in.slice()) != entry.getInt(entry.position() + length)) {
-            throw new IOException("An entry of the control log is corrupt.");
+            throw new DamagedDataException("An entry of the control log is corrupt.");
         }
         byte version = in.get();
         if (version < OLDEST_VERSION || version > VERSION) {

@@ -17,6 +17,9 @@ import java.util.concurrent.CompletableFuture;
  * work between hubs, finds cycles, and answers queries.
  */
 public final class Control extends MemberEndpoint<ControlLeader> {
+    /** The format of the entries and the checkpoints. */
+    public static final int FORMAT = Change.VERSION;
+
     private final Loop loop;
     private final ControlConfig config;
     private final Coordinators coordinators;

@@ -4,6 +4,7 @@ import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.CannotVote;
 import dev.knotwork.protocol.NodeMessage.Following;
 import dev.knotwork.protocol.NodeMessage.Leading;
 import dev.knotwork.values.Key;
@@ -11,7 +12,9 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * term, so to stop leading is to forget.
  */
 public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
+    private static final long EXPLAIN_NANOS = 1_000_000_000;
+
     private final Set<Link> hubs = new LinkedHashSet<>();
 
     /** The epoch in which each hub was greeted, or the last census that it joined. What it sends on that link may be from then. */
@@ -26,6 +31,13 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
 
     private @Nullable L leader;
     private long term;
+    private @Nullable Supplier<Optional<String>> obstacle;
+    private long explainAt;
+
+    /** Has the hubs told, again and again, of whatever keeps this member from voting. */
+    public void explainWith(Supplier<Optional<String>> obstacle) {
+        this.obstacle = obstacle;
+    }
 
     /** Stops leading. Call it on the loop's thread. */
     public void follow() {
@@ -71,7 +83,17 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
 
     @Override
     public long tick(long now) {
-        return leader == null ? Long.MAX_VALUE : leader.tick(now);
+        if (leader != null) {
+            return leader.tick(now);
+        }
+        if (obstacle == null) {
+            return Long.MAX_VALUE;
+        }
+        if (now >= explainAt) {
+            explainAt = now + EXPLAIN_NANOS;
+            obstacle.get().ifPresent(why -> hubs.forEach(hub -> hub.send(new CannotVote(why), 0)));
+        }
+        return explainAt;
     }
 
     /** A hub has come or gone, whether or not this member leads. */

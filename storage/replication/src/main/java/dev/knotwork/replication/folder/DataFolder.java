@@ -21,7 +21,10 @@ import java.util.stream.Stream;
 
 /** A coordinator's folder, locked, and checked to be its own and of this format. */
 public final class DataFolder implements Closeable {
-    private static final String FORMAT = "1";
+    /** Format 1 had the logs of Apache Ratis, which {@link MemberFolder} converts. */
+    public static final String FORMAT = "2";
+
+    private static final String MIGRATED_FORMAT = "1";
 
     private final FileChannel lock;
 
@@ -68,9 +71,9 @@ public final class DataFolder implements Closeable {
                             + "). If this is the right folder, remove that file and start again.",
                     e);
         }
-        if (!FORMAT.equals(fields.getProperty("format"))) {
-            throw new KnotworkException(dir + " is in format " + fields.getProperty("format")
-                    + ", and this version reads only format " + FORMAT + ". Run the version that wrote it.");
+        boolean migrating = MIGRATED_FORMAT.equals(fields.getProperty("format"));
+        if (!migrating) {
+            requireFormat(fields.getProperty("format"), dir);
         }
         if (!owner.equals(fields.getProperty("owner"))) {
             throw new KnotworkException(dir + " belongs to " + fields.getProperty("owner") + ", but this is " + owner
@@ -82,6 +85,16 @@ public final class DataFolder implements Closeable {
             }
             // It was started with the wrong groups, and so its peers never let it in.
             Disk.writeFields(file, ours);
+        } else if (migrating) {
+            // This comes before any member is converted, so that the release before refuses the folder from now on.
+            Disk.writeFields(file, ours);
+        }
+    }
+
+    static void requireFormat(String format, Path dir) {
+        if (!FORMAT.equals(format)) {
+            throw new KnotworkException(dir + " is in format " + format + ", and this version reads only formats up to "
+                    + FORMAT + ". Run the version that wrote it.");
         }
     }
 

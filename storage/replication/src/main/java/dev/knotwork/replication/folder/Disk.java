@@ -2,10 +2,12 @@ package dev.knotwork.replication.folder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.knotwork.values.DamagedDataException;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -50,12 +52,55 @@ public final class Disk {
 
     /** A folder and all that is in it, parents first, or nothing if it does not exist. */
     public static List<Path> tree(Path dir) throws IOException {
-        if (!Files.exists(dir)) {
+        if (!exists(dir)) {
             return List.of();
         }
         try (Stream<Path> paths = Files.walk(dir)) {
             return paths.toList();
         }
+    }
+
+    /** Unlike {@link Files#exists}, it does not take a file that cannot be looked at for one that is not there. */
+    static boolean exists(Path path) throws IOException {
+        try {
+            Files.readAttributes(path, BasicFileAttributes.class);
+            return true;
+        } catch (NoSuchFileException e) {
+            return false;
+        }
+    }
+
+    /** What is directly in a folder, or nothing if it does not exist. */
+    static List<Path> list(Path dir) throws IOException {
+        if (!exists(dir)) {
+            return List.of();
+        }
+        try (Stream<Path> paths = Files.list(dir)) {
+            return paths.toList();
+        }
+    }
+
+    /** Reads a file whose absence is damage. */
+    static byte[] readRequired(Path file) throws IOException {
+        if (!exists(file)) {
+            throw new DamagedDataException(file + " is missing");
+        }
+        return Files.readAllBytes(file);
+    }
+
+    /** Replaces a file with a new one, all or nothing. */
+    static void replace(Path file, byte[] content) throws IOException {
+        Path draft = file.resolveSibling(file.getFileName() + ".new");
+        try {
+            sync(Files.write(draft, content));
+        } catch (IOException e) {
+            // On a full disk the draft would hold the last free bytes.
+            if (Files.isRegularFile(draft)) {
+                Files.delete(draft);
+            }
+            throw e;
+        }
+        rename(draft, file);
     }
 
     /** Tells a file from a later one of the same name. */
@@ -78,16 +123,14 @@ public final class Disk {
     public static void writeFields(Path file, Map<String, Object> fields) throws IOException {
         StringBuilder text = new StringBuilder();
         new TreeMap<>(fields).forEach((name, value) -> text.append(name + "=" + value + "\n"));
-        Path draft = file.resolveSibling(file.getFileName() + ".new");
-        sync(Files.writeString(draft, sealed(text.toString())));
-        rename(draft, file);
+        replace(file, sealed(text.toString()).getBytes(UTF_8));
     }
 
     public static Properties readFields(Path file) throws IOException {
-        String text = Files.readString(file);
+        String text = new String(readRequired(file), UTF_8);
         String body = text.substring(0, Math.max(0, text.lastIndexOf(CHECKSUM)));
         if (!text.equals(sealed(body))) {
-            throw new IOException(file + " does not match its checksum");
+            throw new DamagedDataException(file + " does not match its checksum");
         }
         Properties fields = new Properties();
         fields.load(new StringReader(body));

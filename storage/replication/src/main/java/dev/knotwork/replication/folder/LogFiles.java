@@ -1,202 +1,249 @@
 package dev.knotwork.replication.folder;
 
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import java.io.File;
+import dev.knotwork.replication.raft.Entry;
+import dev.knotwork.replication.raft.Position;
+import dev.knotwork.values.DamagedDataException;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import java.util.zip.CRC32C;
-import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
-import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
-import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.server.storage.RaftStorage.StartupOption;
-import org.apache.ratis.server.storage.RaftStorageMetadata;
-import org.apache.ratis.server.storage.StorageImplUtils;
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
-import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
-import org.apache.ratis.thirdparty.com.google.protobuf.WireFormat;
-import org.apache.ratis.util.SizeInBytes;
-import org.jspecify.annotations.Nullable;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 
-/** Does for Ratis's files what Ratis leaves undone: it syncs no folder, and cannot open a log with a torn end. */
-public final class LogFiles {
-    private static final Pattern SEGMENT = Pattern.compile("log_(inprogress_)?(\\d+)(-\\d+)?");
-    private static final String VOTE = "raft-meta";
-    private static final int SECTOR_BYTES = 512;
-    private static final int HEAD_BYTES = 32;
+/**
+ * A member's log on the disk: files of {@link Records}, each named for its first index. A file is synced before the
+ * next is begun, so only the last can have an unfinished end. One thread writes, and any may read or trim.
+ */
+public final class LogFiles implements Closeable {
+    /** Makes a file's content durable. Tests put a failing disk here. */
+    public interface Sync {
+        Sync DISK = channel -> channel.force(false);
 
-    private final Path root;
-    private final Path storage;
-    private final Path current;
-    private @Nullable Path synced;
-    private String syncedIdentity = "";
+        void force(FileChannel channel) throws IOException;
+    }
 
-    private record Segment(Path file, long firstIndex, boolean open) {}
+    private static final String PREFIX = "log_";
+    private static final int BUFFER_BYTES = 512 * 1024;
+
+    private final Path dir;
+    private final long segmentBytes;
+    private final Sync sync;
+    private final ConcurrentNavigableMap<Long, Path> segments;
+    private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
+    private FileChannel open;
+    private long size;
+    private long syncedSize;
+    private long nextIndex;
+    private volatile boolean syncFailed;
 
     /**
-     * Where the whole records of the last segment end.
-     *
-     * @param corrupt whether what follows is more than an unfinished write can explain
+     * Removes whatever the scan left out, and writes the last file anew. After a failed sync Linux keeps the pages in
+     * its cache as if they were on the disk, and reports the next sync as a success. The process that saw the failure
+     * may be gone, so what was read back counts as synced only once it is in another file.
      */
-    record Tail(Path file, int end, boolean corrupt) {
-        /** Also syncs the rest, which a killed process may have left in the page cache and Ratis counts as synced. */
-        void cut() throws IOException {
-            if (Files.exists(file)) {
-                try (FileChannel channel = FileChannel.open(file, WRITE)) {
-                    channel.truncate(end).force(true);
-                }
+    LogFiles(Path dir, LogScan scan, Position checkpoint, long segmentBytes, Sync sync) throws IOException {
+        this.dir = dir;
+        this.segmentBytes = segmentBytes;
+        this.sync = sync;
+        nextIndex = 1
+                + (scan.entries().isEmpty()
+                        ? checkpoint.index()
+                        : scan.entries().getLast().index);
+        segments = new ConcurrentSkipListMap<>(scan.kept());
+        if (segments.isEmpty()) {
+            segments.put(nextIndex, file(dir, nextIndex));
+        }
+        Disk.replace(segments.lastEntry().getValue(), scan.tail());
+        for (var file : list(dir).entrySet()) {
+            if (!segments.containsKey(file.getKey())) {
+                Files.delete(file.getValue());
             }
         }
+        size = scan.tail().length;
+        syncedSize = size;
+        open = FileChannel.open(segments.lastEntry().getValue(), WRITE).position(size);
     }
 
-    LogFiles(Path memberDir, RaftGroupId group) {
-        root = memberDir.resolve("log");
-        storage = root.resolve(group.getUuid().toString());
-        current = storage.resolve("current");
+    /** Makes a log with no entries, in a folder that has none. The caller syncs it. */
+    static void create(Path dir, long firstIndex) throws IOException {
+        Files.createFile(file(Files.createDirectories(dir), firstIndex));
     }
 
-    public Path root() {
-        return root;
+    static Path file(Path dir, long firstIndex) {
+        return dir.resolve(PREFIX + firstIndex);
     }
 
-    void create(RaftStorageMetadata vote) throws IOException {
-        try (RaftStorage files = storage(StartupOption.FORMAT)) {
-            files.getMetadataFile().persist(vote);
+    static NavigableMap<Long, Path> list(Path dir) throws IOException {
+        NavigableMap<Long, Path> files = new TreeMap<>();
+        for (Path file : Disk.list(dir)) {
+            String name = file.getFileName().toString();
+            if (name.matches(PREFIX + "\\d+")) {
+                files.put(Long.parseLong(name.substring(PREFIX.length())), file);
+            }
+        }
+        return files;
+    }
+
+    /** Replaces the log from the first of these entries on. They are durable after the next {@link #sync}. */
+    public void write(List<Entry> entries) throws IOException {
+        if (entries.getFirst().index < nextIndex) {
+            truncate(entries.getFirst().index);
+        }
+        for (Entry entry : entries) {
+            if (size >= segmentBytes) {
+                roll();
+            }
+            byte[] data = Objects.requireNonNull(entry.data);
+            entry.offset = size;
+            put(Records.header(entry, data));
+            put(data);
+            nextIndex = entry.index + 1;
         }
     }
 
-    RaftStorageMetadata readVote() throws IOException {
-        try (RaftStorage files = storage(StartupOption.RECOVER)) {
-            return files.getMetadataFile().getMetadata();
+    /** After a failure the log must be closed, since nothing written since the last sync can be believed. */
+    public void sync() throws IOException {
+        if (size == syncedSize) {
+            return;
         }
-    }
-
-    /** Ratis renames a new file of the term and vote into place even if writing it failed, and then cannot read it. */
-    boolean hasLostVote() throws IOException {
-        return Files.size(current.resolve(VOTE)) == 0;
-    }
-
-    void resetVote(long term) throws IOException {
-        Disk.sync(Files.writeString(current.resolve(VOTE), "term=" + term + "\nvotedFor=\n"));
-    }
-
-    /** Makes Ratis's last renames durable, among them that of the file with the term and the vote. */
-    public void syncNames() throws IOException {
-        Disk.sync(current);
-    }
-
-    /** Makes the open segment's name durable. This is one {@code stat} unless the segment is new. */
-    public void syncOpenSegmentName() throws IOException {
-        if (synced == null || !Files.exists(synced) || !Disk.identity(synced).equals(syncedIdentity)) {
-            syncNames();
-            synced = segments().getLast().file;
-            syncedIdentity = Disk.identity(synced);
+        flush();
+        try {
+            sync.force(open);
+        } catch (IOException e) {
+            syncFailed = !Disk.isFull(dir, e);
+            try {
+                open.truncate(syncedSize);
+            } catch (IOException also) {
+                e.addSuppressed(also);
+            }
+            throw e;
         }
+        syncedSize = size;
     }
 
-    /** The first index of the newest segments that together just exceed this size, or 0 if they all fit. */
-    public long startOfLast(long bytes) throws IOException {
+    /** Whether a sync failed in a way that may have harmed earlier entries, which share a block with the later. */
+    boolean hasFailedSync() {
+        return syncFailed;
+    }
+
+    /** Reads the data of a synced entry. It fails if the entry has been trimmed or replaced meanwhile. */
+    public byte[] read(Entry entry) throws IOException {
+        var segment = segments.floorEntry(entry.index);
+        if (segment == null) {
+            throw new IOException("The log no longer has " + entry.position());
+        }
+        ByteBuffer record = ByteBuffer.allocate(Records.HEADER_BYTES + entry.size);
+        try (FileChannel channel = FileChannel.open(segment.getValue()).position(entry.offset)) {
+            for (int read = 0; record.hasRemaining() && read >= 0; ) {
+                read = channel.read(record);
+            }
+        } catch (NoSuchFileException e) {
+            throw new DamagedDataException(segment.getValue() + " is missing");
+        }
+        Entry found = Records.parse(record.array(), 0);
+        if (found == null || !found.position().equals(entry.position())) {
+            throw new DamagedDataException(segment.getValue() + " has a corrupt record for " + entry.position());
+        }
+        return Arrays.copyOfRange(record.array(), Records.HEADER_BYTES, record.capacity());
+    }
+
+    /** The first index of the newest files that together just exceed this size, or 0 if they all fit. */
+    public long startOfLast(long bytes) {
         long total = 0;
-        for (Segment segment : segments().reversed()) {
-            total += segment.file.toFile().length();
+        for (var segment : segments.descendingMap().entrySet()) {
+            total += segment.getValue().toFile().length();
             if (total > bytes) {
-                return segment.firstIndex;
+                return segment.getKey();
             }
         }
         return 0;
     }
 
-    /** The first index that would be left without so many of the oldest segments. */
-    public long startAfter(int oldest) throws IOException {
-        return segments().stream()
-                .skip(oldest)
-                .mapToLong(Segment::firstIndex)
-                .findFirst()
-                .orElse(Long.MAX_VALUE);
+    /** The first index that would be left without so many of the oldest files. */
+    public long startAfter(int oldest) {
+        return segments.keySet().stream().skip(oldest).findFirst().orElse(Long.MAX_VALUE);
     }
 
-    Tail findTail() throws IOException {
-        if (!Files.exists(current.resolve(VOTE))) {
-            // Ratis would quietly start a new log.
-            throw new IOException("The Raft log in " + current + " is missing");
-        }
-        syncNames();
-        List<Segment> segments = segments();
-        if (segments.isEmpty() || !segments.getLast().open) {
-            return new Tail(current.resolve("none"), 0, false);
-        }
-        Path file = segments.getLast().file;
-        byte[] bytes = Files.readAllBytes(file);
-        int end = Math.min(bytes.length, SegmentedRaftLogFormat.getHeaderLength());
-        for (int size; (size = wholeRecordSize(bytes, end)) > 0; ) {
-            end += size;
-        }
-        int written = bytes.length;
-        while (written > end && bytes[written - 1] == 0) {
-            written--;
-        }
-        return new Tail(file, end, written > end && !isUnfinished(bytes, end, written));
+    /** The first index that {@link #trim} would leave, or 0 if it would remove nothing. */
+    public long startIfTrimmed(long index) {
+        Long start = segments.floorKey(index);
+        return start == null || start.equals(segments.firstKey()) ? 0 : start;
     }
 
-    /** A record is a varint length, an entry, and a CRC32C of both. Returns 0 unless a sound one starts here. */
-    private static int wholeRecordSize(byte[] bytes, int start) throws IOException {
-        CodedInputStream in = CodedInputStream.newInstance(bytes, start, bytes.length - start);
-        try {
-            in.skipRawBytes(in.readRawVarint32());
-            int size = in.getTotalBytesRead();
-            CRC32C checksum = new CRC32C();
-            checksum.update(bytes, start, size);
-            return ByteBuffer.wrap(in.readRawBytes(4)).getInt() == (int) checksum.getValue() ? size + 4 : 0;
-        } catch (InvalidProtocolBufferException e) {
-            return 0;
+    /** Removes the files before the one that starts at this index. */
+    public void trim(long start) throws IOException {
+        for (long first : segments.headMap(start).keySet()) {
+            segments.remove(first);
+            Files.delete(file(dir, first));
         }
     }
 
-    /**
-     * Whether a write stopped inside this record: at least its last sector is still as Ratis zeroed it, and so is all
-     * that follows. Such a record was never synced, so never acknowledged.
-     */
-    private static boolean isUnfinished(byte[] bytes, int start, int written) throws IOException {
-        CodedInputStream in = CodedInputStream.newInstance(bytes, start, written - start);
-        try {
-            long entryEnd = (long) in.readRawVarint32() + in.getTotalBytesRead();
-            // The entry's last field has a length too. If the two disagree, a length is corrupt.
-            while (WireFormat.getTagWireType(in.readRawVarint32()) == WireFormat.WIRETYPE_VARINT) {
-                in.readRawVarint64();
+    @Override
+    public void close() throws IOException {
+        open.close();
+    }
+
+    /** Each step is durable before the next, so that no crash leaves a gap, or old entries after new ones. */
+    private void truncate(long index) throws IOException {
+        sync();
+        open.close();
+        while (segments.lastKey() > index) {
+            Files.delete(segments.pollLastEntry().getValue());
+            Disk.sync(dir);
+        }
+        Path last = segments.lastEntry().getValue();
+        byte[] records = Files.readAllBytes(last);
+        size = 0;
+        for (long kept = segments.lastKey(); kept < index; kept++) {
+            Entry entry = Records.parse(records, (int) size);
+            if (entry == null) {
+                throw new DamagedDataException(last + " has a corrupt record for entry " + kept);
             }
-            long fieldEnd = (long) in.readRawVarint32() + in.getTotalBytesRead();
-            int stopped = Math.min(bytes.length, Math.ceilDiv(written, SECTOR_BYTES) * SECTOR_BYTES);
-            return fieldEnd == entryEnd && stopped < start + entryEnd + 4;
-        } catch (InvalidProtocolBufferException e) {
-            // What was written ends within the lengths.
-            return written - start < HEAD_BYTES;
+            size += Records.HEADER_BYTES + entry.size;
         }
+        open = FileChannel.open(last, WRITE);
+        open.truncate(size).position(size).force(true);
+        syncedSize = size;
+        nextIndex = index;
     }
 
-    private List<Segment> segments() throws IOException {
-        try (Stream<Path> files = Files.list(current)) {
-            return files.map(file -> SEGMENT.matcher(file.getFileName().toString()))
-                    .filter(Matcher::matches)
-                    .map(name -> new Segment(
-                            current.resolve(name.group()), Long.parseLong(name.group(2)), name.group(1) != null))
-                    .sorted(Comparator.comparingLong(Segment::firstIndex))
-                    .toList();
-        }
+    private void roll() throws IOException {
+        sync();
+        open.close();
+        open = FileChannel.open(file(dir, nextIndex), CREATE_NEW, WRITE);
+        Disk.sync(dir);
+        segments.put(nextIndex, file(dir, nextIndex));
+        size = 0;
+        syncedSize = 0;
     }
 
-    private RaftStorage storage(StartupOption option) throws IOException {
-        File dir = storage.toFile();
-        RaftStorage files = StorageImplUtils.newRaftStorage(dir, SizeInBytes.ZERO, option, CorruptionPolicy.EXCEPTION);
-        files.initialize();
-        return files;
+    private void put(byte[] bytes) throws IOException {
+        for (int at = 0; at < bytes.length; ) {
+            if (!buffer.hasRemaining()) {
+                flush();
+            }
+            int length = Math.min(bytes.length - at, buffer.remaining());
+            buffer.put(bytes, at, length);
+            at += length;
+        }
+        size += bytes.length;
+    }
+
+    private void flush() throws IOException {
+        for (buffer.flip(); buffer.hasRemaining(); ) {
+            open.write(buffer);
+        }
+        buffer.clear();
     }
 }

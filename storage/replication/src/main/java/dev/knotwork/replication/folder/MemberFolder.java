@@ -1,33 +1,32 @@
 package dev.knotwork.replication.folder;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static dev.knotwork.replication.raft.HardState.NO_CLUSTER;
 
+import dev.knotwork.replication.raft.HardState;
+import dev.knotwork.replication.raft.Position;
+import dev.knotwork.replication.raft.Raft;
+import dev.knotwork.replication.raft.Standing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Properties;
-import java.util.UUID;
-import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.storage.RaftStorageMetadata;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One member's files: the replica's {@code state}, Ratis's {@code log}, and a {@code member} file that says what they
- * are. A new folder is always built as {@code NAME.incoming} and renamed into place.
+ * One member's files: the replica's {@code state}, the log's {@code entries}, and a {@code member} file with Raft's
+ * hard state and the last checkpoint. A new folder is always built as {@code NAME.incoming} and renamed into place.
  */
 public final class MemberFolder {
-    /** The checkpoint that every group starts from. It holds nothing. */
-    public static final TermIndex FOUNDING = TermIndex.valueOf(1, 0);
-
-    /** Stands for the cluster of a blank member that has not met its peers yet. */
-    public static final long NO_CLUSTER = 0;
-
     private static final Logger LOG = LoggerFactory.getLogger(MemberFolder.class);
     private static final String MEMBER = "member";
     private static final String STATE = "state";
+    private static final String ENTRIES = "entries";
+    private static final String FORMAT = "format";
 
     /**
      * An empty file whose change time is recorded. The kernel sets that time and no copying tool can, so a folder that
@@ -36,53 +35,59 @@ public final class MemberFolder {
     private static final String ANCHOR = "anchor";
 
     private final Path dir;
-    private final RaftGroupId group;
+    private final int members;
     private final Path incoming;
     private final Path outgoing;
     private final Path damaged;
-    private volatile Facts facts = Facts.BLANK;
+    private volatile Facts facts;
+    private @Nullable LogFiles lastLog;
 
-    private record Facts(long cluster, Standing standing, TermIndex checkpoint) {
-        static final Facts BLANK = new Facts(NO_CLUSTER, Standing.BLANK, FOUNDING);
-    }
+    private record Facts(HardState state, Position checkpoint) {}
 
-    public MemberFolder(Path dir) {
+    /** A folder that is ready for Raft. The caller closes the log. */
+    public record Loaded(Raft.Stored stored, LogFiles log) {}
+
+    public MemberFolder(Path dir, int members) {
         this.dir = dir;
-        group = RaftGroupId.valueOf(
-                UUID.nameUUIDFromBytes(dir.getFileName().toString().getBytes(UTF_8)));
+        this.members = members;
+        facts = blank();
         incoming = dir.resolveSibling(dir.getFileName() + ".incoming");
         outgoing = dir.resolveSibling(dir.getFileName() + ".outgoing");
         damaged = dir.resolveSibling(dir.getFileName() + ".damaged");
     }
 
-    /** Reads the folder, making a blank one if there is none, and readies its log for Ratis. */
-    public void load() throws IOException {
-        if (!Files.exists(dir) && Files.exists(outgoing) && Files.exists(incoming)) {
+    /** Reads the folder, making a blank one if there is none. */
+    public Loaded load(long segmentBytes, LogFiles.Sync sync) throws IOException {
+        if (!Disk.exists(dir) && Disk.exists(outgoing) && Disk.exists(incoming)) {
             Disk.rename(incoming, dir);
         }
-        if (!Files.exists(dir)) {
+        if (!Disk.exists(dir)) {
             discardIncoming();
-            finishIncoming(Facts.BLANK, RaftStorageMetadata.valueOf(FOUNDING.getTerm(), null));
+            finishIncoming(blank());
             Disk.rename(incoming, dir);
         }
         Properties fields = Disk.readFields(dir.resolve(MEMBER));
-        facts = new Facts(
-                number(fields, "cluster"),
-                Standing.valueOf(fields.getProperty("standing")),
-                TermIndex.valueOf(number(fields, "term"), number(fields, "index")));
+        if (!fields.containsKey(FORMAT)) {
+            fields = migrate(fields);
+        }
+        DataFolder.requireFormat(fields.getProperty(FORMAT), dir);
+        facts = parse(fields);
+        Disk.deleteTree(RatisLog.root(dir));
         if (!anchorTime(dir).equals(fields.getProperty(ANCHOR))) {
             doubt("is a copy");
         }
-        LogFiles.Tail tail = log().findTail();
-        if (tail.corrupt()) {
-            doubt("has a corrupt record in " + tail.file());
-            Files.copy(tail.file(), Files.createDirectories(damaged).resolve("log-" + System.currentTimeMillis()));
+        if (lastLog != null && lastLog.hasFailedSync()) {
+            doubt("failed to sync its log");
         }
-        tail.cut();
-        if (log().hasLostVote()) {
-            doubt("lost its term and vote to a full disk");
-            log().resetVote(FOUNDING.getTerm());
+        LogScan scan = LogScan.of(dir.resolve(ENTRIES), checkpoint());
+        Path cut = scan.cut();
+        if (cut != null) {
+            doubt("has a corrupt record in " + cut);
+            Files.copy(cut, Files.createDirectories(damaged).resolve("log-" + System.currentTimeMillis()));
         }
+        LogFiles log = new LogFiles(dir.resolve(ENTRIES), scan, checkpoint(), segmentBytes, sync);
+        lastLog = log;
+        return new Loaded(new Raft.Stored(facts.state, checkpoint(), scan.entries()), log);
     }
 
     /** Whether this is the folder of a member that has met its cluster, and so may hold data. In doubt, it is. */
@@ -99,44 +104,24 @@ public final class MemberFolder {
         return dir;
     }
 
-    public RaftGroupId group() {
-        return group;
-    }
-
     public Path state() {
         return dir.resolve(STATE);
     }
 
-    public LogFiles log() {
-        return new LogFiles(dir, group);
-    }
-
     public long cluster() {
-        return facts.cluster;
+        return facts.state.cluster();
     }
 
-    public Standing standing() {
-        return facts.standing;
-    }
-
-    public TermIndex checkpoint() {
+    public Position checkpoint() {
         return facts.checkpoint;
     }
 
-    public synchronized void join(long cluster) throws IOException {
-        save(new Facts(cluster, facts.standing, facts.checkpoint));
+    public synchronized void save(HardState state) throws IOException {
+        save(new Facts(state, facts.checkpoint));
     }
 
-    public synchronized void checkpointed(TermIndex at) throws IOException {
-        save(new Facts(facts.cluster, facts.standing, at));
-    }
-
-    /** The member has caught up, so its folder can be believed again and what was put aside can go. */
-    public void caughtUp() throws IOException {
-        synchronized (this) {
-            save(new Facts(facts.cluster, Standing.INTACT, facts.checkpoint));
-        }
-        Disk.deleteTree(damaged);
+    public synchronized void checkpointed(Position at) throws IOException {
+        save(new Facts(facts.state, at));
     }
 
     /** Writes and syncs as much as a vote does. */
@@ -148,10 +133,14 @@ public final class MemberFolder {
 
     /** Moves the folder out of the way, so that the next {@link #load} makes a blank one. */
     public void putAside() throws IOException {
-        if (Files.exists(dir)) {
-            Disk.deleteTree(damaged);
+        if (Disk.exists(dir)) {
+            discardDamaged();
             Disk.rename(dir, damaged);
         }
+    }
+
+    public void discardDamaged() throws IOException {
+        Disk.deleteTree(damaged);
     }
 
     /** Where a peer's checkpoint is gathered. */
@@ -168,24 +157,53 @@ public final class MemberFolder {
         Disk.deleteTree(outgoing);
     }
 
-    /** Replaces the state with the gathered checkpoint and drops the log. The term and the vote stay. */
-    public void install(TermIndex checkpoint) throws IOException {
-        finishIncoming(new Facts(facts.cluster, facts.standing, checkpoint), log().readVote());
+    /** Replaces the state with the gathered checkpoint and drops the log. The hard state stays. */
+    public void install(Position checkpoint) throws IOException {
+        finishIncoming(new Facts(facts.state, checkpoint));
         Disk.rename(dir, outgoing);
         Disk.rename(incoming, dir);
     }
 
-    private void finishIncoming(Facts next, RaftStorageMetadata vote) throws IOException {
+    private Facts blank() {
+        return new Facts(HardState.blank(members), Position.FOUNDING);
+    }
+
+    /** Brings a folder of format 1 up to date. Until the last step it is still whole in that format. */
+    private Properties migrate(Properties old) throws IOException {
+        RatisLog ratis = new RatisLog(dir);
+        Position checkpoint = position(old, "term", "index");
+        Path entries = dir.resolve(ENTRIES);
+        Disk.deleteTree(entries);
+        long term = ratis.term();
+        boolean sound = ratis.convertTo(Files.createDirectories(entries), checkpoint);
+        // A log that cannot be read keeps its original.
+        LogScan.of(entries, checkpoint);
+        Disk.syncTree(entries);
+        Disk.sync(dir);
+        HardState state = new HardState(
+                number(old, "cluster"),
+                Standing.valueOf(old.getProperty("standing")),
+                Math.max(term, checkpoint.term()),
+                Raft.NOBODY,
+                Position.FOUNDING,
+                HardState.blank(members).incarnations());
+        boolean believed = sound && term > 0 && anchorTime(dir).equals(old.getProperty(ANCHOR));
+        write(dir, new Facts(believed ? state : state.inDoubt(), checkpoint));
+        LOG.info("{} is now in format {}", dir, DataFolder.FORMAT);
+        return Disk.readFields(dir.resolve(MEMBER));
+    }
+
+    private void finishIncoming(Facts next) throws IOException {
         Files.createDirectories(incomingState());
-        new LogFiles(incoming, group).create(vote);
+        LogFiles.create(incoming.resolve(ENTRIES), next.checkpoint.index() + 1);
         write(incoming, next);
         Disk.syncTree(incoming);
     }
 
     private void doubt(String why) throws IOException {
-        if (facts.standing == Standing.INTACT) {
+        if (facts.state.standing() == Standing.INTACT) {
             LOG.warn("{} {}, so it may lack acknowledged entries. It will catch up from its peers.", dir, why);
-            save(new Facts(facts.cluster, Standing.DOUBTFUL, facts.checkpoint));
+            save(facts.state.inDoubt());
         }
     }
 
@@ -197,23 +215,51 @@ public final class MemberFolder {
     }
 
     private static void write(Path dir, Facts facts) throws IOException {
-        if (!Files.exists(dir.resolve(ANCHOR))) {
-            Files.createFile(dir.resolve(ANCHOR));
+        Path anchor = dir.resolve(ANCHOR);
+        if (!Disk.exists(anchor)) {
+            Disk.sync(Files.createFile(anchor));
         }
-        Disk.sync(dir.resolve(ANCHOR));
+        HardState state = facts.state;
         Disk.writeFields(
                 dir.resolve(MEMBER),
                 Map.ofEntries(
-                        Map.entry("cluster", facts.cluster),
-                        Map.entry("standing", facts.standing),
-                        Map.entry("term", facts.checkpoint.getTerm()),
-                        Map.entry("index", facts.checkpoint.getIndex()),
+                        Map.entry(FORMAT, DataFolder.FORMAT),
+                        Map.entry("cluster", state.cluster()),
+                        Map.entry("standing", state.standing()),
+                        Map.entry("term", state.term()),
+                        Map.entry("vote", state.vote()),
+                        Map.entry("floorTerm", state.floor().term()),
+                        Map.entry("floorIndex", state.floor().index()),
+                        Map.entry(
+                                "incarnations",
+                                state.incarnations().stream()
+                                        .map(String::valueOf)
+                                        .collect(Collectors.joining(","))),
+                        Map.entry("checkpointTerm", facts.checkpoint.term()),
+                        Map.entry("checkpointIndex", facts.checkpoint.index()),
                         Map.entry(ANCHOR, anchorTime(dir))));
+    }
+
+    private static Facts parse(Properties fields) {
+        HardState state = new HardState(
+                number(fields, "cluster"),
+                Standing.valueOf(fields.getProperty("standing")),
+                number(fields, "term"),
+                (int) number(fields, "vote"),
+                position(fields, "floorTerm", "floorIndex"),
+                Arrays.stream(fields.getProperty("incarnations").split(","))
+                        .map(Long::valueOf)
+                        .toList());
+        return new Facts(state, position(fields, "checkpointTerm", "checkpointIndex"));
     }
 
     private static String anchorTime(Path dir) throws IOException {
         Path anchor = dir.resolve(ANCHOR);
-        return Files.exists(anchor) ? Files.getAttribute(anchor, "unix:ctime").toString() : "";
+        return Disk.exists(anchor) ? Files.getAttribute(anchor, "unix:ctime").toString() : "";
+    }
+
+    private static Position position(Properties fields, String term, String index) {
+        return new Position(number(fields, term), number(fields, index));
     }
 
     private static long number(Properties fields, String name) {

@@ -1,6 +1,5 @@
 package dev.knotwork.replication.link;
 
-import dev.knotwork.replication.Group;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
@@ -8,30 +7,23 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLSocket;
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
-import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
-import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
-import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 
 /**
- * A blocking TLS link between two coordinators, used by one thread at a time. It carries one request and then its
- * reply, which is any number of WORKING bytes and then OK and a body, or REFUSED and a reason.
+ * A blocking TLS link between two coordinators, used by one thread at a time. It carries one request and then any
+ * reply, which is OK and a body, or REFUSED and a reason.
  */
 public final class Connection implements Closeable {
     /** What a request asks. */
     public enum Op {
-        /** A {@code Report} on every group. */
-        REPORT,
-        VOTE,
-        /** The reply is Ratis's, then the last index applied, and whether the member is resting from the lead. */
-        APPEND,
-        /** Stand for election now: the leader is handing over. */
-        STAND,
+        /** A message of Raft's, in the form of {@link Codec}. It has no reply. */
+        MESSAGE,
+        /** Shows that the link is alive. */
+        PING,
+        /** Refused unless the member holds all that it has acknowledged. */
+        INTACT,
         /** Sync a small file, to show that the disk is quick. */
         PROBE,
-        /** The leader no longer has the entries that this member needs next. */
-        BEHIND,
+
         /** See {@code CheckpointCopy}. */
         CHECKPOINT
     }
@@ -46,11 +38,9 @@ public final class Connection implements Closeable {
     }
 
     private static final int OK = 0;
-    private static final int WORKING = 1;
+
     private static final int REFUSED = 2;
     private static final int TLS_RECORD_BYTES = 16 * 1024;
-    private static final int SLICE_BYTES = 256 * 1024;
-    private static final int MAX_MESSAGE_BYTES = 2 * Group.MAX_ENTRY_BYTES;
 
     public final DataInputStream in;
     public final DataOutputStream out;
@@ -71,7 +61,7 @@ public final class Connection implements Closeable {
     }
 
     /** Notes that the link is between requests. */
-    void rest() {
+    public void rest() {
         touch();
         idle = true;
     }
@@ -92,31 +82,17 @@ public final class Connection implements Closeable {
     }
 
     /** Sends the request, and returns when the body of its reply is next. */
-    public void awaitReply(Runnable onWorking) throws IOException {
+    public void awaitReply() throws IOException {
         flush();
-        int status;
-        while ((status = in.readByte()) == WORKING) {
-            touch();
-            onWorking.run();
-        }
+        int status = in.readByte();
         touch();
         if (status != OK) {
             throw new RefusedException(in.readUTF());
         }
     }
 
-    public void awaitReply() throws IOException {
-        awaitReply(() -> {});
-    }
-
     public void sayOk() throws IOException {
         out.writeByte(OK);
-    }
-
-    public void sayWorking() throws IOException {
-        touch();
-        out.writeByte(WORKING);
-        flush();
     }
 
     public void flush() throws IOException {
@@ -132,31 +108,6 @@ public final class Connection implements Closeable {
     void refuse(String why) throws IOException {
         out.writeByte(REFUSED);
         out.writeUTF(why);
-    }
-
-    public void write(MessageLite message) throws IOException {
-        int size = message.getSerializedSize();
-        hold();
-        out.writeInt(size);
-        CodedOutputStream coded = CodedOutputStream.newInstance(out, Math.min(size, 1024));
-        message.writeTo(coded);
-        coded.flush();
-    }
-
-    /** The message shares the bytes that were read, so entries are not copied again. */
-    public <T> T read(Parser<T> parser) throws IOException {
-        int size = in.readInt();
-        if (size < 0 || size > MAX_MESSAGE_BYTES) {
-            throw new IOException("A message of " + size + " bytes is over the limit of " + MAX_MESSAGE_BYTES);
-        }
-        byte[] bytes = new byte[size];
-        for (int at = 0; at < size; at += SLICE_BYTES) {
-            in.readFully(bytes, at, Math.min(SLICE_BYTES, size - at));
-            touch();
-        }
-        CodedInputStream coded = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
-        coded.enableAliasing(true);
-        return parser.parseFrom(coded);
     }
 
     public boolean isClosed() {

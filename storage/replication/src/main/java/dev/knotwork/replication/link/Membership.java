@@ -5,7 +5,6 @@ import dev.knotwork.protocol.Address;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.apache.ratis.protocol.RaftPeerId;
 
 /**
  * The coordinators, and this one's place among them. Raft knows a member by its place in the list alone, so a new
@@ -22,14 +21,6 @@ public record Membership(List<Address> addresses, int own) {
                     + ". Write it the same way in both places.");
         }
         return new Membership(List.copyOf(coordinators), coordinators.indexOf(advertised));
-    }
-
-    public static RaftPeerId id(int seat) {
-        return RaftPeerId.valueOf(Integer.toString(seat));
-    }
-
-    public static int seat(RaftPeerId id) {
-        return Integer.parseInt(id.toString());
     }
 
     public int count() {

@@ -48,8 +48,10 @@ public final class Transport implements Closeable {
 
     private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
 
-    /** "KNR" and the version of this protocol. */
-    private static final int MAGIC = 0x4b4e5202;
+    private static final int PROTOCOL = 3;
+
+    /** "KNR" and the version of the protocol. */
+    private static final int MAGIC = 0x4b4e5200 | PROTOCOL;
 
     private static final int CONNECT_MILLIS = 2000;
     private static final int STALL_MILLIS = 6000;
@@ -61,6 +63,7 @@ public final class Transport implements Closeable {
 
     private final Membership seats;
     private final String groups;
+    private final String formats;
     private final ThreadFactory threads;
     private final SSLContext tls;
     private final BatchingSocket.Listener listener;
@@ -79,12 +82,19 @@ public final class Transport implements Closeable {
     /** The groups of the seats that were last found to have other groups than these. */
     private final Map<Integer, String> dissenters = new ConcurrentHashMap<>();
 
+    /** @param formats names the formats of all that coordinators copy from each other, which must be the same */
     public Transport(
-            Address listen, Membership seats, List<String> groups, Credentials credentials, ThreadFactory threads)
+            Address listen,
+            Membership seats,
+            List<String> groups,
+            String formats,
+            Credentials credentials,
+            ThreadFactory threads)
             throws IOException {
         credentials.checkMayListen(listen);
         this.seats = seats;
         this.groups = groups.toString();
+        this.formats = formats;
         this.threads = threads;
         try {
             tls = SSLContext.getInstance("TLSv1.3");
@@ -162,6 +172,7 @@ public final class Transport implements Closeable {
             link.out.writeInt(seats.own());
             link.out.writeUTF(introduction(seats.own(), seat));
             link.out.writeUTF(groups);
+            link.out.writeUTF(formats);
             link.awaitReply();
             agree(seat, link.in.readUTF());
             return link;
@@ -288,23 +299,33 @@ public final class Transport implements Closeable {
     }
 
     private int greet(Connection link) throws IOException {
-        String problem = "it speaks another version of the protocol. Run the same version on every coordinator.";
-        if (link.in.readInt() == MAGIC) {
+        int magic = link.in.readInt();
+        String problem = differs("protocol " + PROTOCOL, "protocol " + (magic & 0xff));
+        if (magic == MAGIC) {
             int from = link.in.readInt();
             String claim = link.in.readUTF();
             String theirs = link.in.readUTF();
-            if (seats.others().contains(from) && claim.equals(introduction(from, seats.own()))) {
+            String theirFormats = link.in.readUTF();
+            if (!formats.equals(theirFormats)) {
+                problem = differs(formats, theirFormats);
+            } else if (seats.others().contains(from) && claim.equals(introduction(from, seats.own()))) {
                 link.sayOk();
                 link.out.writeUTF(groups);
                 link.flush();
                 agree(from, theirs);
                 return from;
+            } else {
+                problem = "its list is " + seats.addresses()
+                        + ". Give every coordinator the same list in the same order.";
             }
-            problem = "its list is " + seats.addresses() + ". Give every coordinator the same list in the same order.";
         }
         link.refuse(problem);
         link.flush();
         throw new IOException(problem);
+    }
+
+    private static String differs(String ours, String theirs) {
+        return "it has " + ours + ", but the caller has " + theirs + ". Run the same version on every coordinator.";
     }
 
     private void reap() {

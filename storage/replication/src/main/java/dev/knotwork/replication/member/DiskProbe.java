@@ -1,10 +1,10 @@
 package dev.knotwork.replication.member;
 
+import dev.knotwork.replication.driver.MemberContext;
 import dev.knotwork.replication.link.Connection;
 import dev.knotwork.replication.link.Connection.Op;
 import dev.knotwork.replication.link.Connection.RefusedException;
-import dev.knotwork.replication.link.Timing;
-import dev.knotwork.replication.raft.MemberContext;
+import dev.knotwork.replication.raft.Timing;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,14 +39,10 @@ final class DiskProbe {
             try {
                 if (seat == context.seats().own()) {
                     write();
+                    quick.complete(true);
                 } else {
-                    context.transport().call(seat, link -> {
-                        context.request(link, Op.PROBE);
-                        link.awaitReply();
-                        return true;
-                    });
+                    quick.complete(context.succeeds(seat, Op.PROBE));
                 }
-                quick.complete(true);
             } catch (IOException e) {
                 quick.complete(false);
             }

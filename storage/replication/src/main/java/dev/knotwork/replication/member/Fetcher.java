@@ -1,18 +1,19 @@
 package dev.knotwork.replication.member;
 
+import dev.knotwork.replication.driver.CheckpointCopy;
+import dev.knotwork.replication.driver.MemberContext;
+import dev.knotwork.replication.driver.RaftNode;
 import dev.knotwork.replication.link.Connection;
-import dev.knotwork.replication.raft.CheckpointCopy;
-import dev.knotwork.replication.raft.MemberContext;
+import dev.knotwork.replication.raft.Position;
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs a {@link CheckpointCopy} in the background, so that the member goes on answering its leader and voting. */
-final class Fetcher {
+final class Fetcher implements RaftNode.Checkpoints {
     private static final Logger LOG = LoggerFactory.getLogger(Fetcher.class);
 
     /** A leader repeats its word several times a second, for as long as the member is behind. */
@@ -31,7 +32,7 @@ final class Fetcher {
     private volatile boolean cancelled;
     private volatile @Nullable Thread thread;
     private volatile @Nullable Connection link;
-    private volatile @Nullable TermIndex fetched;
+    private volatile @Nullable Position fetched;
 
     /** @param copying lets one group copy at a time, which bounds the extra disk space */
     Fetcher(MemberContext context, Semaphore copying, Runnable onDone) {
@@ -41,13 +42,15 @@ final class Fetcher {
     }
 
     /** The leader in this seat can no longer bring the member up to date from its log. */
-    void want(int seat) {
+    @Override
+    public void want(int seat) {
         wantedNanos = System.nanoTime();
         leader = seat;
     }
 
     /** A leader's log does continue the member's, after all. */
-    void unwant() {
+    @Override
+    public void unwant() {
         if (isBusy()) {
             leader = -1;
             interrupt();
@@ -60,7 +63,7 @@ final class Fetcher {
 
     /** Starts a copy if one is wanted, and returns its place in the log once it is ready to install. */
     @Nullable
-    TermIndex poll() throws InterruptedException {
+    Position poll() throws InterruptedException {
         Thread running = thread;
         if (running == null && leader >= 0) {
             cancelled = false;

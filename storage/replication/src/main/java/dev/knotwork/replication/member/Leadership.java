@@ -1,20 +1,18 @@
 package dev.knotwork.replication.member;
 
-import dev.knotwork.replication.admission.PeerStates;
-import dev.knotwork.replication.link.Timing;
-import dev.knotwork.replication.raft.Followers;
-import dev.knotwork.replication.raft.MemberContext;
+import dev.knotwork.replication.driver.MemberContext;
+import dev.knotwork.replication.driver.RaftNode;
 import dev.knotwork.replication.raft.Progress;
-import dev.knotwork.replication.raft.RaftNode;
-import java.io.IOException;
+import dev.knotwork.replication.raft.Raft;
+import dev.knotwork.replication.raft.Timing;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** When to take the lead and when to give it up, beyond Ratis's timeouts. None of it bears on safety. */
+/** When a leader hands over to another member. None of it bears on safety. */
 final class Leadership {
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
     private static final long SETTLE_NANOS = TimeUnit.MILLISECONDS.toNanos(Timing.ELECTION_MAX_MILLIS);
@@ -24,12 +22,9 @@ final class Leadership {
 
     private final MemberContext context;
     private final DiskProbe probe;
-    private final AtomicLong failedTerm = new AtomicLong(-1);
-    private volatile long restedNanos = System.nanoTime();
+    private long restedNanos = System.nanoTime();
     private long ledTerm = -1;
-    private long ledSinceNanos;
-    private long handOverNanos = System.nanoTime() - SETTLE_NANOS;
-    private SlowLeaderDetector pace;
+    private SlowLeaderDetector detector;
 
     /** Since when the preferred member has kept up, and what was applied here then. */
     private long preferredReadyNanos;
@@ -37,82 +32,62 @@ final class Leadership {
     private long appliedWhenReady;
     private long appliedBefore;
 
+    /** What a leader knows at one moment. */
+    private record View(long term, List<Progress> progress, boolean preferredWouldLead) {}
+
     Leadership(MemberContext context, DiskProbe probe) {
         this.context = context;
         this.probe = probe;
-        pace = freshPace(context);
-    }
-
-    /** Whether this member has lately been too slow to lead. It may still be elected, but does not seek the lead. */
-    boolean isResting() {
-        return restedNanos - System.nanoTime() > 0;
-    }
-
-    /** A replica cannot know what became of a failed append. A new term settles that, and starts it afresh. */
-    void appendFailed(long term) {
-        failedTerm.accumulateAndGet(term, Math::max);
-    }
-
-    /** Stands at once if the survey shows that no leader is left. The timeouts can then be long, for a busy machine. */
-    void claim(RaftNode node, PeerStates survey, long term) {
-        try {
-            if (!isResting() && survey.nominates(node.last(), context.preferred())) {
-                node.stand(term);
-            }
-        } catch (IOException e) {
-            LOG.debug("{} could not stand", context.name(), e);
-        }
+        detector = freshDetector(context);
     }
 
     /**
-     * Has a leader step down if it is cut off, and hand over to a faster member, or to a preferred one that has kept up.
-     * It acts before it logs, since the log may be on the disk that is at fault.
+     * Has a leader hand over to a faster member, or to a preferred one that has kept up. It acts before it logs, since
+     * the log may be on the disk that is at fault.
      */
-    void review(RaftNode node) throws IOException {
+    void review(RaftNode node) {
         long now = System.nanoTime();
-        long term = node.info().getCurrentTerm();
-        if (!node.info().isLeader()) {
+        node.tell(raft -> raft.setResting(restedNanos - now > 0));
+        View view = node.ask(this::view).orElse(null);
+        if (view == null) {
             return;
         }
-        Progress own = node.progress();
-        if (term != ledTerm) {
-            LOG.info("Leading {} in term {}", context.name(), term);
-            ledTerm = term;
-            ledSinceNanos = now;
-            pace = freshPace(context);
+        Progress own = view.progress.get(context.seats().own());
+        if (view.term != ledTerm) {
+            LOG.info("Leading {} in term {}", context.name(), view.term);
+            ledTerm = view.term;
+            detector = freshDetector(context);
             awaitPreferred(now, own);
         }
-        Followers followers = node.followers();
-        List<Integer> faster = pace.review(own, followers::progress);
-        boolean preferredIsReady = preferredHasKeptUp(now, own, followers);
-        if (now - ledSinceNanos > SETTLE_NANOS && !followers.majorityAnswers()) {
-            stepDown(node, "no majority answers");
-        } else if (now - handOverNanos > SETTLE_NANOS && !yieldToFaster(node, faster)) {
-            // Appends fail during a handover too, which is why that was left to finish.
-            if (failedTerm.get() == term) {
-                stepDown(node, "an append failed");
-            } else if (preferredIsReady) {
-                yieldToPreferred(node);
-            }
+        List<Integer> faster =
+                detector.review(own, seat -> seat == context.seats().own() ? Progress.NONE : view.progress.get(seat));
+        boolean preferredIsReady = preferredHasKeptUp(now, own, view);
+        if (!yieldToFaster(node, faster) && preferredIsReady) {
+            yieldToPreferred(node);
         }
     }
 
-    private void stepDown(RaftNode node, String why) throws IOException {
-        node.handOver(null);
-        LOG.warn("Giving up the lead of {}: {}", context.name(), why);
+    private Optional<View> view(Raft raft) {
+        return raft.leader() != context.seats().own()
+                ? Optional.empty()
+                : Optional.of(new View(
+                        raft.term(),
+                        seats().stream().map(raft::progress).toList(),
+                        raft.wouldLead(context.preferred())));
     }
 
     /** An election needs a majority of quick disks. Without one, the group would be left with no leader at all. */
-    private boolean yieldToFaster(RaftNode node, List<Integer> faster) throws IOException {
+    private boolean yieldToFaster(RaftNode node, List<Integer> faster) {
         int majority = context.seats().majority();
         List<Integer> quick = faster.size() < majority ? List.of() : probe.quickAmong(faster);
         if (quick.size() < majority) {
             return false;
         }
-        handOverNanos = System.nanoTime();
-        restedNanos = handOverNanos + REST_NANOS;
-        // Ratis names a successor only once it has applied an entry of its own term.
-        node.handOver(node.info().isLeaderReady() ? quick.getFirst() : null);
+        restedNanos = System.nanoTime() + REST_NANOS;
+        node.tell(raft -> {
+            raft.setResting(true);
+            raft.handOver(quick.getFirst());
+        });
         LOG.warn(
                 "Giving the lead of {} to {}, since this disk is slower than its followers'",
                 context.name(),
@@ -121,20 +96,18 @@ final class Leadership {
     }
 
     /** This member's own disk is probed too, since the election may need its vote. */
-    private void yieldToPreferred(RaftNode node) throws IOException {
-        List<Integer> quick = probe.quickAmong(
-                IntStream.range(0, context.seats().count()).boxed().toList());
+    private void yieldToPreferred(RaftNode node) {
+        List<Integer> quick = probe.quickAmong(seats());
         if (quick.contains(context.preferred())
                 && quick.size() >= context.seats().majority()) {
-            handOverNanos = System.nanoTime();
-            node.handOver(context.preferred());
+            node.tell(raft -> raft.handOver(context.preferred()));
         }
     }
 
     /** A follower learns of a commit one message late, and tells of applying it in the next. So that gets more time. */
-    private boolean preferredHasKeptUp(long now, Progress own, Followers followers) {
-        Progress preferred = followers.progress(context.preferred());
-        boolean inStep = followers.isWilling(context.preferred()) && preferred.synced() >= Math.max(1, appliedBefore);
+    private boolean preferredHasKeptUp(long now, Progress own, View view) {
+        Progress preferred = view.progress.get(context.preferred());
+        boolean inStep = view.preferredWouldLead && preferred.synced() >= Math.max(1, appliedBefore);
         boolean due = now - preferredReadyNanos > SETTLE_NANOS;
         boolean keptUp = inStep && due && preferred.applied() >= appliedWhenReady;
         appliedBefore = own.applied();
@@ -144,8 +117,12 @@ final class Leadership {
         return keptUp;
     }
 
+    private List<Integer> seats() {
+        return IntStream.range(0, context.seats().count()).boxed().toList();
+    }
+
     /** Groups favour different seats, so that those of one slow coordinator do not all go to the same other. */
-    private static SlowLeaderDetector freshPace(MemberContext context) {
+    private static SlowLeaderDetector freshDetector(MemberContext context) {
         return new SlowLeaderDetector(context.seats(), context.name().hashCode());
     }
 

@@ -1,38 +1,33 @@
 package dev.knotwork.replication.member;
 
+import dev.knotwork.KnotworkException;
 import dev.knotwork.replication.Group;
 import dev.knotwork.replication.GroupStatus;
 import dev.knotwork.replication.Replica;
-import dev.knotwork.replication.admission.PeerQuery;
-import dev.knotwork.replication.admission.PeerStates;
-import dev.knotwork.replication.admission.RejoinGate;
-import dev.knotwork.replication.admission.Report;
-import dev.knotwork.replication.folder.Disk;
+import dev.knotwork.replication.driver.MemberContext;
+import dev.knotwork.replication.driver.RaftNode;
 import dev.knotwork.replication.folder.MemberFolder;
+import dev.knotwork.replication.link.Codec;
 import dev.knotwork.replication.link.Connection;
 import dev.knotwork.replication.link.Connection.Op;
 import dev.knotwork.replication.link.Connection.RefusedException;
 import dev.knotwork.replication.link.Membership;
-import dev.knotwork.replication.link.Timing;
-import dev.knotwork.replication.raft.MemberContext;
-import dev.knotwork.replication.raft.RaftNode;
-import dev.knotwork.replication.raft.Responder;
+import dev.knotwork.replication.raft.HardState;
+import dev.knotwork.replication.raft.Message.Envelope;
+import dev.knotwork.replication.raft.Position;
+import dev.knotwork.replication.raft.Raft;
+import dev.knotwork.replication.raft.Timing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.Optional;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
-import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,26 +38,36 @@ import org.slf4j.LoggerFactory;
  */
 final class Member implements Group {
     private static final Logger LOG = LoggerFactory.getLogger(Member.class);
-    private static final int BUSY_TICK_MILLIS = 100;
+    private static final int CATCHING_UP_MILLIS = 100;
     private static final int RETRY_MILLIS = 2000;
+
+    /** An obstacle is logged once it has outlasted an ordinary start, and then now and again. */
+    private static final long FIRST_COMPLAINT_NANOS = TimeUnit.SECONDS.toNanos(6);
+
+    private static final long COMPLAINT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final MemberContext context;
     private final Replica.Factory factory;
-    private final PeerQuery census;
     private final DiskProbe probe;
     private final Leadership leadership;
     private final Fetcher fetcher;
     private final Semaphore wake = new Semaphore(0);
-    private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
-    private volatile RejoinGate probation;
+    private final AtomicReference<@Nullable IOException> failure = new AtomicReference<>();
+
+    /** The link that last brought each seat's messages. */
+    private final Map<Integer, Connection> links = new ConcurrentHashMap<>();
+
     private volatile @Nullable RaftNode node;
     private volatile boolean closing;
+    private volatile boolean caughtUp;
 
-    /** The link that last brought entries or a heartbeat, until it closes. */
-    private final AtomicReference<@Nullable Connection> leaderLink = new AtomicReference<>();
+    /** Why no node runs, after a failure. */
+    private volatile @Nullable String trouble;
+
+    private long complainNanos = System.nanoTime() + FIRST_COMPLAINT_NANOS;
+    private int patienceMillis = Timing.ALL_PEERS_MILLIS;
 
     Member(String name, int preferred, Replica.Factory factory, Path dir, Replication.Shared shared) {
-        MemberFolder folder = new MemberFolder(dir.resolve(name));
         context = new MemberContext(
                 name,
                 shared.seats(),
@@ -70,11 +75,9 @@ final class Member implements Group {
                 shared.settings(),
                 shared.transport(),
                 shared.threads(),
-                folder,
+                new MemberFolder(dir.resolve(name), shared.seats().count()),
                 this::fail);
         this.factory = factory;
-        census = shared.census();
-        probation = new RejoinGate(folder);
         probe = new DiskProbe(context);
         leadership = new Leadership(context, probe);
         fetcher = new Fetcher(context, shared.copying(), wake::release);
@@ -90,31 +93,26 @@ final class Member implements Group {
         wake.release();
     }
 
+    void tick() {
+        tell(Raft::tick);
+    }
+
     @Override
     public CompletableFuture<?> append(byte[] entry) {
-        if (entry.length > MAX_ENTRY_BYTES) {
-            throw new IllegalArgumentException("An entry of " + entry.length + " bytes is over " + MAX_ENTRY_BYTES);
+        if (entry.length == 0 || entry.length > MAX_ENTRY_BYTES) {
+            throw new IllegalArgumentException("An entry has 1 to " + MAX_ENTRY_BYTES + " bytes, not " + entry.length);
         }
         try {
-            RaftNode current = running();
-            long term = current.info().getCurrentTerm();
-            return current.append(entry).handle((reply, error) -> {
-                if (error == null && reply.isSuccess()) {
-                    return null;
-                }
-                leadership.appendFailed(term);
-                throw new CompletionException(error != null ? error : reply.getException());
-            });
-        } catch (IOException | RuntimeException e) {
-            // Ratis throws unchecked exceptions while it closes.
+            return running().append(entry);
+        } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }
     }
 
     @Override
-    public void rebuild(String why) {
+    public void failed(IOException cause) {
         if (node != null) {
-            fail(new IOException(why));
+            fail(cause);
         }
     }
 
@@ -123,79 +121,65 @@ final class Member implements Group {
         RaftNode current = node;
         Membership seats = context.seats();
         if (current == null) {
-            return new GroupStatus(context.name(), null, 0, -1, seats.addresses(), true);
+            String why = trouble;
+            return new GroupStatus(
+                    context.name(), null, 0, -1, seats.addresses(), true, why == null ? null : sentence(why));
         }
-        RaftPeerId leader = current.info().getLeaderId();
-        return new GroupStatus(
+        return current.ask(raft -> new GroupStatus(
                 context.name(),
-                leader == null ? null : seats.address(Membership.seat(leader)),
-                current.info().getCurrentTerm(),
-                current.applied().getIndex(),
+                raft.leader() == Raft.NOBODY ? null : seats.address(raft.leader()),
+                raft.term(),
+                raft.progress(seats.own()).applied(),
                 seats.addresses(),
-                !probation.isCaughtUp() || fetcher.isBusy());
-    }
-
-    Optional<Report> report() {
-        try {
-            return Optional.of(running().report());
-        } catch (IOException e) {
-            return Optional.empty();
-        }
+                !caughtUp || fetcher.isBusy(),
+                obstacle(raft)));
     }
 
     /** Answers a peer. Each request is read to its end before it can be refused. */
     void serve(Connection link, int from, Op op, long cluster) throws IOException {
         switch (op) {
-            case VOTE -> {
-                RequestVoteRequestProto request = link.read(RequestVoteRequestProto.parser());
-                reply(link, responderFor(cluster).answerVote(request));
+            case MESSAGE -> {
+                Envelope envelope = Codec.read(link, cluster, context.seats().count());
+                links.put(from, link);
+                tell(raft -> raft.receive(from, envelope));
             }
-            case STAND -> {
-                StartLeaderElectionRequestProto request = link.read(StartLeaderElectionRequestProto.parser());
-                reply(link, responderFor(cluster).stand(request));
-            }
-            case APPEND -> {
-                AppendEntriesRequestProto request = link.read(AppendEntriesRequestProto.parser());
-                leaderLink.set(link);
-                AppendEntriesReplyProto reply = responderFor(cluster).append(request, link);
-                long applied = running().applied().getIndex();
-                if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
-                    fetcher.unwant();
+            case PING -> link.sayOk();
+            case INTACT -> {
+                // A member that cannot read its own folder does not know its cluster.
+                RaftNode current = cluster == HardState.NO_CLUSTER ? running() : runningIn(cluster);
+                if (!current.ask(Raft::holdsAllItAcknowledged)) {
+                    throw new RefusedException("The member may lack entries");
                 }
-                reply(link, reply);
-                link.out.writeLong(applied);
-                link.out.writeBoolean(leadership.isResting());
-            }
-            case PROBE -> {
-                responderFor(cluster);
-                probe.answer(link);
-            }
-            case BEHIND -> {
-                responderFor(cluster);
-                fetcher.want(from);
                 link.sayOk();
             }
-            case CHECKPOINT -> responderFor(cluster).sendCheckpoint(link);
-            case REPORT -> throw new IllegalArgumentException("A report is for all groups");
+            case PROBE -> {
+                runningIn(cluster);
+                probe.answer(link);
+            }
+            case CHECKPOINT -> runningIn(cluster).sendCheckpoint(link);
         }
     }
 
     void closed(Connection link) {
-        if (leaderLink.compareAndSet(link, null)) {
-            wake.release();
+        for (int seat : context.seats().others()) {
+            if (links.remove(seat, link)) {
+                tell(raft -> raft.disconnected(seat));
+            }
         }
     }
 
-    private static void reply(Connection link, MessageLite reply) throws IOException {
-        link.sayOk();
-        link.write(reply);
+    private void tell(Consumer<Raft> event) {
+        RaftNode current = node;
+        if (current != null) {
+            current.tell(event);
+        }
     }
 
-    private Responder responderFor(long cluster) throws RefusedException {
+    private RaftNode runningIn(long cluster) throws RefusedException {
         if (cluster != context.folder().cluster()) {
             throw new RefusedException("The member is not in that cluster");
         }
-        return running().responder();
+        return running();
     }
 
     private RaftNode running() throws RefusedException {
@@ -206,8 +190,13 @@ final class Member implements Group {
         return current;
     }
 
+    /** The node stops at once, since this member's own thread may be waiting for the disk that failed. */
     private void fail(Throwable cause) {
-        failure.compareAndSet(null, cause);
+        RaftNode current = node;
+        failure.compareAndSet(null, cause instanceof IOException e ? e : new IOException(cause));
+        if (current != null) {
+            current.stop();
+        }
         wake.release();
     }
 
@@ -219,7 +208,6 @@ final class Member implements Group {
                 } catch (IOException | UncheckedIOException e) {
                     fetcher.cancel();
                     recover(e);
-                    probation = new RejoinGate(context.folder());
                 }
             }
             fetcher.cancel();
@@ -231,97 +219,124 @@ final class Member implements Group {
     /** Runs one node until the process stops, the node fails, or a peer's checkpoint takes its place. */
     private void runNode() throws IOException, InterruptedException {
         RaftNode current = startNode();
-        TermIndex fetched = null;
-        TermIndex last;
+        Position fetched = null;
         try {
             node = current;
+            trouble = null;
             context.folder().discardOutgoing();
-            while (!closing && fetched == null) {
-                boolean settled = tick(current);
-                wake.tryAcquire(settled ? Timing.HEARTBEAT_MILLIS : BUSY_TICK_MILLIS, TimeUnit.MILLISECONDS);
-                wake.drainPermits();
-                fetched = fetcher.poll();
+            for (; !closing && fetched == null; fetched = fetcher.poll()) {
+                if (!caughtUp && current.ask(Raft::isCaughtUp)) {
+                    context.folder().discardDamaged();
+                    caughtUp = true;
+                }
+                review(current);
+                pause(caughtUp ? Timing.HEARTBEAT_MILLIS : CATCHING_UP_MILLIS);
             }
-            current.responder().close();
-            last = current.last();
         } finally {
             node = null;
+            caughtUp = false;
             current.close(failure.get() == null);
         }
         if (fetched != null) {
-            // Another leader may have sent entries meanwhile, and those were acknowledged.
-            if (last.compareTo(fetched) <= 0) {
+            throwIfFailed();
+            if (Raft.mayInstall(fetched, current.ask(raft -> raft.log().last()))) {
                 LOG.info("{} takes a peer's checkpoint at {}", context.name(), fetched);
                 context.folder().install(fetched);
             }
             fetcher.cancel();
+            patienceMillis = 0;
         }
     }
 
     private RaftNode startNode() throws IOException {
         failure.set(null);
-        context.folder().load();
-        Replica replica = factory.open(context.folder().state(), this);
+        int patience = patienceMillis;
+        patienceMillis = Timing.ALL_PEERS_MILLIS;
+        MemberFolder.Loaded loaded = context.folder()
+                .load(context.settings().segmentBytes(), context.settings().sync());
+        Replica replica = null;
         try {
-            return new RaftNode(context, probation, replica);
-        } catch (IOException e) {
-            replica.close();
+            replica = factory.open(context.folder().state(), this);
+            return new RaftNode(context, loaded, replica, fetcher, patience);
+        } catch (IOException | RuntimeException e) {
+            loaded.log().close();
+            if (replica != null) {
+                replica.close();
+            }
             throw e;
         }
     }
 
-    /** Returns whether there is nothing to hurry for. */
-    private boolean tick(RaftNode current) throws IOException, InterruptedException {
-        Throwable cause = failure.get();
-        if (cause != null || !current.isAlive()) {
-            throw new IOException(cause != null ? cause.getMessage() : "Ratis closed its log", cause);
-        }
-        boolean led = current.info().isLeader()
-                || (leaderLink.get() != null && current.info().getLeaderId() != null);
-        if (!led || !probation.isAdmitted()) {
-            long asked = System.nanoTime();
-            long term = current.info().getCurrentTerm();
-            PeerStates survey = census.survey(context.name());
-            if (!probation.isCaughtUp()) {
-                context.transport().checkGroups();
-                probation.consider(survey, asked, current::abstainUpTo);
-            }
-            if (probation.isAdmitted()) {
-                leadership.claim(current, survey.within(context.folder().cluster()), term);
+    private void review(RaftNode current) throws IOException {
+        throwIfFailed();
+        if (!current.ask(Raft::isAdmitted)) {
+            context.transport().checkGroups();
+            if (current.ask(Raft::isMostlyForeign)) {
+                throw new KnotworkException(context.folder().path() + " belongs to another cluster than the other"
+                        + " coordinators. Start this one on its own folder, or on an empty one.");
             }
         }
-        probation.applied(current.applied());
         leadership.review(current);
         current.checkpointIfStale();
-        return led && probation.isCaughtUp();
+        String obstacle = status().obstacle();
+        long now = System.nanoTime();
+        if (obstacle == null) {
+            complainNanos = now + FIRST_COMPLAINT_NANOS;
+        } else if (now - complainNanos > 0) {
+            complainNanos = now + COMPLAINT_NANOS;
+            LOG.warn("{}", obstacle);
+        }
     }
 
-    /** Gives up the folder only if the peers can replace it. Otherwise it is tried again, as the fault may pass. */
+    private void throwIfFailed() throws IOException {
+        IOException cause = failure.get();
+        if (cause != null) {
+            throw cause;
+        }
+    }
+
     private void recover(Exception cause) throws InterruptedException {
-        for (Throwable inner = cause; inner != null; inner = inner.getCause()) {
-            if (inner instanceof Error error) {
-                throw error; // Ratis wraps these too, and they say nothing about the folder.
+        String why = new Recovery(context).after(cause).orElse(null);
+        if (why != null) {
+            if (!why.equals(trouble)) {
+                LOG.error("{} {}", context.folder().path(), why);
             }
+            trouble = why;
+            wake.drainPermits();
+            pause(RETRY_MILLIS);
         }
-        Path dir = context.folder().path();
-        try {
-            if (Disk.isFull(dir.resolve("..").normalize(), cause)) {
-                LOG.error("{} stopped, and will try again: the disk is full", dir);
-            } else if (census.survey(context.name())
-                    .within(context.folder().cluster())
-                    .canRebuild()) {
-                LOG.error("{} is damaged, and will be rebuilt from its peers", dir, cause);
-                context.folder().putAside();
-                return;
-            } else {
-                LOG.error("{} is damaged, and too few peers are up to rebuild it: {}", dir, cause.toString());
-            }
-        } catch (IOException e) {
-            LOG.error("Cannot put {} aside", dir, e);
+    }
+
+    private void pause(int millis) throws InterruptedException {
+        if (!closing && wake.tryAcquire(millis, TimeUnit.MILLISECONDS)) {
+            wake.drainPermits();
         }
-        wake.drainPermits();
-        if (!closing) {
-            wake.tryAcquire(RETRY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private @Nullable String obstacle(Raft raft) {
+        if (raft.leader() != Raft.NOBODY) {
+            return null;
         }
+        String absent = raft.absentPeers().stream()
+                .map(seat -> context.seats().address(seat).toString())
+                .collect(Collectors.joining(", "));
+        String waiting = absent.isEmpty() ? "" : ". It is waiting for " + absent;
+        return switch (raft.obstacle()) {
+            case NONE -> null;
+            case TOO_FEW_PEERS -> sentence("cannot vote until a majority of the coordinators answer" + waiting);
+            case TOO_FEW_INTACT_PEERS ->
+                sentence("is new or may have lost data, so it cannot vote until all the coordinators answer, or "
+                        + context.seats().majority() + " that have kept their data" + waiting);
+            case BELOW_FLOOR ->
+                absent.isEmpty()
+                        ? null
+                        : sentence("lacks entries that may have been acknowledged, so it votes only for a coordinator"
+                                + " that has them" + waiting);
+        };
+    }
+
+    private String sentence(String predicate) {
+        return "The member of " + context.name() + " at "
+                + context.seats().address(context.seats().own()) + " " + predicate + ".";
     }
 }

@@ -4,19 +4,17 @@ import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.replication.Group;
 import dev.knotwork.replication.Replica;
-import dev.knotwork.replication.admission.PeerQuery;
-import dev.knotwork.replication.admission.Report;
+import dev.knotwork.replication.driver.Settings;
 import dev.knotwork.replication.folder.DataFolder;
 import dev.knotwork.replication.link.Connection;
 import dev.knotwork.replication.link.Connection.Op;
 import dev.knotwork.replication.link.Membership;
 import dev.knotwork.replication.link.Transport;
-import dev.knotwork.replication.raft.Settings;
+import dev.knotwork.replication.raft.Timing;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +22,8 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /** One coordinator's members of all the Raft groups. An error that nothing expected halts the process. */
 public final class Replication implements Closeable {
@@ -31,15 +31,10 @@ public final class Replication implements Closeable {
     private final Transport transport;
     private final Map<String, Member> members = new LinkedHashMap<>();
     private final List<Thread> running;
+    private volatile boolean closed;
 
     /** What all the members of one coordinator use. */
-    record Shared(
-            Membership seats,
-            Settings settings,
-            Transport transport,
-            PeerQuery census,
-            ThreadGroup threads,
-            Semaphore copying) {}
+    record Shared(Membership seats, Settings settings, Transport transport, ThreadGroup threads, Semaphore copying) {}
 
     /**
      * Locks the folder, listens, and returns. The groups open their replicas and join their peers in the background.
@@ -49,6 +44,7 @@ public final class Replication implements Closeable {
      * @param coordinators the same list, in the same order, on every coordinator
      * @param groups by name, the same on every coordinator. Group n is led by coordinator n, counting round the list,
      *     whenever that one is fit.
+     * @param formats names the formats of the entries and the checkpoints. Coordinators that differ refuse each other.
      */
     public static Replication start(
             Address listen,
@@ -56,10 +52,11 @@ public final class Replication implements Closeable {
             List<Address> coordinators,
             Path dir,
             Credentials credentials,
-            SequencedMap<String, Replica.Factory> groups)
+            SequencedMap<String, Replica.Factory> groups,
+            String formats)
             throws IOException {
         return new Replication(
-                listen, Membership.of(coordinators, advertised), dir, credentials, groups, Settings.DEFAULT);
+                listen, Membership.of(coordinators, advertised), dir, credentials, groups, formats, Settings.DEFAULT);
     }
 
     Replication(
@@ -68,6 +65,7 @@ public final class Replication implements Closeable {
             Path dir,
             Credentials credentials,
             SequencedMap<String, Replica.Factory> groups,
+            String formats,
             Settings settings)
             throws IOException {
         ThreadGroup threads = new ThreadGroup("replication") {
@@ -84,17 +82,26 @@ public final class Replication implements Closeable {
         Path root = dir.toAbsolutePath().normalize();
         folder = new DataFolder(root, seats, groups.keySet());
         try {
-            transport = new Transport(listen, seats, List.copyOf(groups.keySet()), credentials, linkThreads);
+            transport = new Transport(listen, seats, List.copyOf(groups.keySet()), formats, credentials, linkThreads);
         } catch (IOException | RuntimeException e) {
             folder.close();
             throw e;
         }
-        PeerQuery census = new PeerQuery(seats, transport, linkThreads);
-        Shared shared = new Shared(seats, settings, transport, census, threads, new Semaphore(1, true));
+
+        Shared shared = new Shared(seats, settings, transport, threads, new Semaphore(1, true));
         groups.forEach((name, factory) ->
                 members.put(name, new Member(name, members.size() % seats.count(), factory, root, shared)));
         transport.serve(new Dispatch());
         running = members.values().stream().map(Member::start).toList();
+        Thread.ofPlatform().group(threads).name("raft-clock").daemon().start(this::keepTime);
+    }
+
+    /** One thread serves all the groups, since a tick never waits for a disk or a peer. */
+    private void keepTime() {
+        while (!closed) {
+            members.values().forEach(Member::tick);
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(Timing.TICK_MILLIS));
+        }
     }
 
     public Group group(String name) {
@@ -104,6 +111,7 @@ public final class Replication implements Closeable {
     /** Takes a last checkpoint of each replica, and closes it. */
     @Override
     public void close() throws IOException {
+        closed = true;
         members.values().forEach(Member::stop);
         try (folder) {
             transport.close();
@@ -120,11 +128,7 @@ public final class Replication implements Closeable {
         @Override
         public void serve(Connection link, int from, Op op, String group, long cluster) throws IOException {
             Member member = members.get(group);
-            if (op == Op.REPORT) {
-                Map<String, Report> reports = new HashMap<>();
-                members.forEach((name, each) -> each.report().ifPresent(report -> reports.put(name, report)));
-                PeerQuery.answer(link, reports);
-            } else if (member != null) {
+            if (member != null) {
                 member.serve(link, from, op, cluster);
             } else {
                 throw new IOException("There is no group " + group);

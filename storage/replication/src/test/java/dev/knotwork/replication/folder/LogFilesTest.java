@@ -1,81 +1,142 @@
 package dev.knotwork.replication.folder;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.knotwork.replication.raft.Entry;
+import dev.knotwork.replication.raft.HardState;
+import dev.knotwork.replication.raft.Position;
+import dev.knotwork.replication.raft.Raft;
+import dev.knotwork.replication.raft.Standing;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
-import java.util.TreeSet;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
-import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
-import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
-import org.apache.ratis.server.storage.RaftStorageMetadata;
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** On a segment that Ratis itself wrote, so that a change in its format shows here. */
 class LogFilesTest {
-    private final TreeSet<Integer> recordEnds = new TreeSet<>();
-    private LogFiles log;
-    private Path segment;
-    private byte[] whole;
+    private static final int LARGE_SEGMENTS = 1 << 20;
+
+    private final Random random = new Random(1);
+    private MemberFolder folder;
+    private Path first;
 
     @BeforeEach
-    void writeSegment(@TempDir Path dir) throws IOException {
-        RaftGroupId group = RaftGroupId.randomId();
-        log = new LogFiles(dir, group);
-        log.create(RaftStorageMetadata.getDefault());
-        segment = log.root().resolve(group.getUuid() + "/current/log_inprogress_1");
-        recordEnds.add(SegmentedRaftLogFormat.getHeaderLength());
-        Random random = new Random(1);
-        try (var out = new SegmentedRaftLogOutputStream(
-                segment.toFile(), false, 1 << 20, 4096, ByteBuffer.allocateDirect(8192))) {
-            for (int index = 1; index <= 12; index++) {
-                byte[] data = new byte[random.nextInt(1, 1500)];
-                random.nextBytes(data);
-                LogEntryProto entry = LogEntryProto.newBuilder()
-                        .setTerm(2)
-                        .setIndex(index)
-                        .setStateMachineLogEntry(
-                                StateMachineLogEntryProto.newBuilder().setLogData(ByteString.copyFrom(data)))
-                        .build();
-                out.write(entry);
-                recordEnds.add(recordEnds.last() + CodedOutputStream.computeMessageSizeNoTag(entry) + 4);
-            }
-        }
-        whole = Files.readAllBytes(segment);
+    void makeAnIntactFolder(@TempDir Path dir) throws IOException {
+        folder = new MemberFolder(dir.resolve("g"), 1);
+        load(LARGE_SEGMENTS).log().close();
+        folder.save(new HardState(7, Standing.INTACT, 9, 0, Position.FOUNDING, List.of(1L)));
+        first = dir.resolve("g/entries/log_1");
     }
 
     @Test
     void aWriteThatStoppedAtAnySectorIsCutWithoutDoubt() throws IOException {
-        for (int stop = 512; stop < whole.length + 512; stop += 512) {
-            Files.write(segment, Arrays.copyOf(Arrays.copyOf(whole, stop), whole.length + 4096));
-            assertThat(log.findTail()).isEqualTo(new LogFiles.Tail(segment, recordEnds.floor(stop), false));
+        List<Entry> entries = write(LARGE_SEGMENTS, entries(2, 1, 12));
+        byte[] whole = Files.readAllBytes(first);
+        for (int stop = 512; stop < whole.length; stop += 512) {
+            int kept = stop;
+            for (int length : new int[] {stop, whole.length}) {
+                Files.write(first, Arrays.copyOf(Arrays.copyOf(whole, stop), length));
+                Raft.Stored stored = reopen();
+                assertThat(stored.state().standing()).isEqualTo(Standing.INTACT);
+                assertThat(stored.entries()).hasSize((int)
+                        entries.stream().filter(entry -> end(entry) <= kept).count());
+            }
         }
     }
 
     @Test
-    void aFlippedBitInALengthOrAChecksumOrBetweenIsCorruption() throws IOException {
-        for (int start : recordEnds.headSet(recordEnds.last())) {
-            int end = recordEnds.higher(start);
-            for (int at : new int[] {start, start + 1, (start + end) / 2, end - 1}) {
+    void aFlippedBitAnywhereInARecordIsCorruption() throws IOException {
+        List<Entry> entries = write(LARGE_SEGMENTS, entries(2, 1, 12));
+        byte[] whole = Files.readAllBytes(first);
+        for (Entry entry : entries) {
+            for (long at : new long[] {0, 2, 11, 19, 23, 27, end(entry) - entry.offset - 1}) {
                 for (int bit = 0; bit < 8; bit++) {
-                    byte[] bytes = Arrays.copyOf(whole, whole.length + 4096);
-                    bytes[at] ^= (byte) (1 << bit);
-                    Files.write(segment, bytes);
-                    assertThat(log.findTail())
-                            .as("bit %d of byte %d", bit, at)
-                            .isEqualTo(new LogFiles.Tail(segment, start, true));
+                    byte[] bytes = whole.clone();
+                    bytes[(int) (entry.offset + at)] ^= (byte) (1 << bit);
+                    Files.write(first, bytes);
+                    LogScan scan = LogScan.of(first.getParent(), Position.FOUNDING);
+                    assertThat(scan.cut()).isEqualTo(first);
+                    assertThat(scan.entries()).hasSize((int) entry.index - 1);
                 }
             }
         }
+    }
+
+    @Test
+    void entriesAreReplacedAndTrimmedAcrossFiles() throws IOException {
+        List<Entry> expected = new ArrayList<>();
+        for (int term = 2; term < 30; term++) {
+            int from = 1 + expected.size() - random.nextInt(Math.min(9, expected.size() + 1));
+            expected.subList(from - 1, expected.size()).clear();
+            expected.addAll(write(3000, entries(term, from, 1 + random.nextInt(12))));
+        }
+        Entry checkpoint = expected.get(expected.size() / 2);
+        folder.checkpointed(checkpoint.position());
+        try (LogFiles log = load(3000).log()) {
+            log.trim(log.startIfTrimmed(checkpoint.index));
+        }
+        MemberFolder.Loaded loaded = load(3000);
+        try (LogFiles log = loaded.log()) {
+            List<Entry> found = loaded.stored().entries();
+            assertThat(found.getFirst().index).isBetween(2L, checkpoint.index);
+            assertThat(found.getLast().position()).isEqualTo(expected.getLast().position());
+            for (Entry entry : found) {
+                assertThat(log.read(entry)).isEqualTo(expected.get((int) entry.index - 1).data);
+            }
+        }
+    }
+
+    @Test
+    void whatAFailedSyncCoveredIsLostAndTheMemberIsInDoubt() throws IOException {
+        write(LARGE_SEGMENTS, entries(2, 1, 3));
+        try (LogFiles log = folder.load(LARGE_SEGMENTS, _ -> {
+                    throw new IOException("Input/output error");
+                })
+                .log()) {
+            log.write(entries(2, 4, 2));
+            assertThatThrownBy(log::sync).hasMessage("Input/output error");
+        }
+        Raft.Stored stored = reopen();
+        assertThat(stored.entries()).hasSize(3);
+        assertThat(stored.state().standing()).isEqualTo(Standing.DOUBTFUL);
+    }
+
+    private Raft.Stored reopen() throws IOException {
+        MemberFolder.Loaded loaded = load(LARGE_SEGMENTS);
+        loaded.log().close();
+        return loaded.stored();
+    }
+
+    private MemberFolder.Loaded load(long segmentBytes) throws IOException {
+        return folder.load(segmentBytes, LogFiles.Sync.DISK);
+    }
+
+    private List<Entry> write(long segmentBytes, List<Entry> entries) throws IOException {
+        try (LogFiles log = load(segmentBytes).log()) {
+            log.write(entries);
+            log.sync();
+        }
+        return entries;
+    }
+
+    private List<Entry> entries(long term, int firstIndex, int count) {
+        return IntStream.range(firstIndex, firstIndex + count)
+                .mapToObj(index -> {
+                    byte[] data = new byte[random.nextInt(1, 1500)];
+                    random.nextBytes(data);
+                    return new Entry(term, index, data);
+                })
+                .toList();
+    }
+
+    private static long end(Entry entry) {
+        return entry.offset + Records.HEADER_BYTES + entry.size;
     }
 }

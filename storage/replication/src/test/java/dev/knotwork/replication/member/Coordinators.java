@@ -6,11 +6,11 @@ import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.replication.GroupStatus;
 import dev.knotwork.replication.Replica;
+import dev.knotwork.replication.driver.Settings;
 import dev.knotwork.replication.folder.Disk;
-import dev.knotwork.replication.folder.MemberFolder;
+import dev.knotwork.replication.folder.LogFiles;
 import dev.knotwork.replication.link.Membership;
-import dev.knotwork.replication.link.Timing;
-import dev.knotwork.replication.raft.Settings;
+import dev.knotwork.replication.raft.Timing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,6 +42,8 @@ final class Coordinators implements AutoCloseable {
 
     /** So many entries that the log no longer has the ones before them. */
     static final int PAST_THE_LOG = 200;
+
+    static final String FORMATS = "ledger 1";
 
     final List<Address> addresses = new ArrayList<>();
     final Map<Integer, Address> listenInstead = new ConcurrentHashMap<>();
@@ -98,13 +100,20 @@ final class Coordinators implements AutoCloseable {
                 return ledger;
             });
             IntStream.range(1, groups).forEach(group -> factories.put("g" + group, Ledger::new));
-            Settings settings = new Settings(SEGMENT_BYTES, CHECKPOINT_BYTES, KEPT_BYTES, (t, e) -> fatal.add(e));
+            Settings settings = new Settings(
+                    SEGMENT_BYTES, CHECKPOINT_BYTES, KEPT_BYTES, LogFiles.Sync.DISK, (t, e) -> fatal.add(e));
             Address address = addresses.get(seat);
             Address listen = listenInstead.getOrDefault(seat, address);
             nodes.put(
                     seat,
                     new Replication(
-                            listen, Membership.of(addresses, address), dir(seat), credentials, factories, settings));
+                            listen,
+                            Membership.of(addresses, address),
+                            dir(seat),
+                            credentials,
+                            factories,
+                            FORMATS,
+                            settings));
         }
     }
 
@@ -129,9 +138,7 @@ final class Coordinators implements AutoCloseable {
 
     /** The first group's log files, oldest first. */
     List<Path> segments(int seat) throws IOException {
-        try (Stream<Path> files = Files.list(dir(seat)
-                .resolve("g0/log")
-                .resolve(new MemberFolder(dir(seat).resolve("g0")).group().getUuid() + "/current"))) {
+        try (Stream<Path> files = Files.list(dir(seat).resolve("g0/entries"))) {
             return files.filter(file -> file.getFileName().toString().startsWith("log_"))
                     .sorted(Comparator.comparingLong(
                             file -> Long.parseLong(file.getFileName().toString().replaceAll("\\D*(\\d+).*", "$1"))))
@@ -145,6 +152,15 @@ final class Coordinators implements AutoCloseable {
         for (Path file : Disk.tree(from)) {
             Files.copy(file, to.resolve(from.relativize(file)), StandardCopyOption.COPY_ATTRIBUTES);
         }
+    }
+
+    /** Has a member's next apply fail, and waits until it runs again. */
+    void failOneApply(int seat, IOException fault) {
+        Ledger before = ledger(seat);
+        before.failNextApply.set(fault);
+        append(1);
+        await().until(() -> ledger(seat) != before);
+        awaitAgreement();
     }
 
     Ledger ledger(int seat) {

@@ -6,10 +6,10 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.replication.folder.Disk;
+import dev.knotwork.values.DamagedDataException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -59,19 +59,6 @@ class DamageTest {
     }
 
     @Test
-    void allRestartAfterFullDisksLeftTheirVotesEmpty() throws IOException {
-        try (Coordinators cluster = Coordinators.running(root, 3)) {
-            cluster.crash(0, 1, 2);
-            for (int seat = 0; seat < 3; seat++) {
-                Files.write(cluster.segments(seat).getLast().resolveSibling("raft-meta"), new byte[0]);
-            }
-            cluster.start(0, 1, 2);
-            cluster.append(5);
-            cluster.awaitAgreement();
-        }
-    }
-
-    @Test
     void corruptLogsAreRepairedFromPeers() throws IOException {
         try (Coordinators cluster = Coordinators.running(root, 5)) {
             cluster.append(20);
@@ -90,12 +77,12 @@ class DamageTest {
         try (Coordinators cluster = Coordinators.running(root, 3)) {
             cluster.append(PAST_THE_LOG);
             Path reported = Files.createFile(cluster.dir(0).resolve("g0/state/rot"));
-            cluster.ledger(0).group.rebuild("a bad checksum");
+            cluster.ledger(0).group.failed(new DamagedDataException("a bad checksum"));
             await().until(() -> !Files.exists(reported));
             cluster.awaitAgreement();
 
             Path thrown = Files.createFile(cluster.dir(1).resolve("g0/state/rot"));
-            cluster.ledger(1).failNextApply.set(new IOException("a bad checksum"));
+            cluster.ledger(1).failNextApply.set(new DamagedDataException("a bad checksum"));
             cluster.append(1);
             await().until(() -> !Files.exists(thrown));
             cluster.awaitAgreement();
@@ -106,9 +93,9 @@ class DamageTest {
     void aFolderIsKeptWhenTheDiskIsFullOrNoPeersCouldReplaceIt() throws IOException {
         try (Coordinators cluster = Coordinators.running(root, 3)) {
             Path kept = Files.createFile(cluster.dir(1).resolve("g0/state/kept"));
-            failOneApply(cluster, "No space left on device");
+            cluster.failOneApply(1, new DamagedDataException("No space left on device"));
             cluster.crash(2);
-            failOneApply(cluster, "Input/output error");
+            cluster.failOneApply(1, new DamagedDataException("a bad checksum"));
             assertThat(kept).exists();
         }
     }
@@ -166,22 +153,16 @@ class DamageTest {
         }
     }
 
-    private static void failOneApply(Coordinators cluster, String message) {
-        Ledger before = cluster.ledger(1);
-        before.failNextApply.set(new IOException(message));
-        cluster.append(1);
-        await().until(() -> cluster.ledger(1) != before);
-        cluster.awaitAgreement();
-    }
-
-    /** The start of a record of 4,099 bytes, and zeros where the rest should be. */
+    /** The start of a record of 4,096 bytes, which the file ends within. */
     private static byte[] tornRecord() {
-        return Arrays.copyOf(new byte[] {(byte) 0x83, 0x20, 0x1a, (byte) 0x80, 0x20, 7, 7, 7}, 8192);
+        return new byte[] {0, 0, 16, 0, 0, 0, 0, 0, 0, 0, 0, 7};
     }
 
     private static void flipByte(Path file) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
-        bytes[bytes.length / 2] ^= 1;
-        Files.write(file, bytes);
+        if (bytes.length > 0) {
+            bytes[bytes.length / 2] ^= 1;
+            Files.write(file, bytes);
+        }
     }
 }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.knotwork.replication.Group;
-import dev.knotwork.replication.link.Timing;
+import dev.knotwork.replication.raft.Timing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,12 +40,10 @@ class LeadershipTest {
     @Test
     void aLeaderThatHearsNoRepliesStepsDownThoughAppendsKeepComing() throws IOException {
         try (Coordinators cluster = new Coordinators(root, 3, 1);
-                Relay first = new Relay(cluster, 1);
-                Relay second = new Relay(cluster, 2)) {
+                Relay toLeader = new Relay(cluster, 0)) {
             cluster.start(0, 1, 2);
             await().until(() -> cluster.ledger(0) != null && cluster.ledger(0).leading);
-            first.holdReplies(true);
-            second.holdReplies(true);
+            toLeader.hold(true);
             Ledger leader = cluster.ledger(0);
             CompletableFuture<?> unheard = leader.group.append(Ledger.entry(0));
             await().until(() -> {
@@ -55,8 +53,7 @@ class LeadershipTest {
             await().until(unheard::isDone);
             assertThat(unheard).isCompletedExceptionally();
 
-            first.holdReplies(false);
-            second.holdReplies(false);
+            toLeader.hold(false);
             cluster.append(5);
             assertThat(cluster.acknowledged).hasSize(5);
         }

@@ -44,7 +44,7 @@ class LostDiskTest {
     @Test
     void aRollbackThatLeavesNoTraceIsCaughtByAnyHolderThatAnswers() throws IOException {
         try (Coordinators cluster = Coordinators.running(root, 5)) {
-            List<String> parts = List.of("g0/state", "g0/log", "g0/member");
+            List<String> parts = List.of("g0/state", "g0/entries", "g0/member");
             cluster.stop(0, 1);
             for (int seat : List.of(0, 1)) {
                 Coordinators.copy(cluster.dir(seat), root.resolve("old" + seat));
@@ -135,6 +135,8 @@ class LostDiskTest {
         cluster.start(0, 1, 2, 3);
         cluster.assertNoLeaderAppears();
         assertThat(cluster.status(0, 0).catchingUp()).isTrue();
+        assertThat(cluster.status(0, 0).obstacle())
+                .contains("3 that have kept their data", "waiting for " + cluster.addresses.get(4));
         cluster.start(4);
         cluster.append(5);
         cluster.awaitAgreement();

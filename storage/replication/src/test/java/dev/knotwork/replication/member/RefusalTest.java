@@ -36,8 +36,8 @@ class RefusalTest {
             Coordinators.copy(cluster.dir(0), cluster.dir(1));
             assertThatThrownBy(() -> cluster.start(1)).hasMessageContaining("belongs to coordinator 1 of 3");
 
-            Disk.writeFields(cluster.dir(0).resolve("coordinator"), Map.of("format", 2));
-            assertThatThrownBy(() -> cluster.start(0)).hasMessageContaining("is in format 2");
+            Disk.writeFields(cluster.dir(0).resolve("coordinator"), Map.of("format", 3));
+            assertThatThrownBy(() -> cluster.start(0)).hasMessageContaining("is in format 3");
         }
     }
 
@@ -114,7 +114,10 @@ class RefusalTest {
             List<Address> list = cluster.addresses;
             try (Transport peer = transport(list, cluster.credentials);
                     Connection link = peer.connect(0)) {
-                link.request(Connection.Op.APPEND, "g0", 1);
+                link.request(Connection.Op.MESSAGE, "g0", 1);
+                link.out.write(new byte[4 * Long.BYTES]);
+                link.out.writeByte('A');
+                link.out.write(new byte[2 * Long.BYTES]);
                 link.out.writeInt(Integer.MAX_VALUE);
                 assertThatThrownBy(link::awaitReply).isInstanceOf(IOException.class);
                 assertThat(peer.connect(0).isClosed()).isFalse();
@@ -157,11 +160,25 @@ class RefusalTest {
         }
     }
 
+    @Test
+    void coordinatorsWhoseFormatsDifferRefuseEachOtherAndNameBoth() throws IOException {
+        try (Coordinators cluster = new Coordinators(root, 3, 1);
+                Transport later = transport(cluster.addresses, cluster.credentials, "ledger 2")) {
+            cluster.start(0);
+            assertThatThrownBy(() -> later.connect(0)).hasMessageContainingAll("ledger 1", "ledger 2");
+        }
+    }
+
     private static Transport transport(List<Address> list, Credentials credentials) throws IOException {
+        return transport(list, credentials, Coordinators.FORMATS);
+    }
+
+    private static Transport transport(List<Address> list, Credentials credentials, String formats) throws IOException {
         return new Transport(
                 Coordinators.freshAddress(),
                 Membership.of(list, list.get(1)),
                 List.of("g0"),
+                formats,
                 credentials,
                 Thread.ofPlatform().daemon().factory());
     }

@@ -7,7 +7,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.function.BooleanSupplier;
 
-/** Stands in front of one coordinator, and can hold back what it answers. */
+/** Stands in front of one coordinator, and can hold back what the others send it. */
 final class Relay implements AutoCloseable {
     private final ServerSocket front;
     private final Address behind = Coordinators.freshAddress();
@@ -20,8 +20,8 @@ final class Relay implements AutoCloseable {
         Thread.ofPlatform().daemon().start(this::accept);
     }
 
-    void holdReplies(boolean hold) {
-        holding = hold;
+    void hold(boolean held) {
+        holding = held;
     }
 
     private void accept() {
@@ -38,8 +38,8 @@ final class Relay implements AutoCloseable {
     private void relay(Socket caller) {
         try (caller;
                 Socket callee = new Socket(behind.host(), behind.port() + 1)) {
-            Thread.ofPlatform().daemon().start(() -> pump(callee, caller, () -> holding));
-            pump(caller, callee, () -> false);
+            Thread.ofPlatform().daemon().start(() -> pump(callee, caller, () -> false));
+            pump(caller, callee, () -> holding);
         } catch (IOException e) {
             // The caller sees its link close.
         }

@@ -56,7 +56,8 @@ public final class ReplicationBenchmark {
         IntStream.range(0, GROUPS).forEach(i -> groups.put("g" + i, (folder, group) -> new Sink(i, group)));
         long start = System.nanoTime();
         for (Address address : all) {
-            nodes.add(Replication.start(address, address, all, dir.resolve("n" + address.port()), credentials, groups));
+            nodes.add(Replication.start(
+                    address, address, all, dir.resolve("n" + address.port()), credentials, groups, "none"));
         }
         awaitLeaders();
         System.out.printf("formed in %.2f s%n", seconds(start));

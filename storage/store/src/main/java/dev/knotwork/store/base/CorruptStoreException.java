@@ -1,9 +1,9 @@
 package dev.knotwork.store.base;
 
-import java.io.IOException;
+import dev.knotwork.values.DamagedDataException;
 
 /** Stored bytes are damaged or missing. This copy of the store cannot be trusted: replace it with a peer's. */
-public final class CorruptStoreException extends IOException {
+public final class CorruptStoreException extends DamagedDataException {
     private static final long serialVersionUID = 1;
 
     public CorruptStoreException(String message) {

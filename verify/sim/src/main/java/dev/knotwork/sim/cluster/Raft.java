@@ -176,15 +176,15 @@ public final class Raft {
         }
 
         @Override
-        public void rebuild(String why) {
-            throw new Violation(Node.nameOf(service) + " asked to be rebuilt: " + why);
+        public void failed(IOException cause) {
+            throw new Violation(Node.nameOf(service) + " could not read its state: " + cause);
         }
 
         @Override
         public GroupStatus status() {
             List<Address> members =
                     machines.stream().map(machine -> machine.address).toList();
-            return new GroupStatus(Node.nameOf(service), seat.machine().address, number, applied, members, false);
+            return new GroupStatus(Node.nameOf(service), seat.machine().address, number, applied, members, false, null);
         }
     }
 }

@@ -1,0 +1,167 @@
+package dev.knotwork.coordinator;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.knotwork.net.Credentials;
+import dev.knotwork.net.SocketLoop;
+import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.store.ResultStore;
+import dev.knotwork.values.Key;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Every build must open what the first release stored. Never make the fixture again with a later build.
+ *
+ * <p>It is the folders of three coordinators with two shards. They served one run, stopped cleanly, served another, and
+ * were killed, so the second run is in their logs alone. {@code results.txt} lists the shard, key and CRC32C of all
+ * that the release itself read from them after a restart. Keys are checked as bytes, since a release may change how
+ * functions are identified.
+ */
+class ReleasedFolderTest {
+    private static final int SHARDS = 2;
+    private static final List<String> NAMES = List.of("coordinator-1", "coordinator-2", "coordinator-3");
+
+    @TempDir
+    Path root;
+
+    @BeforeEach
+    void unpack() throws IOException {
+        try (ZipInputStream zip = new ZipInputStream(getClass().getResourceAsStream("/released/folder-format-1.zip"))) {
+            for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
+                if (entry.isDirectory()) {
+                    Files.createDirectories(root.resolve(entry.getName()));
+                } else {
+                    Files.copy(zip, root.resolve(entry.getName()));
+                }
+            }
+        }
+    }
+
+    @Test
+    void itOpensWithAllItsResultsAndRuns() throws IOException {
+        for (int start = 0; start < 2; start++) {
+            runUntilCaughtUp();
+            assertAllIsThere();
+        }
+    }
+
+    @Test
+    void soItDoesWithATornLogALostTermAndAConversionThatWasCutShort() throws IOException {
+        Path tail = find("coordinator-1/shard-0", "log_inprogress_");
+        Files.write(tail, Arrays.copyOf(Files.readAllBytes(tail), 100));
+        Files.write(find("coordinator-2/shard-1", "raft-meta"), new byte[0]);
+        Files.writeString(
+                Files.createDirectory(root.resolve("coordinator-3/control/entries"))
+                        .resolve("log_9"),
+                "half");
+        runUntilCaughtUp();
+        assertAllIsThere();
+    }
+
+    private void runUntilCaughtUp() throws IOException {
+        Credentials credentials = Credentials.create(
+                Files.createTempDirectory(root, "credentials").resolve("new"));
+        // Loopback has addresses to spare, so no other test can have these.
+        String subnet = "127." + ThreadLocalRandom.current().nextInt(1, 255) + "."
+                + ThreadLocalRandom.current().nextInt(256) + ".";
+        List<Address> all = IntStream.rangeClosed(1, NAMES.size())
+                .mapToObj(host -> new Address(subnet + host, 9500))
+                .toList();
+        List<Coordinator> coordinators = new ArrayList<>();
+        try (SocketLoop hub = SocketLoop.start("hub", credentials, _ -> new NoHub())) {
+            for (String name : NAMES) {
+                Address own = all.get(coordinators.size());
+                coordinators.add(Coordinator.start(
+                        new CoordinatorConfig(name, own, own, all, SHARDS, root.resolve(name), credentials), hub));
+            }
+            await().atMost(Duration.ofSeconds(60))
+                    .until(() -> coordinators.stream()
+                            .noneMatch(each -> each.status().catchingUp()));
+        } finally {
+            for (Coordinator coordinator : coordinators) {
+                coordinator.close();
+            }
+        }
+    }
+
+    private void assertAllIsThere() throws IOException {
+        List<String[]> expected = Files.readAllLines(root.resolve("results.txt")).stream()
+                .map(line -> line.split(" "))
+                .toList();
+        assertThat(expected).hasSize(131);
+        for (String name : NAMES) {
+            for (String shard : List.of("shard-0", "shard-1")) {
+                assertShardHas(
+                        root.resolve(name).resolve(shard),
+                        expected.stream().filter(row -> row[0].equals(shard)).toList());
+            }
+            String ledger = Files.readString(find(name + "/control/state", "ledger-"), ISO_8859_1);
+            for (long run : new long[] {0x29a3b06e60d11f60L, 0x1234481037c449a7L}) {
+                assertThat(ledger)
+                        .contains(new String(
+                                ByteBuffer.allocate(Long.BYTES).putLong(run).array(), ISO_8859_1));
+            }
+        }
+    }
+
+    private static void assertShardHas(Path shard, List<String[]> rows) throws IOException {
+        try (ResultStore store = ResultStore.open(shard.resolve("state"), 1 << 24)) {
+            assertThat(store.count()).isEqualTo(rows.size());
+            for (String[] row : rows) {
+                Key key = new Key(Long.parseLong(row[1]), Long.parseLong(row[2]));
+                byte[] result = store.get(key);
+                CRC32C checksum = new CRC32C();
+                checksum.update(Objects.requireNonNull(result != null ? result : store.content(key), key::toString));
+                assertThat(checksum.getValue()).isEqualTo(Long.parseLong(row[3]));
+            }
+        }
+    }
+
+    /** The file with the shortest name that begins so. */
+    private Path find(String dir, String prefix) throws IOException {
+        try (Stream<Path> files = Files.walk(root.resolve(dir))) {
+            return files.filter(file -> file.getFileName().toString().startsWith(prefix))
+                    .min(Comparator.comparingInt(file -> file.toString().length()))
+                    .orElseThrow();
+        }
+    }
+
+    private static final class NoHub implements Endpoint {
+        @Override
+        public void opened(Link link) {}
+
+        @Override
+        public void received(Link link, Message message) {}
+
+        @Override
+        public void closed(Link link, String reason) {}
+
+        @Override
+        public long tick(long now) {
+            return Long.MAX_VALUE;
+        }
+    }
+}

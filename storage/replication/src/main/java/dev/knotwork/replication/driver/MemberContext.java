@@ -1,0 +1,52 @@
+package dev.knotwork.replication.driver;
+
+import dev.knotwork.replication.folder.MemberFolder;
+import dev.knotwork.replication.link.Connection;
+import dev.knotwork.replication.link.Connection.Op;
+import dev.knotwork.replication.link.Membership;
+import dev.knotwork.replication.link.Transport;
+import java.io.IOException;
+import java.util.function.Consumer;
+
+/**
+ * What the parts of one member share.
+ *
+ * @param preferred the seat that should lead this group when it can
+ * @param onFailure takes a failure of the member's own files, from any thread
+ */
+public record MemberContext(
+        String name,
+        Membership seats,
+        int preferred,
+        Settings settings,
+        Transport transport,
+        ThreadGroup threads,
+        MemberFolder folder,
+        Consumer<Throwable> onFailure) {
+
+    public Thread spawn(String job, Runnable body) {
+        return Thread.ofPlatform()
+                .group(threads)
+                .name(job + "-" + name)
+                .daemon()
+                .start(body);
+    }
+
+    /** Whether a peer's member can be reached, and grants a request that has no more to it. */
+    public boolean succeeds(int seat, Op op) {
+        try {
+            return transport.call(seat, link -> {
+                request(link, op);
+                link.awaitReply();
+                return true;
+            });
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    /** Begins a request to a peer's member of this group. */
+    public void request(Connection link, Op op) throws IOException {
+        link.request(op, name, folder.cluster());
+    }
+}

@@ -1,0 +1,38 @@
+package dev.knotwork.replication.driver;
+
+import dev.knotwork.replication.folder.LogFiles;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The sizes of a group's log. Tests shrink them.
+ *
+ * @param checkpointBytes how much a group applies between checkpoints
+ * @param keptBytes how much log a group keeps for a member that lags
+ * @param fatal takes errors that nothing expected
+ */
+public record Settings(
+        long segmentBytes,
+        long checkpointBytes,
+        long keptBytes,
+        LogFiles.Sync sync,
+        Thread.UncaughtExceptionHandler fatal) {
+    public static final Settings DEFAULT =
+            new Settings(8 << 20, 64 << 20, 256 << 20, LogFiles.Sync.DISK, Settings::halt);
+
+    /** Each entry in the log has a header on the heap, so small entries are limited by number. */
+    static final int KEPT_ENTRIES = 100_000;
+
+    /** How much applied data a leader keeps on the heap for followers that lag. Beyond that it reads its log. */
+    static final long CACHED_BYTES = 16 << 20;
+
+    static final int ENTRIES_UNDER_WAY = 4096;
+    static final long BYTES_UNDER_WAY = 64 << 20;
+
+    private static void halt(Thread thread, Throwable error) {
+        try {
+            LoggerFactory.getLogger(Settings.class).error("Halting: {} failed", thread.getName(), error);
+        } finally {
+            Runtime.getRuntime().halt(70);
+        }
+    }
+}

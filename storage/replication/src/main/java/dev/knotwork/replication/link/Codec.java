@@ -1,0 +1,143 @@
+package dev.knotwork.replication.link;
+
+import dev.knotwork.replication.Group;
+import dev.knotwork.replication.raft.Entry;
+import dev.knotwork.replication.raft.Message;
+import dev.knotwork.replication.raft.Message.Accepted;
+import dev.knotwork.replication.raft.Message.Append;
+import dev.knotwork.replication.raft.Message.Envelope;
+import dev.knotwork.replication.raft.Message.Rejected;
+import dev.knotwork.replication.raft.Message.Report;
+import dev.knotwork.replication.raft.Message.StandNow;
+import dev.knotwork.replication.raft.Message.Survey;
+import dev.knotwork.replication.raft.Message.Vote;
+import dev.knotwork.replication.raft.Message.VoteRequest;
+import dev.knotwork.replication.raft.Position;
+import dev.knotwork.replication.raft.Progress;
+import dev.knotwork.replication.raft.Standing;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Raft's messages on a link. A change here needs a new {@code Transport.PROTOCOL}. */
+public final class Codec {
+    private static final int MAX_APPEND_BYTES = 2 * Group.MAX_ENTRY_BYTES;
+    private static final int MAX_APPEND_ENTRIES = 1 << 16;
+
+    private Codec() {}
+
+    /** Writes what follows the start of a request. Every entry must have its data. */
+    public static void write(Envelope envelope, Connection link) throws IOException {
+        DataOutput out = link.out;
+        out.writeLong(envelope.term());
+        for (long incarnation : envelope.incarnations()) {
+            out.writeLong(incarnation);
+        }
+        switch (envelope.message()) {
+            case Survey _ -> out.writeByte('S');
+            case StandNow _ -> out.writeByte('N');
+            case Report report -> {
+                out.writeByte('R');
+                out.writeByte(report.standing().ordinal());
+                write(report.last(), out);
+                write(report.floor(), out);
+            }
+            case VoteRequest request -> {
+                out.writeByte('Q');
+                out.writeBoolean(request.trial());
+                write(request.last(), out);
+            }
+            case Vote vote -> {
+                out.writeByte('V');
+                out.writeBoolean(vote.trial());
+                out.writeBoolean(vote.granted());
+            }
+            case Accepted reply -> {
+                out.writeByte('+');
+                out.writeLong(reply.matched());
+                out.writeLong(reply.progress().synced());
+                out.writeLong(reply.progress().applied());
+                out.writeBoolean(reply.resting());
+            }
+            case Rejected reply -> {
+                out.writeByte('-');
+                out.writeLong(reply.previous());
+                out.writeLong(reply.hint());
+            }
+            case Append append -> {
+                out.writeByte('A');
+                write(append.previous(), out);
+                out.writeInt(append.entries().size());
+                for (Entry entry : append.entries()) {
+                    out.writeLong(entry.term);
+                    out.writeInt(entry.size);
+                    out.write(Objects.requireNonNull(entry.data));
+                    link.touch();
+                }
+                out.writeLong(append.commit());
+                out.writeLong(append.everyoneHas());
+                out.writeBoolean(append.earliest());
+            }
+        }
+    }
+
+    public static Envelope read(Connection link, long cluster, int members) throws IOException {
+        DataInput in = link.in;
+        long term = in.readLong();
+        List<Long> incarnations = new ArrayList<>(members);
+        while (incarnations.size() < members) {
+            incarnations.add(in.readLong());
+        }
+        Message message = switch (in.readByte()) {
+            case 'S' -> new Survey();
+            case 'N' -> new StandNow();
+            case 'R' -> new Report(readStanding(in), readPosition(in), readPosition(in));
+            case 'Q' -> new VoteRequest(in.readBoolean(), readPosition(in));
+            case 'V' -> new Vote(in.readBoolean(), in.readBoolean());
+            case '+' -> new Accepted(in.readLong(), new Progress(in.readLong(), in.readLong()), in.readBoolean());
+            case '-' -> new Rejected(in.readLong(), in.readLong());
+            case 'A' -> readAppend(link);
+            default -> throw new IOException("A message is of an unknown kind");
+        };
+        return new Envelope(cluster, term, incarnations, message);
+    }
+
+    public static void write(Position position, DataOutput out) throws IOException {
+        out.writeLong(position.term());
+        out.writeLong(position.index());
+    }
+
+    public static Position readPosition(DataInput in) throws IOException {
+        return new Position(in.readLong(), in.readLong());
+    }
+
+    private static Append readAppend(Connection link) throws IOException {
+        DataInput in = link.in;
+        Position previous = readPosition(in);
+        int count = within(in.readInt(), MAX_APPEND_ENTRIES);
+        List<Entry> entries = new ArrayList<>(count);
+        for (int room = MAX_APPEND_BYTES; entries.size() < count; ) {
+            long term = in.readLong();
+            byte[] data = new byte[within(in.readInt(), room)];
+            in.readFully(data);
+            link.touch();
+            room -= data.length;
+            entries.add(new Entry(term, previous.index() + 1 + entries.size(), data));
+        }
+        return new Append(previous, entries, in.readLong(), in.readLong(), in.readBoolean());
+    }
+
+    private static Standing readStanding(DataInput in) throws IOException {
+        return Standing.values()[within(in.readByte(), Standing.values().length - 1)];
+    }
+
+    private static int within(int number, int most) throws IOException {
+        if (number < 0 || number > most) {
+            throw new IOException("A message has " + number + " where the limit is " + most);
+        }
+        return number;
+    }
+}

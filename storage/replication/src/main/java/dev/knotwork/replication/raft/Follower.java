@@ -1,0 +1,88 @@
+package dev.knotwork.replication.raft;
+
+import dev.knotwork.replication.raft.Message.Append;
+import java.util.List;
+
+/** One term of following one leader: takes its entries, and acknowledges them once they are on the disk. */
+final class Follower {
+    final int leader;
+    long heardAt;
+
+    private final Local local;
+    private long matched;
+    private long acknowledged;
+    private long repliedAt;
+
+    Follower(Local local, int leader) {
+        this.local = local;
+        this.leader = leader;
+        repliedAt = local.now();
+    }
+
+    void receive(Append append, boolean resting) {
+        heardAt = local.now();
+        Log log = local.log;
+        long previous = append.previous().index();
+        // What is before the base is committed, so every leader has the same there.
+        if (previous > log.lastIndex()
+                || (previous >= log.base().index() && !log.position(previous).equals(append.previous()))) {
+            local.send(leader, new Message.Rejected(previous, hint(previous)));
+            if (append.earliest()) {
+                local.host.wantCheckpoint(leader);
+            }
+            return;
+        }
+        local.host.unwantCheckpoint();
+        List<Entry> entries = append.entries();
+        int known = 0;
+        while (known < entries.size() && has(entries.get(known))) {
+            known++;
+        }
+        if (known < entries.size()) {
+            local.append(entries.subList(known, entries.size()));
+        }
+        matched = Math.max(matched, previous + entries.size());
+        local.commit = Math.max(local.commit, Math.min(append.commit(), matched));
+        local.everyoneHas = append.everyoneHas();
+        // Answering before the sync as well keeps the leader from taking a slow disk for a lost follower.
+        if (known == entries.size() || heardAt - repliedAt >= Timing.HEARTBEAT_MILLIS) {
+            reply(resting);
+        }
+    }
+
+    void synced(boolean resting) {
+        if (safe() > acknowledged) {
+            reply(resting);
+        }
+    }
+
+    private boolean has(Entry entry) {
+        Log log = local.log;
+        return entry.index <= log.base().index()
+                || (entry.index <= log.lastIndex() && log.get(entry.index).term == entry.term);
+    }
+
+    /** Skips the whole term that disagrees, so that the leader needs a probe for each term and not for each entry. */
+    private long hint(long previous) {
+        if (previous > local.log.lastIndex()) {
+            return local.log.lastIndex();
+        }
+        long term = local.log.position(previous).term();
+        long index = previous - 1;
+        while (index > local.commit && local.log.get(index).term == term) {
+            index--;
+        }
+        return index;
+    }
+
+    /** Until the term is on the disk, a restart would let an earlier leader replace even entries that are. */
+    private long safe() {
+        return local.isTermSynced() ? Math.min(matched, local.syncedIndex()) : 0;
+    }
+
+    private void reply(boolean resting) {
+        acknowledged = safe();
+        repliedAt = local.now();
+        local.send(leader, new Message.Accepted(matched, new Progress(acknowledged, local.applied), resting));
+    }
+}

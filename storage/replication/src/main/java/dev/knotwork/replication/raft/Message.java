@@ -1,0 +1,40 @@
+package dev.knotwork.replication.raft;
+
+import java.util.List;
+
+/** What the members of a group tell each other. Any message may be lost, repeated, late or out of order. */
+public sealed interface Message {
+    /** A message with what its sender knew when it was made. */
+    record Envelope(long cluster, long term, List<Long> incarnations, Message message) {}
+
+    /** Asks for a {@link Report}. */
+    record Survey() implements Message {}
+
+    /** Sent once the sender's disk has all of this, and the incarnations on its envelope. */
+    record Report(Standing standing, Position last, Position floor) implements Message {}
+
+    /** @param trial whether it is a pre-vote, which asks about the next term and binds nobody */
+    record VoteRequest(boolean trial, Position last) implements Message {}
+
+    record Vote(boolean trial, boolean granted) implements Message {}
+
+    /**
+     * @param everyoneHas the index up to which no member needs the log
+     * @param earliest whether the leader has nothing before these entries, so that only a checkpoint could fill a gap
+     */
+    record Append(Position previous, List<Entry> entries, long commit, long everyoneHas, boolean earliest)
+            implements Message {}
+
+    /**
+     * @param matched how far the follower's log is the leader's
+     * @param progress how much of that it has synced, and what it has applied
+     * @param resting whether it has lately been too slow to lead
+     */
+    record Accepted(long matched, Progress progress, boolean resting) implements Message {}
+
+    /** The follower does not have the entry before those sent. The logs may agree up to the hint. */
+    record Rejected(long previous, long hint) implements Message {}
+
+    /** The leader has stepped down in favour of the receiver. */
+    record StandNow() implements Message {}
+}

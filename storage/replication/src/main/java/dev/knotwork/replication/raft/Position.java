@@ -1,0 +1,25 @@
+package dev.knotwork.replication.raft;
+
+/** A place in the log. Of two logs, the one that ends at the greater position is the more up to date. */
+public record Position(long term, long index) implements Comparable<Position> {
+    /** The checkpoint that every group starts from. It holds nothing. */
+    public static final Position FOUNDING = new Position(1, 0);
+
+    @Override
+    public int compareTo(Position other) {
+        return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index);
+    }
+
+    public boolean reaches(Position other) {
+        return compareTo(other) >= 0;
+    }
+
+    Position max(Position other) {
+        return reaches(other) ? this : other;
+    }
+
+    @Override
+    public String toString() {
+        return "entry " + index + " of term " + term;
+    }
+}

@@ -1,0 +1,354 @@
+package dev.knotwork.replication.raft;
+
+import dev.knotwork.replication.raft.Message.Envelope;
+import dev.knotwork.replication.raft.Message.Vote;
+import dev.knotwork.replication.raft.Message.VoteRequest;
+import java.util.BitSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member of one group, from a start to the next stop. One thread at a time calls it.
+ *
+ * <p>An election has two rounds. The trial round, or pre-vote, changes nothing, and fails while a majority still hears
+ * a leader. So a member may try as often as it likes, and one that was cut off cannot depose anybody by coming back.
+ * Only a member that wins it raises the term.
+ */
+public final class Raft {
+    public static final int NOBODY = -1;
+
+    private final Local local;
+    private final Admission admission;
+    private final RandomGenerator random;
+    private final int turn;
+    private final BitSet votes = new BitSet();
+    private Campaign campaign = Campaign.NONE;
+    private @Nullable Leader leading;
+    private @Nullable Follower following;
+    private long standAt;
+    private boolean resting;
+
+    private enum Campaign {
+        NONE,
+        TRIAL,
+        REAL
+    }
+
+    /**
+     * @param preferred the seat that stands first when there is no leader
+     * @param patienceMillis how long to wait for all the peers. It is 0 if the disk cannot have been swapped since the
+     *     member was last admitted, and otherwise {@link Timing#ALL_PEERS_MILLIS}.
+     */
+    public record Options(int seat, int preferred, int patienceMillis, RandomGenerator random) {}
+
+    /** What a member's disk holds when it starts. All of it is synced. */
+    public record Stored(HardState state, Position checkpoint, List<Entry> entries) {}
+
+    /** Why a member cannot help to elect a leader. */
+    public enum Obstacle {
+        NONE,
+        /** Too few peers have answered since it started. */
+        TOO_FEW_PEERS,
+        /** Its own data is new or in doubt, and too few peers with intact data have answered. */
+        TOO_FEW_INTACT_PEERS,
+        /** It has learned of entries that it lacks. */
+        BELOW_FLOOR
+    }
+
+    public Raft(Options options, Stored stored, Host host) {
+        Position checkpoint = stored.checkpoint();
+        local = new Local(
+                options.seat(), host, stored.state(), Log.of(checkpoint, stored.entries()), checkpoint.index());
+        random = options.random();
+        turn = Math.floorMod(options.seat() - options.preferred(), local.members);
+        admission = new Admission(local, random, options.patienceMillis(), this::restarted);
+        standInTurn();
+    }
+
+    /** Whether a stopped member may give up its log for a checkpoint. It may have acknowledged more during the copy. */
+    public static boolean mayInstall(Position checkpoint, Position last) {
+        return checkpoint.reaches(last);
+    }
+
+    public void tick() {
+        admission.tick(leader() == NOBODY);
+        if (leading != null) {
+            leading.tick();
+            if (!leading.hearsMajority() || leading.finishHandOver()) {
+                stepDown();
+            }
+        } else if (!admission.isAdmitted()) {
+            standInTurn();
+        } else if (local.now() >= standAt && local.isAllSynced() && supports(local.log.last())) {
+            standAt = local.now() + random.nextInt(Timing.HEARTBEAT_MILLIS, 2 * Timing.HEARTBEAT_MILLIS);
+            campaign(Campaign.TRIAL);
+        }
+    }
+
+    public void receive(int from, Envelope envelope) {
+        if (!admission.receive(from, envelope)) {
+            return;
+        }
+        Message message = envelope.message();
+        if (message instanceof VoteRequest request && request.trial()) {
+            boolean granted = envelope.term() >= term() && !hearsLeader() && supports(request.last());
+            local.send(from, new Vote(true, granted));
+            return;
+        }
+        if (envelope.term() > term()) {
+            local.save(local.state().withVote(envelope.term(), NOBODY));
+            stepDown();
+        }
+        if (message instanceof Vote vote && vote.trial()) {
+            count(from, vote.granted() && campaign == Campaign.TRIAL);
+        } else if (envelope.term() == term()) {
+            receiveInTerm(from, message);
+        } else if (message instanceof Message.Append append) {
+            // The envelope tells a deposed leader of the new term.
+            local.send(from, new Message.Rejected(append.previous().index(), local.log.lastIndex()));
+        }
+    }
+
+    /** So many more of the host's writes are on the disk. */
+    public void synced(int writes) {
+        local.synced(writes);
+        if (leading != null) {
+            leading.advanceCommit();
+        } else if (following != null) {
+            following.synced(resting);
+        }
+    }
+
+    /** The link from a seat has closed. If the leader's process has ended, that spares the wait for a timeout. */
+    public void disconnected(int seat) {
+        if (following != null && following.leader == seat) {
+            following = null;
+            standInTurn();
+        }
+    }
+
+    /** Appends an entry if this member leads and is not handing over, and returns its index. */
+    public OptionalLong propose(byte[] data) {
+        return leading == null || leading.isHandingOver()
+                ? OptionalLong.empty()
+                : OptionalLong.of(leading.propose(data));
+    }
+
+    /** The next entries to apply, up to about this size. They are committed, and on the disk here. */
+    public List<Entry> toApply(long bytes) {
+        return local.log.slice(local.applied + 1, Math.min(local.commit, local.syncedIndex()), bytes);
+    }
+
+    public boolean hasEntriesToApply() {
+        return local.applied < Math.min(local.commit, local.syncedIndex());
+    }
+
+    public void applied(long index) {
+        local.applied = Math.max(local.applied, index);
+    }
+
+    /** Forgets the entries up to an index that a checkpoint covers. */
+    public void compact(long index) {
+        applied(index);
+        local.log.compact(index);
+    }
+
+    /** Takes no more entries, and passes the lead to a seat. The term ends whether or not that one takes it. */
+    public void handOver(int seat) {
+        if (leading != null && !leading.isHandingOver()) {
+            leading.beginHandOver(seat);
+        }
+    }
+
+    /** Gives up the lead, a campaign or a leader, and waits to hear from the next. */
+    public void stepDown() {
+        leading = null;
+        following = null;
+        campaign = Campaign.NONE;
+        awaitLeader();
+    }
+
+    /** A member that rests is not handed the lead, and stands after the others. */
+    public void setResting(boolean resting) {
+        this.resting = resting;
+    }
+
+    public long term() {
+        return local.term();
+    }
+
+    public int leader() {
+        return leading != null ? local.seat : following != null && hearsLeader() ? following.leader : NOBODY;
+    }
+
+    /** Whether this member leads, and has applied all that earlier leaders committed. */
+    public boolean isReadyLeader() {
+        return leading != null && local.applied >= leading.firstIndex;
+    }
+
+    public Log log() {
+        return local.log;
+    }
+
+    /** The index up to which no member needs the log, as far as this one knows. */
+    public long everyoneHas() {
+        return local.everyoneHas;
+    }
+
+    /** This member's own progress, or what it knows of a follower that is answering. */
+    public Progress progress(int seat) {
+        if (seat == local.seat) {
+            return new Progress(local.syncedIndex(), local.applied);
+        }
+        return leading == null ? Progress.NONE : leading.progress(seat);
+    }
+
+    public boolean wouldLead(int seat) {
+        return leading != null && seat != local.seat && !leading.isResting(seat);
+    }
+
+    public boolean isAdmitted() {
+        return admission.isAdmitted();
+    }
+
+    /** Whether its disk holds every entry that it can have acknowledged, so that a peer may rely on it for a copy. */
+    public boolean holdsAllItAcknowledged() {
+        return isAdmitted() && reachesFloor(local.log.position(local.syncedIndex()));
+    }
+
+    /** Whether it has also applied them. */
+    public boolean isCaughtUp() {
+        return isAdmitted() && reachesFloor(local.log.position(local.applied));
+    }
+
+    /** Whether a majority belongs to another cluster. */
+    public boolean isMostlyForeign() {
+        return admission.isMostlyForeign();
+    }
+
+    public Obstacle obstacle() {
+        if (!isAdmitted()) {
+            return local.state().standing() == Standing.INTACT ? Obstacle.TOO_FEW_PEERS : Obstacle.TOO_FEW_INTACT_PEERS;
+        }
+        return supports(local.log.last()) ? Obstacle.NONE : Obstacle.BELOW_FLOOR;
+    }
+
+    /** While there is an {@link #obstacle} and no leader, the peers that do not answer. */
+    public List<Integer> absentPeers() {
+        return admission.absent();
+    }
+
+    private void receiveInTerm(int from, Message message) {
+        switch (message) {
+            case Message.Append append -> follow(from).receive(append, resting);
+            case Message.Accepted reply
+            when leading != null -> {
+                leading.receive(from, reply);
+                if (leading.finishHandOver()) {
+                    stepDown();
+                }
+            }
+            case Message.Rejected reply when leading != null -> leading.receive(from, reply);
+            case VoteRequest request -> vote(from, request);
+            case Vote vote -> count(from, vote.granted() && campaign == Campaign.REAL);
+            case Message.StandNow _ when leading == null && supports(local.log.last()) -> campaign(Campaign.REAL);
+            default -> {}
+        }
+    }
+
+    private Follower follow(int seat) {
+        if (leading != null || (following != null && following.leader != seat)) {
+            throw new IllegalStateException("Term " + term() + " has two leaders");
+        }
+        if (following == null) {
+            following = new Follower(local, seat);
+        }
+        campaign = Campaign.NONE;
+        awaitLeader();
+        return following;
+    }
+
+    private void vote(int candidate, VoteRequest request) {
+        int given = local.state().vote();
+        if ((given == NOBODY || given == candidate) && supports(request.last())) {
+            local.save(local.state().withVote(term(), candidate));
+            local.promise(candidate, new Vote(false, true));
+            campaign = Campaign.NONE;
+            // The candidate's time runs from when it can have this vote, however slow the disk here is.
+            local.afterSync(this::awaitLeader);
+        }
+    }
+
+    private void campaign(Campaign round) {
+        campaign = round;
+        votes.clear();
+        if (round == Campaign.REAL) {
+            following = null;
+            local.save(local.state().withVote(term() + 1, local.seat));
+        }
+        VoteRequest request = new VoteRequest(round == Campaign.TRIAL, local.log.last());
+        local.others.forEach(seat -> local.send(seat, request));
+        if (round == Campaign.TRIAL) {
+            count(local.seat, true);
+        } else {
+            // The others sync their votes meanwhile. If this member stops first, they answer an incarnation that is
+            // gone.
+            long term = term();
+            local.afterSync(() -> {
+                awaitLeader();
+                count(local.seat, campaign == Campaign.REAL && term() == term);
+            });
+        }
+    }
+
+    private void count(int voter, boolean granted) {
+        if (granted) {
+            votes.set(voter);
+            if (votes.get(local.seat) && votes.cardinality() >= local.majority) {
+                if (campaign == Campaign.TRIAL) {
+                    campaign(Campaign.REAL);
+                } else {
+                    campaign = Campaign.NONE;
+                    leading = new Leader(local);
+                }
+            }
+        }
+    }
+
+    /** Nothing that the seat's earlier incarnations said may count any more. See {@link Admission}. */
+    private void restarted(int seat) {
+        if (seat == local.seat) {
+            stepDown();
+        } else if (leading != null) {
+            leading.forget(seat);
+        } else {
+            votes.clear(seat);
+            disconnected(seat);
+        }
+    }
+
+    private boolean supports(Position last) {
+        return last.reaches(local.log.last()) && reachesFloor(last);
+    }
+
+    private boolean reachesFloor(Position last) {
+        return last.reaches(local.state().floor());
+    }
+
+    private boolean hearsLeader() {
+        return leading != null || (following != null && local.now() - following.heardAt < Timing.ELECTION_MIN_MILLIS);
+    }
+
+    private void awaitLeader() {
+        standAt = local.now()
+                + (resting
+                        ? Timing.ELECTION_MAX_MILLIS
+                        : random.nextInt(Timing.ELECTION_MIN_MILLIS, Timing.ELECTION_MAX_MILLIS));
+    }
+
+    private void standInTurn() {
+        standAt = local.now() + (long) (1 + turn + (resting ? local.members : 0)) * Timing.TURN_MILLIS;
+    }
+}

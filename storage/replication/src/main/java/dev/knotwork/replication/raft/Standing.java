@@ -1,0 +1,11 @@
+package dev.knotwork.replication.raft;
+
+/** Whether a member's disk knows all that the member has promised. It becomes INTACT on {@link Admission}. */
+public enum Standing {
+    /** As far as the member can tell, its log or its floor covers all that it ever acknowledged. */
+    INTACT,
+    /** It was restored from a copy, or its log was cut short: what it holds is right, but the end may be missing. */
+    DOUBTFUL,
+    /** It began with an empty folder. */
+    BLANK
+}

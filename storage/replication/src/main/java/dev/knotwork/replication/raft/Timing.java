@@ -1,0 +1,30 @@
+package dev.knotwork.replication.raft;
+
+/** The times of elections and admission. They decide how soon a group recovers, and Raft's safety rests on none. */
+public final class Timing {
+    /** How often a host calls {@link Raft#tick}. */
+    public static final int TICK_MILLIS = 25;
+
+    public static final int HEARTBEAT_MILLIS = 300;
+    public static final int ELECTION_MIN_MILLIS = 1500;
+
+    /** Also how long a leader stays without word from a majority. */
+    public static final int ELECTION_MAX_MILLIS = 2000;
+
+    /** Members that know that there is no leader stand this far apart, so that they do not split the vote. */
+    static final int TURN_MILLIS = 2 * TICK_MILLIS;
+
+    /** The pause before the next batch to a follower whose last answer came too late to count. */
+    static final int LINGER_MILLIS = 100;
+
+    /** How often a member that waits for its peers asks them again. */
+    static final int SURVEY_MILLIS = 100;
+
+    /** How long a member that starts waits for all its peers, before it makes do with enough of them. */
+    public static final int ALL_PEERS_MILLIS = 2000;
+
+    /** A peer whose last report is older than this counts as absent. */
+    static final int REPORT_MILLIS = 2000;
+
+    private Timing() {}
+}

@@ -1,0 +1,202 @@
+package dev.knotwork.sim.replication;
+
+import static dev.knotwork.sim.net.Clock.MILLIS;
+import static dev.knotwork.sim.net.Clock.SECONDS;
+
+import dev.knotwork.replication.raft.HardState;
+import dev.knotwork.replication.raft.Raft;
+import dev.knotwork.sim.net.Clock;
+import dev.knotwork.sim.net.Violation;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Overlapping faults on one Raft group, within what the product promises to survive: any number of stops, cuts, stalls and
+ * wrong clocks, and lost data on a minority at a time. No fault aims at a known schedule.
+ */
+public final class ReplicationChaos {
+    private static final int BURSTS = 150;
+    private static final long RECOVERY_NANOS = 10 * SECONDS;
+
+    private final Clock clock;
+    private final SimGroup group;
+    private final List<SimMember> members;
+    private final Consumer<String> trace;
+
+    private enum Fault {
+        CUT_ONE_WAY,
+        CUT_OFF_FROM_SOME,
+        STALL,
+        FREEZE,
+        CLOCK_RATE,
+        CRASH,
+        EMPTY_DISK,
+        OLD_COPY,
+        CUT_LOG,
+        OLD_IMAGES,
+        BACKUP,
+        HAND_OVER
+    }
+
+    private ReplicationChaos(Clock clock, Consumer<String> trace) {
+        this.clock = clock;
+        this.trace = trace;
+        group = new SimGroup(clock, clock.oneIn(5) ? 3 : 5);
+        members = group.members;
+    }
+
+    /** Throws if a promise is broken, and otherwise returns how often things happened. */
+    public static Map<String, Integer> play(Clock clock, Consumer<String> trace) {
+        return new ReplicationChaos(clock, trace).play();
+    }
+
+    private Map<String, Integer> play() {
+        awaitProgress("forming the group");
+        // Each seed has its own mix and pace, which reaches corners that an even mix of all does not.
+        List<Fault> mix = IntStream.range(0, 8)
+                .mapToObj(_ -> clock.pick(List.of(Fault.values())))
+                .toList();
+        long longestGap = clock.spread(500 * MILLIS, 5 * SECONDS);
+        for (int i = 0; i < BURSTS; i++) {
+            // Faults come in bursts, and often strike one member together, as they do when a machine fails.
+            SimMember member = target();
+            do {
+                inject(clock.pick(mix), member);
+                member = clock.oneIn(2) ? member : target();
+            } while (!clock.oneIn(2));
+            clock.pass(clock.spread(MILLIS, longestGap));
+        }
+        heal();
+        group.counts.put("ms to recover", (int) (awaitProgress("the last fault") / MILLIS));
+        for (int i = 0; i < members.size() / 2; i++) {
+            SimMember victim = target();
+            victim.crash();
+            victim.downUntil = Long.MAX_VALUE;
+        }
+        group.counts.put("ms to go on without a minority", (int) (awaitProgress("losing a minority") / MILLIS));
+        group.counts.put("entries committed", group.oracle.committed());
+        return group.counts;
+    }
+
+    private void inject(Fault fault, SimMember member) {
+        long until = clock.now() + clock.spread(100 * MILLIS, 8 * SECONDS);
+        trace.accept(fault + ", seat " + member.seat + ", until " + until / MILLIS + " ms");
+        switch (fault) {
+            case CUT_ONE_WAY -> group.cutUntil[member.seat][clock.pick(members).seat] = until;
+            case CUT_OFF_FROM_SOME -> {
+                for (SimMember other : members) {
+                    int directions = clock.random.nextInt(4);
+                    if ((directions & 1) != 0) {
+                        group.cutUntil[member.seat][other.seat] = until;
+                    }
+                    if ((directions & 2) != 0) {
+                        group.cutUntil[other.seat][member.seat] = until;
+                    }
+                }
+            }
+            case STALL ->
+                members.stream()
+                        .filter(each -> each == member || clock.oneIn(4))
+                        .forEach(each -> each.stalledUntil = until);
+            case FREEZE -> member.frozenUntil = until;
+            case CLOCK_RATE -> member.setClockRate(clock.spread(10, 2000));
+            case CRASH -> {
+                member.crash();
+                member.downUntil = until;
+            }
+            case EMPTY_DISK, OLD_COPY, CUT_LOG -> loseData(member, fault);
+            case OLD_IMAGES -> restoreImages();
+            case BACKUP -> members.forEach(each -> each.backup = each.lost ? each.backup : each.disk.copy());
+            case HAND_OVER -> {
+                int successor = (member.seat + clock.random.nextInt(1, members.size())) % members.size();
+                member.tell(raft -> raft.handOver(successor));
+            }
+        }
+    }
+
+    private void loseData(SimMember member, Fault how) {
+        if (!mayLose(member)) {
+            return;
+        }
+        member.crash();
+        member.lost = true;
+        member.downUntil = clock.now() + clock.spread(MILLIS, 2 * SECONDS);
+        group.count("disks lost");
+        switch (how) {
+            case EMPTY_DISK -> member.disk = new SimDisk(HardState.blank(members.size()));
+            case OLD_COPY -> member.disk = member.backup.copy();
+            default ->
+                member.disk.truncate(clock.random.nextLong(
+                                member.disk.checkpoint.index(),
+                                member.disk.last().index() + 1)
+                        + 1);
+        }
+        member.disk.state = member.disk.state.inDoubt();
+    }
+
+    /**
+     * An old disk that passes for intact is survived only if a holder of what it lacks answers when it starts. So all
+     * members start together on a sound network, and the faults go on as soon as they have heard each other.
+     */
+    private void restoreImages() {
+        members.forEach(SimMember::crash);
+        for (SimMember member : members) {
+            if (clock.oneIn(2) && mayLose(member)) {
+                group.count("old images restored");
+                member.lost = true;
+                member.rolledBack = true;
+                member.disk = member.backup.copy();
+            }
+        }
+        heal();
+        await(
+                "restoring images",
+                () -> members.stream()
+                        .allMatch(member -> !member.rolledBack
+                                && member.raft().filter(Raft::isAdmitted).isPresent()));
+    }
+
+    private boolean mayLose(SimMember member) {
+        return members.stream().filter(each -> each.lost || each == member).count() <= members.size() / 2;
+    }
+
+    private SimMember target() {
+        return group.leader().filter(_ -> clock.oneIn(2)).orElseGet(() -> clock.pick(members));
+    }
+
+    private void heal() {
+        for (SimMember member : members) {
+            member.downUntil = 0;
+            member.setClockRate(100);
+            member.stalledUntil = 0;
+            member.frozenUntil = 0;
+            Arrays.fill(group.cutUntil[member.seat], 0);
+        }
+    }
+
+    /** Waits until every member that is not gone for good has applied new entries, and returns how long that took. */
+    private long awaitProgress(String after) {
+        long goal = group.oracle.committed() + 3L;
+        return await(
+                after,
+                () -> members.stream()
+                        .filter(member -> member.downUntil != Long.MAX_VALUE)
+                        .allMatch(member -> member.raft()
+                                .filter(raft -> raft.isCaughtUp()
+                                        && raft.progress(member.seat).applied() >= goal)
+                                .isPresent()));
+    }
+
+    private long await(String after, BooleanSupplier done) {
+        long start = clock.now();
+        while (!done.getAsBoolean()) {
+            Violation.unless(clock.now() - start < RECOVERY_NANOS, () -> "The group is stuck after " + after);
+            clock.pass(2 * MILLIS);
+        }
+        return clock.now() - start;
+    }
+}

@@ -1,0 +1,26 @@
+package dev.knotwork.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Enough seeds to catch each of the bugs that are planted for this scenario. */
+class ReplicationTest {
+    private static final int SEEDS = Boolean.getBoolean("knotwork.full") ? 10_000 : 1000;
+
+    @Test
+    void nothingAcknowledgedIsLostAndTheGroupRecovers() {
+        Map<String, Long> totals = new HashMap<>();
+        for (int seed = 1; seed <= SEEDS; seed++) {
+            new Trial(Scenario.REPLICATION, seed, 0, null)
+                    .run()
+                    .figures
+                    .forEach((name, figure) -> totals.merge(name, figure.longValue(), Long::sum));
+        }
+        for (String event : new String[] {"disks lost", "old images restored", "checkpoints installed"}) {
+            assertThat(totals.get(event)).as(event).isGreaterThan(SEEDS);
+        }
+    }
+}
