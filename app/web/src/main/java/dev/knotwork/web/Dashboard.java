@@ -2,6 +2,7 @@ package dev.knotwork.web;
 
 import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
+import static java.net.HttpURLConnection.HTTP_MOVED_TEMP;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -90,6 +91,12 @@ public final class Dashboard implements AutoCloseable {
         if (!List.of("GET", "HEAD").contains(exchange.getRequestMethod())) {
             exchange.getResponseHeaders().set("Allow", "GET, HEAD");
             return Response.text(HTTP_BAD_METHOD, "The dashboard is read-only.");
+        }
+        if (path.get().isEmpty()) {
+            // The page names its files relative to a folder.
+            exchange.getResponseHeaders()
+                    .set("Location", exchange.getRequestURI().getRawPath() + "/");
+            return Response.text(HTTP_MOVED_TEMP, "The page's address ends with a slash.");
         }
         return routes.get(path.get());
     }

@@ -21,7 +21,7 @@ sealed interface Gate {
 
     URI page(Address address);
 
-    /** The path that a request asks for, unless it is refused. */
+    /** The path that a request asks for, unless it is refused. It is empty for the token with no slash after it. */
     Optional<String> admit(HttpExchange exchange);
 
     /**
@@ -47,7 +47,7 @@ sealed interface Gate {
                 return Optional.empty();
             }
             String path = exchange.getRequestURI().getRawPath();
-            int end = path.indexOf('/', 1);
+            int end = (path + "/").indexOf('/', 1);
             if (end > 0 && token.matches(path.substring(1, end))) {
                 return Optional.of(path.substring(end));
             }

@@ -7,6 +7,9 @@ import java.util.Locale;
 
 /** @param problems a sentence for each thing that is wrong, the worst first */
 public record Health(Level level, List<String> problems) {
+    private static final int RECENT_SECONDS = 120;
+    private static final int NAMED = 5;
+
     public enum Level {
         /** Every coordinator votes, so it is safe to stop one. Every shard has a leader, and calls can run. */
         HEALTHY,
@@ -36,6 +39,15 @@ public record Health(Level level, List<String> problems) {
         status.workers().stream()
                 .filter(worker -> worker.gcShare() > 0.5)
                 .forEach(worker -> problems.add(worker.name() + " spends most of its time collecting garbage."));
+        List<String> lost = status.lostWorkers().stream()
+                .filter(worker -> worker.secondsAgo() < RECENT_SECONDS)
+                .map(Status.LostWorker::name)
+                .toList();
+        if (!lost.isEmpty()) {
+            problems.add("Lost in the last two minutes: "
+                    + String.join(", ", lost.subList(0, Math.min(NAMED, lost.size())))
+                    + (lost.size() > NAMED ? " and " + (lost.size() - NAMED) + " more workers." : "."));
+        }
         if (status.workers().isEmpty()) {
             problems.add("No worker is connected, so calls wait.");
         }

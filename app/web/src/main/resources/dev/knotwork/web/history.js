@@ -1,11 +1,8 @@
-// What only a series of statuses can tell: rates, trends, and workers that have gone.
+// What only a series of statuses can tell: rates and trends.
 
 import { sum } from './units.js';
 
 export const SPAN_MILLIS = 120_000;
-
-/** A worker that moves to another hub is missing for a moment. */
-const GONE_AFTER_MILLIS = 2500;
 
 export class History {
   /** For each status but the first: millis, executions and requests a second, and the busy and merged shares. */
@@ -13,6 +10,9 @@ export class History {
 
   /** The connected workers, each with its rate of executions. */
   workers = [];
+
+  /** The workers that have been lost, each with when it was last seen. */
+  lost = [];
 
   #seen = new Map();
   #last;
@@ -24,15 +24,10 @@ export class History {
       const rate = before ? (growth(worker, before, 'executions') * 1000) / (millis - before.millis) : 0;
       return { ...worker, rate, millis };
     });
-    this.workers.forEach(worker => this.#seen.set(worker.name, worker));
-    this.#seen.forEach((worker, name) => millis - worker.millis > SPAN_MILLIS && this.#seen.delete(name));
+    this.#seen = new Map(this.workers.map(worker => [worker.name, worker]));
+    this.lost = status.lostWorkers.map(worker => ({ ...worker, millis: millis - 1000 * worker.secondsAgo }));
     if (this.#last) this.#addPoint(status, millis);
     this.#last = { millis, hubs: new Map(status.hubs.map(hub => [hub.name, hub])) };
-  }
-
-  /** The workers that have left or been lost in the last two minutes. */
-  gone() {
-    return [...this.#seen.values()].filter(worker => this.#last.millis - worker.millis > GONE_AFTER_MILLIS);
   }
 
   #addPoint(status, millis) {

@@ -1,7 +1,7 @@
 // The list of runs, and one run's functions.
 
 import { bar, clipped, h, show, table } from './dom.js';
-import { bytes, count, percent, roughly, sum, time } from './units.js';
+import { bytes, count, moment, percent, roughly, sum, time } from './units.js';
 
 const ENDED_SHOWN = 20;
 
@@ -15,7 +15,7 @@ export function inOrder(runs) {
 }
 
 export function showRuns(runs, chosen) {
-  show('runs', table(['Run', 'User', 'Progress', '', '>Calls', '>Time', '>Left'],
+  show('runs', table(['Run', 'User', 'Started', 'Progress', '', '>Calls', '>Time', '>Left'],
     runs.map(run => row(run, run.id === chosen)),
     'There have been no runs yet. Try: knotwork stress'));
 }
@@ -23,12 +23,16 @@ export function showRuns(runs, chosen) {
 function row(run, chosen) {
   // A client that is still there, and has not said how many calls it will make, may make more.
   const openEnded = run.state === 'RUNNING' && run.expected < run.accepted;
-  const size = run.state === 'RUNNING' ? Math.max(run.accepted, run.expected) : run.accepted;
+  const size = run.state === 'DETACHED' ? run.accepted : Math.max(run.accepted, run.expected);
+  // Until a top-level call ends, only the calls beneath it show that the run is moving. A failed call is no progress.
+  const unknown = (isOpen(run) && run.finished === 0) || (run.state === 'FAILED' && run.finished >= size);
   return h(`tr.${run.state.toLowerCase()}`, { 'aria-current': chosen },
     h('td.wide', h('a.clipped', { href: `#${run.id}`, title: `${run.name} (${run.id})` }, nameOf(run))),
     h('td', clipped('div.user', run.user)),
-    h('td.bar', bar(run.finished, size, 'Progress')),
-    h('td.number', percent(size ? run.finished / size : 0)),
+    h('td.quiet', run.startedMillis > 0 && moment(run.startedMillis)),
+    unknown
+      ? h('td.quiet', { colspan: 2 }, `${roughly(run.executions)} calls run`)
+      : [h('td.bar', bar(run.finished, size, 'Progress')), h('td.number', percent(size ? run.finished / size : 0))],
     h('td.number', { title: `${count(run.finished)} of ${count(size)}` },
       roughly(run.finished), h('span.quiet', ` of ${roughly(size)}${openEnded ? '+' : ''}`)),
     h('td.number', time(run.seconds)),

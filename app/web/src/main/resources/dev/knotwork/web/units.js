@@ -30,3 +30,9 @@ export function time(seconds) {
 }
 
 export const clock = millis => new Date(millis).toLocaleTimeString('en-GB');
+
+/** The time of day, with the date if that is not today's. */
+export function moment(millis) {
+  const day = at => new Date(at).toLocaleDateString('en-GB', { day: 'numeric', month: 'short' });
+  return day(millis) === day(Date.now()) ? clock(millis) : `${day(millis)}, ${clock(millis)}`;
+}

@@ -38,13 +38,13 @@ document.getElementById('workers').addEventListener('pointerleave', () => {
 export function showWorkers(latest) {
   history = latest;
   const { workers } = history;
-  const gone = history.gone().map(worker => ({ ...worker, gone: true }));
+  const gone = history.lost.map(worker => ({ ...worker, gone: true }));
   const measure = MEASURES[choice.value];
   const top = measure.top ?? Math.max(1, ...workers.map(measure.of));
   const step = worker => (worker.gone ? 'gone' : `step${STEPS.findLastIndex(from => measure.of(worker) >= from * top)}`);
   const labelled = workers.length + gone.length <= LABELLED;
   const cell = worker => h(`div.cell.${step(worker)}${isSought(worker) ? '' : '.faded'}`, { 'data-name': worker.name },
-    labelled && [clipped('span', worker.name), h('b', worker.gone ? 'gone' : measure.text(measure.of(worker)))]);
+    labelled && [clipped('span', worker.name), h('b', worker.gone ? 'lost' : measure.text(measure.of(worker)))]);
   const hubs = Map.groupBy([...workers, ...gone].sort((a, b) => byName(a.name, b.name)), worker => worker.hub);
   const key = (kind, text, n) => h('span', h(`i.${kind}`), text, h('span.quiet', ` (${count(n)})`));
   show('workers',
@@ -52,7 +52,7 @@ export function showWorkers(latest) {
     hubs.size > 0 && h('div.legend',
       STEPS.map((from, i) => key(`step${i}`, `${measure.text(from * top)} to ${measure.text((STEPS[i + 1] ?? 1) * top)}`,
         workers.filter(worker => step(worker) === `step${i}`).length)),
-      gone.length > 0 && key('gone', 'just gone', gone.length)));
+      gone.length > 0 && key('gone', 'lost', gone.length)));
   showPointed();
 }
 
@@ -70,7 +70,7 @@ function isSought(worker) {
 /** Describes the worker under the pointer, or else the least busy of those that match the search. */
 function showPointed() {
   const { workers } = history;
-  const lost = history.gone().find(worker => worker.name === pointed);
+  const lost = history.lost.find(worker => worker.name === pointed);
   const chosen = workers.find(worker => worker.name === pointed);
   const matches = workers.filter(isSought);
   const worker = chosen ?? matches.sort((a, b) => a.load - b.load)[0];

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 /** A large cluster in the middle of its night, which a test may change as it goes. */
 final class MadeUpCluster implements Source {
     static final long GB = 1_000_000_000;
+    static final long STARTED = 1_799_000_000_000L;
     static final String NIGHTLY = "5f1c09aa7be24d10";
     static final String SMALL = "c47d2210e9b3aa05";
 
@@ -23,6 +24,8 @@ final class MadeUpCluster implements Source {
     final List<Status.Coordinator> coordinators = new CopyOnWriteArrayList<>();
     final List<String> leaders = new CopyOnWriteArrayList<>();
     final List<String> workers = new CopyOnWriteArrayList<>();
+
+    final List<Status.LostWorker> lost = new CopyOnWriteArrayList<>();
 
     /** Goes wherever a user chooses the text. */
     volatile String usersText = "";
@@ -47,7 +50,7 @@ final class MadeUpCluster implements Source {
     @Override
     public Status status() {
         asked.incrementAndGet();
-        List<Status.Run> open = runs().subList(2, 5);
+        List<Status.Run> open = runs().subList(2, 6);
         double seconds = 3700 + (System.nanoTime() - started) / 1e9;
         Random random = new Random(1);
         List<Status.Worker> fleet = new ArrayList<>();
@@ -79,6 +82,7 @@ final class MadeUpCluster implements Source {
                                 "hub-" + n, "", true, 80, 1, (long) (seconds * 160_000), (long) (seconds * 70_000)))
                         .toList(),
                 fleet,
+                List.copyOf(lost),
                 open,
                 hot,
                 List.of(
@@ -99,12 +103,36 @@ final class MadeUpCluster implements Source {
             throw new KnotworkException(outage);
         }
         return List.of(
-                new Status.Run("1", "credit.jar --book emea", "mara", State.CANCELLED, 900, 410, 900, 52, 0),
-                new Status.Run("2", "rates.jar 2027-01-04", "jonas", State.FINISHED, 2000, 2000, 2000, 14.2, 0),
                 new Status.Run(
-                        NIGHTLY, "nightly.jar", "batch", State.RUNNING, 34_060_000, 34_000_000, 80_000_000, 3700, 9200),
-                new Status.Run("3", "backtest.jar", "ito", State.DETACHED, 52_000, 47_100, 0, 611, 70),
-                new Status.Run(SMALL, "whatif.jar" + usersText, "priya" + usersText, State.RUNNING, 400, 88, 0, 9, 12));
+                        "1", "credit.jar --book emea", "mara", State.CANCELLED, 900, 410, 40_000, 5, STARTED, 52, 0),
+                new Status.Run(
+                        "2", "rates.jar 2027-01-04", "jonas", State.FAILED, 2000, 2000, 2000, 5, STARTED, 14.2, 0),
+                new Status.Run(
+                        NIGHTLY,
+                        "nightly.jar",
+                        "batch",
+                        State.RUNNING,
+                        34_060_000,
+                        34_000_000,
+                        80_000_000,
+                        2 * GB,
+                        STARTED,
+                        3700,
+                        9200),
+                new Status.Run("3", "backtest.jar", "ito", State.DETACHED, 52_000, 47_100, 0, 5, STARTED, 611, 70),
+                new Status.Run(
+                        SMALL,
+                        "whatif.jar" + usersText,
+                        "priya" + usersText,
+                        State.RUNNING,
+                        400,
+                        88,
+                        0,
+                        5,
+                        STARTED,
+                        9,
+                        12),
+                new Status.Run("4", "root.jar", "ito", State.RUNNING, 1, 0, 0, 31_400, STARTED, 7, 0));
     }
 
     @Override

@@ -5,11 +5,13 @@ import static org.assertj.core.api.InstanceOfAssertFactories.list;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.knotwork.protocol.Status;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -86,7 +88,10 @@ class PageTest {
         new Actions(browser).moveToElement(find("[data-name='grid-777']")).perform();
         awaitText("#pointed", "grid-777", "of 1 slot");
         cluster.workers.remove("grid-800");
-        awaitText("#workers", "just gone (1)");
+        cluster.lost.add(new Status.LostWorker("grid-800", "hub-10", 3));
+        browser.navigate().refresh();
+        awaitText("#workers", "lost (1)");
+        awaitText("#problems", "Lost in the last two minutes: grid-800.");
         keepPicture("800-workers");
 
         find("#find").sendKeys("GRID-12");
@@ -94,6 +99,33 @@ class PageTest {
         assertThat(browser.executeScript("return performance.getEntriesByType('resource').map(it => it.name)"))
                 .asInstanceOf(list(String.class))
                 .allMatch(url -> url.startsWith(dashboard.page().toString()));
+    }
+
+    @Test
+    void runsShowHowFarTheyCameAndHowTheyEnded() {
+        browser.get(dashboard.page().toString().replaceFirst("/$", ""));
+
+        awaitText("#runs tr.cancelled", "1%", "410 of 40,000", "cancelled");
+        assertThat(text("#runs tr.failed")).contains("failed").doesNotContain("100%");
+        assertThat(text("#runs tr:has(a[href='#4'])"))
+                .contains("31,400 calls run")
+                .doesNotContain("0%");
+    }
+
+    @Test
+    void itFitsAPhone() throws IOException {
+        Map<String, Object> phone = Map.of("width", 360, "height", 1600, "deviceScaleFactor", 1, "mobile", true);
+        browser.executeCdpCommand("Emulation.setDeviceMetricsOverride", phone);
+        try {
+            browser.get(dashboard.page().toString());
+            awaitText("#functions", "Model.price");
+            keepPicture("phone");
+
+            assertThat(browser.executeScript("return document.documentElement.scrollWidth"))
+                    .isEqualTo(360L);
+        } finally {
+            browser.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+        }
     }
 
     @Test

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * node first, so the totals are exact for nodes that answer within two seconds.
  *
  * @param controlLeader the name of the coordinator that answered
+ * @param lostWorkers those that went without draining in the last hour, under this leader, and are not back
  * @param runs the open runs. The query {@code runs} gives an array of these, with the latest ended runs too.
  * @param hotKeys the keys most asked for in the last minute or two, hottest first
  * @param stalled some of the waits that have lasted over a second, longest first
@@ -20,6 +21,7 @@ public record Status(
         List<Shard> shards,
         List<Hub> hubs,
         List<Worker> workers,
+        List<LostWorker> lostWorkers,
         List<Run> runs,
         List<HotKey> hotKeys,
         List<Stall> stalled,
@@ -91,13 +93,17 @@ public record Status(
     /** A call that has computed for so long without waiting for another. */
     public record LongestCall(String function, String run, double seconds) {}
 
+    public record LostWorker(String name, String hub, double secondsAgo) {}
+
     /**
      * Counts are of top-level calls.
      *
      * @param id in hex, as queries take it
      * @param expected how many calls its client means to make in all, or 0 if it has not said
-     * @param seconds how long it has been, or was, open under this control leader
-     * @param callsPerSecond how fast calls have finished lately
+     * @param executions the function bodies started, at every depth
+     * @param startedMillis when it opened, in milliseconds since 1970, or 0 if that is not known
+     * @param seconds how long it has been, or was, open
+     * @param callsPerSecond how fast calls have finished over the last half minute
      */
     public record Run(
             String id,
@@ -107,6 +113,8 @@ public record Status(
             long accepted,
             long finished,
             long expected,
+            long executions,
+            long startedMillis,
             double seconds,
             double callsPerSecond) {}
 
@@ -116,7 +124,11 @@ public record Status(
         /** Its client has gone, and what was accepted is still being finished. */
         DETACHED,
         FINISHED,
-        CANCELLED
+        CANCELLED,
+        /** Its program ended with an error. */
+        FAILED,
+        /** Its client vanished before it had made all the calls that it had announced. */
+        ABANDONED
     }
 
     /**

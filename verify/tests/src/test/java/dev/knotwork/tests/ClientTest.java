@@ -282,7 +282,7 @@ class ClientTest {
 
     private static List<Status.Run> sleeping(Status status) {
         return status.runs().stream()
-                .filter(run -> run.name().equals("app.jar") && run.state() == Status.State.RUNNING)
+                .filter(run -> run.name().startsWith("app.jar") && run.state() == Status.State.RUNNING)
                 .filter(run -> run.accepted() > run.finished())
                 .toList();
     }

@@ -1,10 +1,16 @@
 package dev.knotwork.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
+import dev.knotwork.protocol.RunSummary;
+import dev.knotwork.protocol.Status;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What an operator is told as nodes are lost and come back. */
@@ -31,6 +37,68 @@ class MonitoringTest {
             cluster.restart();
             assertThat(waiting.await().output()).isEqualTo("healthy\n");
             awaitLog(cluster, "There is a link to coordinator", "There is a full set of leaders again");
+        }
+    }
+
+    @Test
+    void runsAndLostNodesAreToldTrulyAcrossAChangeOfLeader() throws Exception {
+        UserProgram program = UserProgram.ofSource("Naps", """
+                import dev.knotwork.*;
+                import java.util.stream.IntStream;
+
+                public class Naps {
+                    @Knot
+                    static int nap(int i) {
+                        java.util.concurrent.locks.LockSupport.parkNanos(20_000_000);
+                        return 100 / (i + 1);
+                    }
+
+                    public static void main(String[] args) {
+                        int from = Integer.parseInt(args[0]);
+                        Knotwork.map(IntStream.range(from, from + Integer.parseInt(args[1])).boxed().toList(), i -> nap(i));
+                    }
+                }
+                """);
+        try (TestCluster cluster = TestCluster.start("--coordinators=3", "--workers=2", "--slots=1")) {
+            cluster.run(program, 0, 10);
+            assertThat(cluster.knotwork("run", program.jar(), -1, 1).await().status())
+                    .isOne();
+            Command slow = cluster.knotwork("run", program.jar(), 100, 900);
+            Status before = cluster.awaitStatus(status -> status.runs().stream().anyMatch(run -> run.seconds() > 7));
+
+            cluster.kill("worker-2");
+            cluster.awaitStatus(status -> !status.lostWorkers().isEmpty());
+            assertThat(cluster.knotwork("health").await().out()).contains("degraded", "two minutes: worker-2.");
+
+            cluster.kill(before.controlLeader());
+            slow.await().output();
+            Status after = cluster.awaitStatus(status -> status.runs().isEmpty());
+            assertThat(after.coordinators())
+                    .filteredOn(node -> !node.up())
+                    .extracting(Status.Coordinator::name)
+                    .containsExactly(before.controlLeader());
+            List<Status.Run> runs = Stream.of(cluster.query(Status.Run[].class, "runs"))
+                    .sorted(Comparator.comparingLong(Status.Run::startedMillis))
+                    .toList();
+            assertThat(runs)
+                    .extracting(Status.Run::name, Status.Run::state, Status.Run::finished)
+                    .containsExactly(
+                            tuple("app.jar 0 10", Status.State.FINISHED, 10L),
+                            tuple("app.jar -1 1", Status.State.FAILED, 1L),
+                            tuple("app.jar 100 900", Status.State.FINISHED, 900L));
+            assertThat(runs.getLast().seconds())
+                    .isGreaterThan(before.runs().getLast().seconds());
+            assertThat(cluster.query(RunSummary.class, "run", runs.getFirst().id())
+                            .executions())
+                    .isEqualTo(10);
+
+            Status.Coordinator next = after.coordinators().stream()
+                    .filter(Status.Coordinator::up)
+                    .findFirst()
+                    .orElseThrow();
+            cluster.kill(next.name());
+            assertThat(cluster.knotwork("health").await().out())
+                    .contains("unavailable", "Down or out of reach", next.address());
         }
     }
 

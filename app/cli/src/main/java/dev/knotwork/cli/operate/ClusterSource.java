@@ -1,5 +1,6 @@
 package dev.knotwork.cli.operate;
 
+import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.common.Replies;
 import dev.knotwork.client.Session;
 import dev.knotwork.net.Credentials;
@@ -8,6 +9,7 @@ import dev.knotwork.protocol.RunSummary;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.web.Source;
 import java.util.List;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Asks a cluster that may not be up yet. Each question tries to connect, until one has. */
@@ -23,12 +25,12 @@ final class ClusterSource implements Source, AutoCloseable {
 
     @Override
     public Status status() {
-        return Replies.ask(session(), Status.class, "status");
+        return ask(Status.class, "status");
     }
 
     @Override
     public List<Status.Run> runs() {
-        return List.of(Replies.ask(session(), Status.Run[].class, "runs"));
+        return List.of(ask(Status.Run[].class, "runs"));
     }
 
     @Override
@@ -40,6 +42,32 @@ final class ClusterSource implements Source, AutoCloseable {
     public synchronized void close() {
         if (session != null) {
             session.close();
+        }
+    }
+
+    /** Without a leader nobody has a list of who is down, so it tries each address itself. */
+    private <T> T ask(Class<T> type, String verb) {
+        Session connected = session();
+        try {
+            return Replies.ask(connected, type, verb);
+        } catch (KnotworkException e) {
+            List<String> down = addresses.stream()
+                    .gather(Gatherers.mapConcurrent(
+                            addresses.size(), address -> answers(address) ? "" : address.toString()))
+                    .filter(address -> !address.isEmpty())
+                    .toList();
+            throw down.isEmpty()
+                    ? e
+                    : new KnotworkException(
+                            e.getMessage() + " Down or out of reach: " + String.join(", ", down) + ".", e);
+        }
+    }
+
+    private boolean answers(Address address) {
+        try (Session _ = Session.connect(List.of(address), credentials, "", _ -> {})) {
+            return true;
+        } catch (KnotworkException _) {
+            return false;
         }
     }
 

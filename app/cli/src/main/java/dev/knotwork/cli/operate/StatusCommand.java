@@ -43,6 +43,9 @@ public final class StatusCommand implements Runnable {
         }
         out.println(RetainCommand.describe(status.retentionSeconds()) + " " + disks(status.diskForecast()));
         out.println();
+        for (Status.LostWorker lost : status.lostWorkers()) {
+            out.println("Lost " + Table.printable(lost.name()) + " " + Units.time(lost.secondsAgo()) + " ago.");
+        }
         if (status.runs().isEmpty()) {
             out.println("No runs are open.");
         } else {

@@ -95,7 +95,8 @@ public final class RunCommand implements Callable<Integer> {
         Verifier verifier = verify ? new Verifier() : null;
         Exit end;
         try (Target target = Target.open(cluster, shape);
-                Session session = target.session(JarRun.nameOf(jar))) {
+                Session session = target.session(String.join(" ", JarRun.nameOf(jar), String.join(" ", arguments))
+                        .strip())) {
             end = execute(new JarRun(bundle, session, !noWait, verifier, this::exit), session, err);
         }
         boolean pure = verifier == null || verifier.report(err);
@@ -128,6 +129,9 @@ public final class RunCommand implements Callable<Integer> {
                 if (!quiet && session.answered() > 0) {
                     summarize(run, session, err);
                 }
+                if (end.status != 0) {
+                    markFailed(session);
+                }
                 if (session.hasUnanswered()) {
                     abandon(session, err);
                 }
@@ -149,6 +153,14 @@ public final class RunCommand implements Callable<Integer> {
             err.flush();
         } else {
             OnInterrupt.cancel(session.id(), session::cancel);
+        }
+    }
+
+    private static void markFailed(Session session) {
+        try {
+            session.query("failed", session.id());
+        } catch (KnotworkException _) {
+            // The program made no call, or the cluster is unavailable. Its own error matters more.
         }
     }
 

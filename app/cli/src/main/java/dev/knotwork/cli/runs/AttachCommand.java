@@ -18,7 +18,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "attach",
         header = "Follows a run until it ends, and prints its table of functions.",
-        description = "Ctrl-C leaves the run as it is. The exit status is 1 if it was cancelled.")
+        description = "Ctrl-C leaves the run as it is. The exit status is 1 if it was cancelled or failed.")
 @SuppressWarnings("NullAway.Init")
 public final class AttachCommand implements Callable<Integer> {
     private static final Duration INTERVAL = Duration.ofMillis(500);
@@ -38,7 +38,8 @@ public final class AttachCommand implements Callable<Integer> {
             out.println("Run " + summary.run().id() + " is " + RunsCommand.stateOf(summary.run()) + ".");
             FunctionTable.print(summary, out);
             out.flush();
-            return summary.run().state() == Status.State.CANCELLED ? 1 : 0;
+            Status.State end = summary.run().state();
+            return end == Status.State.CANCELLED || end == Status.State.FAILED ? 1 : 0;
         }
     }
 

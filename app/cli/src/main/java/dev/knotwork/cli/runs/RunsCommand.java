@@ -7,6 +7,9 @@ import dev.knotwork.cli.text.Units;
 import dev.knotwork.client.Session;
 import dev.knotwork.protocol.Status;
 import java.io.PrintWriter;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine.Command;
@@ -18,6 +21,9 @@ import picocli.CommandLine.Spec;
 @Command(name = "runs", header = "Lists the open runs, and the latest that have ended.")
 @SuppressWarnings("NullAway.Init")
 public final class RunsCommand implements Runnable {
+    private static final DateTimeFormatter STARTED =
+            DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm:ss").withZone(ZoneId.systemDefault());
+
     @Spec
     private CommandSpec spec;
 
@@ -41,14 +47,16 @@ public final class RunsCommand implements Runnable {
     }
 
     public static void print(List<Status.Run> runs, PrintWriter out) {
-        Table table = new Table("RUN", "STATE", "USER", ">FINISHED", ">OF", ">TIME", "NAME");
+        Table table = new Table("RUN", "STATE", "USER", "STARTED", ">FINISHED", ">OF", ">EXECUTIONS", ">TIME", "NAME");
         for (Status.Run run : runs) {
             table.add(
                     run.id(),
                     stateOf(run),
                     run.user(),
+                    run.startedMillis() == 0 ? "" : STARTED.format(Instant.ofEpochMilli(run.startedMillis())),
                     Units.count(run.finished()),
                     Units.count(sizeOf(run)),
+                    Units.count(run.executions()),
                     Units.time(run.seconds()),
                     run.name());
         }
@@ -59,8 +67,8 @@ public final class RunsCommand implements Runnable {
         return run.state().name().toLowerCase(Locale.ROOT);
     }
 
-    /** A run whose client has gone will make no more calls. */
+    /** A detached run will make no more calls. One that has ended is measured against all that it meant to make. */
     static long sizeOf(Status.Run run) {
-        return run.state() == Status.State.RUNNING ? Math.max(run.accepted(), run.expected()) : run.accepted();
+        return run.state() == Status.State.DETACHED ? run.accepted() : Math.max(run.accepted(), run.expected());
     }
 }

@@ -52,6 +52,12 @@ sealed interface Change {
 
     record Finished(long run, long job) implements Change {}
 
+    /** @param json a run's {@link RunDetails}. It follows the run's header. */
+    record Details(long run, byte[] json) implements Change {}
+
+    /** A coordinator's name, so that it can be named while it is down. */
+    record Name(String address, String name) implements Change {}
+
     /** A census has succeeded. */
     record Epoch(long number) implements Change {}
 
@@ -69,6 +75,8 @@ sealed interface Change {
             case Header header ->
                 64 + 3 * (header.name().length() + header.user().length());
             case Added added -> 24 + added.calls().length;
+            case Details details -> 24 + details.json().length;
+            case Name name -> 24 + 3 * (name.address().length() + name.name().length());
             case Salt salt -> 24 + 3 * salt.function().length();
             case Finished _, Epoch _, CensusBegun _, Retention _ -> 24;
         };
@@ -94,6 +102,11 @@ sealed interface Change {
                 case Salt salt -> {
                     PackedTasks.putText(out.put((byte) 'S'), salt.function());
                     out.putLong(salt.number());
+                }
+                case Details details -> PackedTasks.putBytes(out.put((byte) 'D'), details.json());
+                case Name name -> {
+                    PackedTasks.putText(out.put((byte) 'N'), name.address());
+                    PackedTasks.putText(out, name.name());
                 }
                 case CensusBegun begun -> out.put((byte) 'B').putLong(begun.number());
                 case Retention rule -> out.put((byte) 'R').putLong(rule.seconds());
@@ -144,6 +157,8 @@ sealed interface Change {
             case 'A' -> new Added(run, in.getLong(), PackedTasks.getBytes(in));
             case 'F' -> new Finished(run, in.getLong());
             case 'S' -> new Salt(PackedTasks.getText(in), in.getLong());
+            case 'D' -> new Details(run, PackedTasks.getBytes(in));
+            case 'N' -> new Name(PackedTasks.getText(in), PackedTasks.getText(in));
             case 'B' -> new CensusBegun(in.getLong());
             case 'R' -> new Retention(in.getLong());
             case 'E' -> new Epoch(in.getLong());

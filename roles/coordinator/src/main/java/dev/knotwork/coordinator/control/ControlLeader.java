@@ -61,6 +61,7 @@ final class ControlLeader implements Endpoint {
                 config.name(), runs, fleet, coordinators, stalls, new Salts(ledger, writer), polls, ledger, loop);
         this.hearingEnd = loop.now() + HEARING_NANOS;
         this.ledger = ledger;
+        coordinators.keepNames(ledger.names(), name -> writer.writeLazily(name, loop.now()));
         this.census = new CensusTaker(ledger, writer, fleet, runs, hearingEnd);
     }
 

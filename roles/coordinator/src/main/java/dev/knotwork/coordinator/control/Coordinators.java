@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ final class Coordinators implements Endpoint {
     private final Map<Address, String> names = new HashMap<>();
     private final DiskForecast disks = new DiskForecast();
     private final Loop loop;
+    private Consumer<Change.Name> onNewName = _ -> {};
     private long nextPoll;
 
     Coordinators(Loop loop, String name, List<Address> addresses, int shards) {
@@ -49,6 +51,13 @@ final class Coordinators implements Endpoint {
     /** Opens the links, or closes them. Only a leader needs them. */
     void watch(boolean leading) {
         dialers.forEach(dialer -> dialer.dial(leading ? addresses : List.of()));
+    }
+
+    /** Learns the names that earlier leaders knew, and reports each name that is new from now on. */
+    void keepNames(List<Change.Name> known, Consumer<Change.Name> onNew) {
+        names.clear();
+        known.forEach(name -> names.put(Address.parse(name.address()), name.name()));
+        onNewName = onNew;
     }
 
     Collection<Link> links() {
@@ -67,7 +76,10 @@ final class Coordinators implements Endpoint {
         if (message instanceof ShardReport report && address != null) {
             reports.put(link, report);
             disks.note(report.coordinator(), loop.now());
-            names.put(address, report.coordinator().name());
+            String name = report.coordinator().name();
+            if (!name.equals(names.put(address, name))) {
+                onNewName.accept(new Change.Name(address.toString(), name));
+            }
         }
     }
 

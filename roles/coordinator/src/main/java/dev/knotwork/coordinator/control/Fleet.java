@@ -42,6 +42,7 @@ final class Fleet {
     private final Set<Link> links = new LinkedHashSet<>();
     private final Map<Link, HubReport> hubs = new LinkedHashMap<>();
     private final Map<Long, Seen> workers = new HashMap<>();
+    private final LostWorkers lost = new LostWorkers();
     private final Directory plain;
     private @Nullable Directory announced;
     private long nextCheck;
@@ -119,6 +120,10 @@ final class Fleet {
         return hubs.values().stream().mapToInt(HubReport::slots).sum();
     }
 
+    List<Status.LostWorker> lostWorkers(long now) {
+        return lost.list(now);
+    }
+
     List<Status.Worker> workers() {
         Map<Long, Status.Worker> listed = new LinkedHashMap<>();
         for (HubReport hub : hubs.values()) {
@@ -144,6 +149,7 @@ final class Fleet {
             return nextCheck;
         }
         nextCheck = now + CHECK_NANOS;
+        lost.update(workers(), now);
         workers.values().removeIf(seen -> now - seen.at() > FORGET_NANOS);
         List<Address> separate = hubs.values().stream()
                 .filter(report -> report.hub().separate() && !report.stranded())

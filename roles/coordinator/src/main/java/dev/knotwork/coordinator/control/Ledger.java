@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
 
@@ -21,6 +22,8 @@ public final class Ledger {
 
     private final Map<Long, Map<Long, Change.Added>> jobs = new HashMap<>();
     private final Map<String, Change.Salt> salts = new LinkedHashMap<>();
+    private final Map<Long, Change.Details> details = new HashMap<>();
+    private final Map<String, Change.Name> names = new LinkedHashMap<>();
     private long epoch;
     private long latestCensus;
     private long retentionSeconds;
@@ -36,6 +39,12 @@ public final class Ledger {
                     }
                     forgetOldest();
                 }
+                case Change.Details latest -> {
+                    if (headers.containsKey(latest.run())) {
+                        details.put(latest.run(), latest);
+                    }
+                }
+                case Change.Name name -> names.put(name.address(), name);
                 case Change.Salt salt -> salts.put(salt.function(), salt);
                 case Change.Epoch next -> epoch = next.number();
                 case Change.CensusBegun begun -> latestCensus = begun.number();
@@ -60,6 +69,7 @@ public final class Ledger {
                                 new Change.CensusBegun(latestCensus()),
                                 new Change.Retention(retentionSeconds())),
                         salts(),
+                        names(),
                         contents())
                 .<Change>flatMap(List::stream)
                 .map(change -> Change.toEntry(List.of(change)));
@@ -67,6 +77,10 @@ public final class Ledger {
 
     synchronized List<Change.Salt> salts() {
         return List.copyOf(salts.values());
+    }
+
+    synchronized List<Change.Name> names() {
+        return List.copyOf(names.values());
     }
 
     synchronized long epoch() {
@@ -81,11 +95,12 @@ public final class Ledger {
         return retentionSeconds;
     }
 
-    /** Each run's header, followed by its unfinished jobs in the order of their acceptance. */
+    /** Each run's header, followed by its details and its unfinished jobs in the order of their acceptance. */
     synchronized List<Change> contents() {
         List<Change> contents = new ArrayList<>();
         headers.forEach((run, header) -> {
             contents.add(header);
+            Optional.ofNullable(details.get(run)).ifPresent(contents::add);
             contents.addAll(jobs.getOrDefault(run, Map.of()).values());
         });
         return contents;
@@ -94,7 +109,9 @@ public final class Ledger {
     private void forgetOldest() {
         Iterator<Long> oldest = headers.keySet().iterator();
         while (headers.size() - jobs.size() > HISTORY) {
-            if (!jobs.containsKey(oldest.next())) {
+            Long run = oldest.next();
+            if (!jobs.containsKey(run)) {
+                details.remove(run);
                 oldest.remove();
             }
         }

@@ -82,6 +82,10 @@ final class Queries {
                     polls.then(() -> reply.accept(run.tally.log()));
                 }
                 case "drop" -> salts.drop(query.arguments(), () -> reply.accept(true));
+                case "failed" -> {
+                    runs.fail(run(query), loop.now());
+                    reply.accept(true);
+                }
                 case "cancel" -> cancel(run(query), reply);
                 default ->
                     throw new KnotworkException(
@@ -94,7 +98,7 @@ final class Queries {
 
     private void cancel(Run run, Consumer<Object> reply) {
         if (run.isActive() || run.isCancelled()) {
-            runs.cancel(run, () -> reply.accept(status(run)));
+            runs.cancel(run, loop.now(), () -> reply.accept(status(run)));
         } else {
             reply.accept(status(run));
         }
@@ -128,6 +132,7 @@ final class Queries {
                         .sorted(Comparator.comparing(Status.Hub::name))
                         .toList(),
                 fleet.workers(),
+                fleet.lostWorkers(loop.now()),
                 active.stream().map(this::status).toList(),
                 hotKeys(),
                 stalls.longest(ids::contains),

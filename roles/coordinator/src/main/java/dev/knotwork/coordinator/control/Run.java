@@ -19,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One run, as the control leader knows it. */
 final class Run {
+    /** How often the details of a run that is under way are written for the next leader. */
+    private static final long RECORD_NANOS = 5_000_000_000L;
+
+    private static final int RECORDED_FUNCTIONS = 200;
+
     final long id;
     final Backlog backlog = new Backlog();
     final Tally tally = new Tally();
@@ -39,7 +44,15 @@ final class Run {
     private final String name;
     private final String user;
     private final Backlog cluster;
-    private final long started;
+    private final SteadyRate rate = new SteadyRate();
+    private long started;
+    private long startedMillis;
+    private long recordAt;
+    private boolean failed;
+
+    /** A new leader deals the unfinished jobs whole, but what had finished is not shown as undone. */
+    private long finishedBefore;
+
     private long accepted;
     private long lastJob;
     private boolean cancelled;
@@ -63,6 +76,45 @@ final class Run {
         this.lastActive = now;
     }
 
+    /** Notes the time of day for a run that is new. */
+    void begin() {
+        startedMillis = System.currentTimeMillis();
+    }
+
+    /** Takes over from an earlier leader. The clock goes on from its start, in case the run is not over. */
+    void restore(RunDetails details, long now) {
+        startedMillis = details.startedMillis();
+        finishedBefore = details.finished();
+        expected = details.expected();
+        departed = details.departed();
+        failed = details.failed();
+        tally.inherit(details.functions());
+        if (startedMillis > 0) {
+            long nanos = lastActive - started;
+            started = now - Math.max(nanos, (System.currentTimeMillis() - startedMillis) * 1_000_000);
+            lastActive = started + nanos;
+        }
+    }
+
+    void fail() {
+        failed = true;
+    }
+
+    /** Whether its details are due to be written again. */
+    boolean isDueToRecord(long now) {
+        return now >= recordAt;
+    }
+
+    Change.Details record(long now) {
+        recordAt = now + RECORD_NANOS;
+        var functions = tally.functions().stream().limit(RECORDED_FUNCTIONS).toList();
+        return new RunDetails(startedMillis, finished(), expected, departed, failed, functions).toChange(id);
+    }
+
+    boolean hasCalls() {
+        return accepted > 0;
+    }
+
     Change.Header header() {
         return new Change.Header(id, name, user, accepted, lastJob, cancelled, dropped, lastActive - started);
     }
@@ -73,6 +125,7 @@ final class Run {
         wasActive = isActive();
         if (wasActive) {
             lastActive = now;
+            rate.note(finished(), now);
         }
         return stopped;
     }
@@ -165,6 +218,7 @@ final class Run {
         jobs.clear();
     }
 
+    /** Not every item of a map makes a call, so a run that has finished has made all the calls that it meant to. */
     Status.Run status(long now) {
         return new Status.Run(
                 HexFormat.of().toHexDigits(id),
@@ -172,15 +226,27 @@ final class Run {
                 user,
                 state(),
                 accepted,
-                Math.max(0, accepted - backlog.calls() - dropped),
-                expected,
+                finished(),
+                state() == Status.State.FINISHED ? Math.min(expected, accepted) : expected,
+                tally.executions(),
+                startedMillis,
                 ((isActive() ? now : lastActive) - started) / 1e9,
-                isActive() ? backlog.callsPerSecond(now) : 0);
+                isActive() ? rate.perSecond(finished(), now) : 0);
+    }
+
+    private long finished() {
+        return Math.max(finishedBefore, accepted - backlog.calls() - dropped);
     }
 
     private Status.State state() {
+        if (failed && (jobs.isEmpty() || cancelled)) {
+            return Status.State.FAILED;
+        }
+        if (cancelled) {
+            return Status.State.CANCELLED;
+        }
         if (!isActive()) {
-            return isCancelled() ? Status.State.CANCELLED : Status.State.FINISHED;
+            return !departed && finished() < expected ? Status.State.ABANDONED : Status.State.FINISHED;
         }
         return clientHubs.isEmpty() ? Status.State.DETACHED : Status.State.RUNNING;
     }

@@ -61,6 +61,8 @@ final class RunBook {
         for (Change change : ledger.contents()) {
             if (change instanceof Change.Header header) {
                 ended.put(header.run(), new Run(header, backlog, now));
+            } else if (change instanceof Change.Details details) {
+                Objects.requireNonNull(find(details.run())).restore(RunDetails.of(details), now);
             } else if (change instanceof Change.Added added) {
                 Run run = Objects.requireNonNull(find(added.run()));
                 Job job = new Job(added);
@@ -125,7 +127,7 @@ final class RunBook {
             case Submit submit -> submit(hub, submit, run, now);
             case Expect expect when run != null -> run.expected = expect.calls();
             case Close unused when run != null -> run.clientHubs.remove(hub);
-            case Cancel unused when run != null -> cancel(run, () -> {});
+            case Cancel unused when run != null -> cancel(run, now, () -> {});
             case Printed printed when run != null -> run.tally.print(printed.text());
             default -> {}
         }
@@ -156,10 +158,10 @@ final class RunBook {
     }
 
     /** Drops a run's jobs, and runs an action once that is durable. */
-    void cancel(Run run, Runnable then) {
+    void cancel(Run run, long now, Runnable then) {
         run.cancel();
         end(run);
-        writer.write(List.of(run.header()), () -> {
+        writer.write(List.of(run.header(), run.record(now)), () -> {
             run.tell(new Cancel(run.id));
             then.run();
         });
@@ -172,10 +174,12 @@ final class RunBook {
         }
         long next = silences.tick(now);
         for (Run run : List.copyOf(open.values())) {
-            if (run.tick(now)) {
-                writer.writeLazily(run.header(), now); // Its time, for the next leader.
+            boolean stopped = run.tick(now);
+            boolean over = run.idleNanos(now) >= LINGER_NANOS;
+            if (stopped || over || (run.isActive() && run.isDueToRecord(now))) {
+                record(run, now);
             }
-            if (run.idleNanos(now) >= LINGER_NANOS) {
+            if (over) {
                 end(run);
             }
             if (run.dealer != null) {
@@ -184,6 +188,20 @@ final class RunBook {
         }
         announce(now);
         return next;
+    }
+
+    /** Its program has ended with an error. */
+    void fail(Run run, long now) {
+        run.fail();
+        record(run, now);
+    }
+
+    /** Writes a run's time, progress and table for the next leader. */
+    private void record(Run run, long now) {
+        if (run.hasCalls()) {
+            writer.writeLazily(run.header(), now);
+            writer.writeLazily(run.record(now), now);
+        }
     }
 
     private void eachDealer(Consumer<Dealer> action) {
@@ -203,6 +221,9 @@ final class RunBook {
         Change.Header header =
                 new Change.Header(request.run(), shorten(request.name()), shorten(request.user()), 0, -1, false, 0, 0);
         Run run = known != null ? known : new Run(header, backlog, now);
+        if (known == null) {
+            run.begin();
+        }
         run.clientHubs.add(hub);
         hub.send(new RunMessage.Opened(run.id), 0);
         if (run.isCancelled()) {

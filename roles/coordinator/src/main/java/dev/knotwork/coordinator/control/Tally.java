@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** What workers have told of one run: their totals for each function, and the end of what it printed. */
 final class Tally {
@@ -20,15 +21,42 @@ final class Tally {
     private final Map<Row, Usage> rows = new LinkedHashMap<>();
     private final StringBuilder log = new StringBuilder();
 
+    /** The totals that an earlier leader had. Workers that are still there report theirs again. */
+    private List<RunSummary.Totals> inherited = List.of();
+
+    private long executions;
+
     private record Row(long incarnation, String worker, String function) {}
 
     /** Totals only grow, so one that was overtaken on its way through another hub is ignored. */
     void add(Report report, Usage usage) {
-        rows.merge(
-                new Row(report.incarnation(), report.worker(), usage.function()),
-                usage,
-                (old, latest) ->
-                        latest.requests() < old.requests() || latest.executions() < old.executions() ? old : latest);
+        Row row = new Row(report.incarnation(), report.worker(), usage.function());
+        Usage old = rows.get(row);
+        if (old == null || (usage.requests() >= old.requests() && usage.executions() >= old.executions())) {
+            rows.put(row, usage);
+            executions += usage.executions() - (old == null ? 0 : old.executions());
+        }
+    }
+
+    void inherit(List<RunSummary.Totals> functions) {
+        inherited = functions;
+    }
+
+    long executions() {
+        return Math.max(
+                executions,
+                inherited.stream().mapToLong(RunSummary.Totals::executions).sum());
+    }
+
+    /** Each function's totals, most CPU first. */
+    List<RunSummary.Totals> functions() {
+        Map<String, RunSummary.Totals> latest = new TreeMap<>();
+        Stream.concat(inherited.stream(), totals(Row::function).stream())
+                .forEach(totals -> latest.merge(
+                        totals.name(), totals, (old, next) -> next.executions() < old.executions() ? old : next));
+        return latest.values().stream()
+                .sorted(Comparator.comparingLong(RunSummary.Totals::cpuNanos).reversed())
+                .toList();
     }
 
     void print(String text) {
@@ -48,9 +76,7 @@ final class Tally {
     }
 
     RunSummary summary(Status.Run run) {
-        List<RunSummary.Totals> functions = totals(Row::function);
-        functions.sort(Comparator.comparingLong(RunSummary.Totals::cpuNanos).reversed());
-        return new RunSummary(run, functions, totals(Row::worker));
+        return new RunSummary(run, functions(), totals(Row::worker));
     }
 
     private List<RunSummary.Totals> totals(Function<Row, String> nameOf) {
