@@ -13,6 +13,11 @@ import java.lang.classfile.FieldModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.ArrayStoreInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
+import java.util.HashSet;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -112,18 +117,81 @@ public final class FieldUse {
 
     /** Whether some method looks to see if the field is empty, and assigns it. */
     public boolean isFilledOnDemand(Field field) {
-        return writers(field).anyMatch(code -> {
-            List<Instruction> steps = code.instructions;
-            for (int i = 0; i < steps.size(); i++) {
-                // The value may pass through a local variable on its way to the test.
-                if (steps.get(i).opcode() == Opcode.GETFIELD
-                        && touches(steps.get(i), field)
-                        && steps.stream().skip(i).limit(4).anyMatch(step -> TESTS.contains(step.opcode()))) {
-                    return true;
+        return methods.stream().anyMatch(code -> firstTest(code, field) >= 0)
+                && writers(field).anyMatch(code -> !code.isNamed(ConstantDescs.INIT_NAME));
+    }
+
+    /**
+     * Whether the field is only ever emptied, or assigned something that no caller had a say in. Nothing may store into
+     * an array in it afterwards.
+     */
+    public boolean isDerived(Field field) {
+        return Modifier.isPrivate(field.getModifiers())
+                && !isFixed(field)
+                && initialValue(field).map(FieldUse::isZero).orElse(false)
+                && writers(field).allMatch(code -> takesNothingFromCaller(code, field))
+                && methods.stream().noneMatch(code -> mayChangeArray(code, field));
+    }
+
+    private boolean takesNothingFromCaller(Code code, Field field) {
+        if (isHelper(code)) {
+            return true;
+        }
+        int slots = code.method.methodTypeSymbol().parameterList().stream()
+                .mapToInt(type -> TypeKind.from(type).slotSize())
+                .sum();
+        int test = firstTest(code, field);
+        List<Instruction> steps = code.instructions;
+        for (int i = 1; i < steps.size(); i++) {
+            if (writes(steps.get(i), field) && steps.get(i - 1).opcode() != Opcode.ACONST_NULL) {
+                if (test < 0 || test > i || !code.own) {
+                    return false;
+                }
+                // A local variable from before the test may hold anything.
+                Set<Integer> known = new HashSet<>(Set.of(0));
+                for (Instruction step : steps.subList(test, i)) {
+                    if (step instanceof StoreInstruction store && store.slot() > slots) {
+                        known.add(store.slot());
+                    } else if (step instanceof LoadInstruction load && !known.contains(load.slot())) {
+                        return false;
+                    }
                 }
             }
-            return false;
-        });
+        }
+        return true;
+    }
+
+    private boolean mayChangeArray(Code code, Field field) {
+        return field.getType().isArray()
+                && code.instructions.stream().anyMatch(step -> touches(step, field))
+                && !(isHelper(code) && firstTest(code, field) < 0 && writers(field).anyMatch(code::equals))
+                && (code.method.methodTypeSymbol().returnType().isArray()
+                        || code.instructions.stream().anyMatch(ArrayStoreInstruction.class::isInstance));
+    }
+
+    private static boolean isHelper(Code code) {
+        return code.own
+                && code.method.flags().has(AccessFlag.PRIVATE)
+                && !code.method.flags().has(AccessFlag.STATIC)
+                && code.method.methodTypeSymbol().parameterCount() == 0;
+    }
+
+    /** Where the method first looks to see if the field is empty, or -1. The value may go through a local variable. */
+    private int firstTest(Code code, Field field) {
+        List<Instruction> steps = code.instructions;
+        for (int i = 0; i < steps.size(); i++) {
+            if (steps.get(i).opcode() == Opcode.GETFIELD && touches(steps.get(i), field)) {
+                Optional<Instruction> next = steps.stream()
+                        .skip(i + 1)
+                        .limit(3)
+                        .filter(step -> !(step instanceof StoreInstruction || step instanceof LoadInstruction))
+                        .findFirst();
+                if (next.isPresent() && TESTS.contains(next.get().opcode())) {
+                    return i;
+                }
+            }
+        }
+        return -1;
     }
 
     /** Whether {@code readObject} assigns the field, or names it in order to do so by reflection. */

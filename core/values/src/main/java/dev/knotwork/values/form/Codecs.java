@@ -28,6 +28,17 @@ final class Codecs {
     /** The form given by the codec of this class, or else by that of its nearest abstract supertype that has one. */
     @Nullable
     Form formOf(Class<?> type) {
+        Choice choice = choose(type);
+        return choice == null ? null : form(choice.served, choice.codec);
+    }
+
+    boolean serves(Class<?> type) {
+        return choose(type) != null;
+    }
+
+    private record Choice(Class<?> served, Class<?> codec) {}
+
+    private @Nullable Choice choose(Class<?> type) {
         Queue<Class<?>> candidates = new ArrayDeque<>(List.of(type));
         while (!candidates.isEmpty()) {
             Class<?> candidate = candidates.remove();
@@ -35,7 +46,7 @@ final class Codecs {
             Class<?> codec = annotation != null ? annotation.value() : listed().get(candidate);
             // The codec of a concrete class would drop whatever a subclass adds.
             if (codec != null && (candidate == type || Modifier.isAbstract(candidate.getModifiers()))) {
-                return form(candidate, codec);
+                return new Choice(candidate, codec);
             }
             if (candidate.getSuperclass() != null) {
                 candidates.add(candidate.getSuperclass());

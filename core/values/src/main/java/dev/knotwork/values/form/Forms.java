@@ -61,6 +61,10 @@ public final class Forms {
         return binding == null ? null : binding.form;
     }
 
+    static boolean hasBuiltInSubtype(Class<?> type) {
+        return BUILT_IN.keySet().stream().anyMatch(type::isAssignableFrom);
+    }
+
     static boolean isLeaf(Class<?> type) {
         Form form = builtIn(type);
         return type.isEnum() || (form != null && form.nature == Form.Nature.LEAF);

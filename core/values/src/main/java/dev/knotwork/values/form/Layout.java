@@ -1,7 +1,10 @@
 package dev.knotwork.values.form;
 
 import dev.knotwork.values.fields.FieldUse;
+import dev.knotwork.values.content.Refusal;
+import java.io.Externalizable;
 import java.io.Serializable;
+import java.util.concurrent.Executor;
 import java.lang.constant.ConstantDesc;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -29,8 +32,11 @@ import org.jspecify.annotations.Nullable;
  *   <li>Only a lazy getter uses it, and what it holds is what that getter would compute again ({@link LazyField}).
  *   <li>It is a transient field of a library's class, which has a way to get it back: the class fills it on demand, or
  *       in {@code readObject}, or makes a new object in {@code readResolve}. That is trust in the library's own
- *       serialization, so the program's classes get none of it.
+ *       serialization.
+ *   <li>It is a library's, is filled on demand from the object's own state, and holds only numbers that stay as they are.
  * </ul>
+ *
+ * <p>The last two are trust and not proof, so the program's own classes get neither.
  */
 final class Layout {
     /** A field that is not copied, and what a copy starts with in its place. */
@@ -55,7 +61,24 @@ final class Layout {
     /** Whether its state may include a hash code that a constructor took. */
     boolean storesHash;
 
+    private final ProgramClasses program;
+
+    /** Whether the class serializes itself by hand, so that a transient field may well be state. */
+    private final boolean writesItself;
+
+    /** Whether this is the layout of what another's field holds, which stops the search from going round in circles. */
+    private final boolean nested;
+
     Layout(Class<?> type, ProgramClasses program) {
+        this(type, program, false);
+    }
+
+    private Layout(Class<?> type, ProgramClasses program, boolean nested) {
+        this.program = program;
+        this.nested = nested;
+        writesItself = Externalizable.class.isAssignableFrom(type)
+                || SerialHooks.inherited(type, "writeReplace") != null
+                || hierarchy(type).stream().anyMatch(owner -> SerialHooks.writer(owner) != null);
         library = program.isLibrary(type);
         resolver = SerialHooks.inherited(type, "readResolve");
         for (Class<?> owner : hierarchy(type)) {
@@ -83,12 +106,10 @@ final class Layout {
 
     private void add(Class<?> owner, List<Field> fields, boolean trusted) {
         FieldUse use = new FieldUse(owner);
-        // With a writeObject, a transient field may be state that the class writes by hand.
-        boolean dropsTransients = trusted && SerialHooks.writer(owner) == null;
         Method restorer = SerialHooks.reader(owner);
         for (Field field : fields) {
             Member member = new Member(field);
-            boolean droppable = dropsTransients && Modifier.isTransient(field.getModifiers());
+            boolean droppable = trusted && !writesItself && Modifier.isTransient(field.getModifiers());
             Optional<String> getter = use.lazyGetter(field);
             if (use.isMarkedAsCache(field) && addCache(member, use.initialValue(field))) {
                 continue;
@@ -104,11 +125,41 @@ final class Layout {
             }
             if (getter.isPresent()) {
                 lazy.add(new LazyField(member, getter.get(), trusted));
-            } else if (!(droppable && Serializable.class.isAssignableFrom(owner) && use.isFilledOnDemand(field))) {
+            } else if (!(trusted && isLibraryCache(field, use, droppable))) {
                 state.add(member);
                 fixed &= use.isFixed(field);
                 storesHash |= field.getType() == int.class && use.hashesInConstructor();
             }
+        }
+    }
+
+    private boolean isLibraryCache(Field field, FieldUse use, boolean droppable) {
+        Class<?> type = field.getType();
+        if (Executor.class.isAssignableFrom(type)) {
+            return use.isDerived(field);
+        }
+        if (!use.isFilledOnDemand(field)) {
+            return false;
+        }
+        if (droppable && (!type.isPrimitive() || Serializable.class.isAssignableFrom(field.getDeclaringClass()))) {
+            return use.initialValue(field).isPresent();
+        }
+        return !type.isPrimitive() && use.isDerived(field) && (type.isArray() || holdsOnlyNumbers(type));
+    }
+
+    private boolean holdsOnlyNumbers(Class<?> type) {
+        if (nested || !program.isLibrary(type) || Modifier.isAbstract(type.getModifiers()) || type.isEnum()) {
+            return false;
+        }
+        try {
+            Layout held = new Layout(type, program, true);
+            return held.fixed
+                    && held.state.stream()
+                            .map(member -> member.field.getType())
+                            .map(each -> each.isArray() ? each.componentType() : each)
+                            .allMatch(each -> each.isPrimitive() || Forms.isLeaf(each));
+        } catch (Refusal _) {
+            return false;
         }
     }
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It looks like a cache, but need not be one. The getter may hand out a list that its callers then fill, or draw a
  * random number, or have summed an array that has since changed. So the getter is run again, on a twin of the object
  * whose field is empty. If that gives the same value, the field tells nothing and is written as empty. Otherwise it is
- * state. A library's getter is trusted without that, unless it holds a collection.
+ * state. A library's getter is trusted without that, if what it made is immutable.
  */
 final class LazyField {
     final Member member;
@@ -37,10 +37,7 @@ final class LazyField {
     /** Whether a caller might change what the getter gives it. */
     boolean mayHoldState() {
         Class<?> type = member.field.getType();
-        if (Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type)) {
-            return true;
-        }
-        return !trusted && !type.isPrimitive() && !Forms.isLeaf(type);
+        return !type.isPrimitive() && !Forms.isLeaf(type);
     }
 
     /** What to write for the field. */
@@ -50,7 +47,7 @@ final class LazyField {
         if (held == null || (empty != null && empty.equals(held))) {
             return held;
         }
-        if ((trusted && !(held instanceof Collection || held instanceof Map)) || passed.getIfPresent(owner) != null) {
+        if (trusted ? Immutability.isFixed(held, out.values.forms) : passed.getIfPresent(owner) != null) {
             return empty;
         }
         if (!isComputedAgain(form.twin(owner), held, out)) {

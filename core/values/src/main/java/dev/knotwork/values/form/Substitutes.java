@@ -42,6 +42,9 @@ final class Substitutes {
     private Substitutes() {}
 
     static Refusal refuse(Class<?> type) {
+        if (type.isAnnotationPresent(FunctionalInterface.class)) {
+            return new Refusal(type.getTypeName() + " cannot hold a lambda. Use an enum, a record or a class for it");
+        }
         String advice = ADVICE.stream()
                 .filter(each -> each.types.stream().anyMatch(fits -> fits.isAssignableFrom(type)))
                 .map(Advice::text)

@@ -1,0 +1,51 @@
+package dev.knotwork.code;
+
+import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.library.Classes;
+import dev.knotwork.code.library.ValueClasses;
+import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.values.form.UnsupportedTypes;
+import java.lang.reflect.Method;
+import java.util.Arrays;
+import java.util.List;
+
+/** Lists the types of a program's functions that cannot be copied. It loads classes, and runs none of their code. */
+final class TypeCheck {
+    private final Classes classes;
+    private final ValueClasses values;
+    private final ClassLoader loader;
+
+    TypeCheck(Program program, Classes classes) {
+        this.classes = classes;
+        this.values = new ValueClasses(classes);
+        this.loader = program.loader();
+    }
+
+    List<String> unsupportedIn(Symbol function) {
+        try {
+            Method method = Arrays.stream(load(function.owner()).getDeclaredMethods())
+                    .filter(each -> Routine.nameOf(each).equals(function.toString()))
+                    .findAny()
+                    .orElseThrow();
+            return UnsupportedTypes.in(method, values, this::subtypes);
+        } catch (LinkageError | TypeNotPresentException missing) {
+            return List.of("Its types cannot be loaded: " + missing + ".");
+        }
+    }
+
+    private List<Class<?>> subtypes(Class<?> type) {
+        String name = type.getName().replace('.', '/');
+        return classes.authored().stream()
+                .filter(each -> !each.equals(name) && classes.ancestors(each).contains(name))
+                .<Class<?>>map(this::load)
+                .toList();
+    }
+
+    private Class<?> load(String internalName) {
+        try {
+            return Class.forName(internalName.replace('/', '.'), false, loader);
+        } catch (ClassNotFoundException e) {
+            throw new TypeNotPresentException(internalName, e);
+        }
+    }
+}
