@@ -5,6 +5,7 @@ import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.form.Decoder;
 import dev.knotwork.values.form.Depth;
+import dev.knotwork.values.form.Difference;
 import dev.knotwork.values.form.Encoder;
 import dev.knotwork.values.form.Immutability;
 import dev.knotwork.values.form.Preview;
@@ -102,10 +103,17 @@ final class MethodSignature implements Signature {
                                 ? ", by making a hash table in it grow, which alters the order of later entries"
                                 : "")
                         + ". On a cluster it has a copy, so its caller would not see the change. Work on a copy of your"
-                        + " own, and return what the caller needs. If the change only fills a cache in a field, mark that field"
-                        + " @Cache.");
+                        + " own, and return what the caller needs."
+                        + Difference.fieldBetween(before[count - 1], after[count - 1], values)
+                                .map(MethodSignature::adviceOn)
+                                .orElse(""));
             }
         }
+    }
+
+    private static String adviceOn(String field) {
+        return " The change is in the field " + field + ". If that is only a cache, mark it @Cache, or list it in"
+                + " META-INF/knotwork/caches.";
     }
 
     /** A hash table gets its first 16 buckets with its first entry, and keeps them when that is taken out again. */

@@ -34,13 +34,28 @@ import java.util.stream.Stream;
 
 /** What the code of one class, and of the classes nested with it, does with the fields that it declares. */
 public final class FieldUse {
-    private static final Set<Opcode> TESTS = Set.of(Opcode.IFNULL, Opcode.IFNONNULL, Opcode.IFEQ, Opcode.IFNE);
+    private static final Set<Opcode> TESTS = Set.of(Opcode.IF_ACMPEQ, Opcode.IF_ACMPNE, Opcode.IFNULL, Opcode.IFNONNULL, Opcode.IFEQ, Opcode.IFNE);
     private static final Set<String> CACHE_MARKS =
             Set.of("Ldev/knotwork/Cache;", "Lcom/google/errorprone/annotations/concurrent/LazyInit;");
 
     private record Code(MethodModel method, boolean own, List<Instruction> instructions) {
         boolean isNamed(String name) {
             return own && method.methodName().equalsString(name);
+        }
+
+        boolean isPrivate() {
+            return own && method.flags().has(AccessFlag.PRIVATE) && !method.flags().has(AccessFlag.STATIC);
+        }
+
+        boolean takesNothing() {
+            return method.methodTypeSymbol().parameterCount() == 0;
+        }
+
+        boolean calls(Code other) {
+            return instructions.stream()
+                    .anyMatch(step -> step instanceof InvokeInstruction call
+                            && call.name().equalsString(other.method.methodName().stringValue())
+                            && call.typeSymbol().equals(other.method.methodTypeSymbol()));
         }
     }
 
@@ -109,7 +124,7 @@ public final class FieldUse {
         Code getter = users.getFirst();
         boolean lazy = getter.own
                 && !getter.method.flags().has(AccessFlag.STATIC)
-                && getter.method.methodTypeSymbol().parameterCount() == 0
+                && getter.takesNothing()
                 && getter.instructions.stream().noneMatch(step -> hasOtherEffect(step, field))
                 && FilledPath.onlyReturns(getter.method.code().orElseThrow(), step -> touches(step, field));
         return lazy ? Optional.of(getter.method.methodName().stringValue()) : Optional.empty();
@@ -169,11 +184,13 @@ public final class FieldUse {
                         || code.instructions.stream().anyMatch(ArrayStoreInstruction.class::isInstance));
     }
 
-    private static boolean isHelper(Code code) {
-        return code.own
-                && code.method.flags().has(AccessFlag.PRIVATE)
-                && !code.method.flags().has(AccessFlag.STATIC)
-                && code.method.methodTypeSymbol().parameterCount() == 0;
+    /** A private method that works on the object alone: it has no parameters, or only such methods call it. */
+    private boolean isHelper(Code code) {
+        return code.isPrivate()
+                && (code.takesNothing()
+                        || methods.stream()
+                                .filter(caller -> caller.calls(code))
+                                .allMatch(caller -> caller.isPrivate() && caller.takesNothing()));
     }
 
     /** Where the method first looks to see if the field is empty, or -1. The value may go through a local variable. */

@@ -130,11 +130,7 @@ final class Constants {
 
     /** Null if it cannot be encoded. */
     private @Nullable Key digest(Object value) {
-        try {
-            return Depth.walk(() -> Encoder.comparing(values).digestOf(value));
-        } catch (Refusal _) {
-            return null;
-        }
+        return Encoder.tryDigest(values, value);
     }
 
     private @Nullable Field resolve(StaticField name) {

@@ -46,11 +46,15 @@ public final class Encoder extends ByteSink {
         this.depth = depth;
     }
 
-    /** An encoder for {@link #digestOf} alone, which spells out the content of constants. */
-    static Encoder comparing(Values values) {
+    /** The digest of a value, with the content of its constants spelled out; or null if it cannot be encoded. */
+    static @Nullable Key tryDigest(Values values, @Nullable Object value) {
         Encoder out = new Encoder(values, null, Envelope.VALUE, 0, 0);
         out.namesConstants = false;
-        return out;
+        try {
+            return Depth.walk(() -> out.digestOf(value));
+        } catch (Refusal _) {
+            return null;
+        }
     }
 
     boolean namesConstants() {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Taking state for a cache would let two values share a key, so a field is state unless one of these holds:
  *
  * <ul>
- *   <li>It is marked {@code @Cache}, or Error Prone's {@code @LazyInit}.
+ *   <li>It is marked {@code @Cache}, or Error Prone's {@code @LazyInit}, or the program lists it as a cache.
  *   <li>Only a lazy getter uses it, and what it holds is what that getter would compute again ({@link LazyField}).
  *   <li>It is a transient field of a library's class, which has a way to get it back: the class fills it on demand, or
  *       in {@code readObject}, or makes a new object in {@code readResolve}. That is trust in the library's own
@@ -111,7 +111,7 @@ final class Layout {
             Member member = new Member(field);
             boolean droppable = trusted && !writesItself && Modifier.isTransient(field.getModifiers());
             Optional<String> getter = use.lazyGetter(field);
-            if (use.isMarkedAsCache(field) && addCache(member, use.initialValue(field))) {
+            if ((use.isMarkedAsCache(field) || program.isListedAsCache(member.toString())) && addCache(member, use.initialValue(field))) {
                 continue;
             }
             if (droppable && restorer != null && use.isRestoredOnReading(field)) {
@@ -125,7 +125,9 @@ final class Layout {
             }
             if (getter.isPresent()) {
                 lazy.add(new LazyField(member, getter.get(), trusted));
-            } else if (!(trusted && isLibraryCache(field, use, droppable))) {
+            } else if (trusted && isLibraryCache(field, use, droppable)) {
+                addCache(member, use.initialValue(field));
+            } else {
                 state.add(member);
                 fixed &= use.isFixed(field);
                 storesHash |= field.getType() == int.class && use.hashesInConstructor();

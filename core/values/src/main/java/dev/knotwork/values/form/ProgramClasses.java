@@ -16,6 +16,11 @@ public interface ProgramClasses {
         return false;
     }
 
+    /** Whether the program vouches for a field that it cannot mark, such as {@code org.other.Curve.memo}. */
+    default boolean isListedAsCache(String field) {
+        return false;
+    }
+
     /** The libraries' static final fields that are declared as one of these types, in one of their packages. */
     default List<StaticField> libraryConstants(Set<Class<?>> types) {
         return List.of();

@@ -16,6 +16,7 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -34,10 +35,12 @@ public final class ValueClasses implements ProgramClasses {
             Comparator.comparing(StaticField::owner).thenComparing(StaticField::name);
 
     private final Classes classes;
+    private final Set<String> caches;
     private final Map<String, List<FieldModel>> byPackage = new ConcurrentHashMap<>();
     private volatile @Nullable List<StaticField> own;
 
-    public ValueClasses(Classes classes) {
+    public ValueClasses(Classes classes, Collection<String> caches) {
+        this.caches = Set.copyOf(caches);
         this.classes = classes;
     }
 
@@ -48,6 +51,11 @@ public final class ValueClasses implements ProgramClasses {
 
     private boolean isLibrary(String name) {
         return classes.isBundled(name) && !classes.authored().contains(name);
+    }
+
+    @Override
+    public boolean isListedAsCache(String field) {
+        return caches.contains(field);
     }
 
     @Override
