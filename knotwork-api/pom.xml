@@ -9,6 +9,11 @@
   <artifactId>knotwork-api</artifactId>
   <description>The annotation and helpers that programs are written against.</description>
 
+  <properties>
+    <!-- Programs may be compiled, and run on one machine, with an older JDK than a cluster needs. -->
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
+
   <build>
     <plugins>
       <plugin>

@@ -7,8 +7,8 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
 /**
- * Marks a static method as a pure function. On a cluster, each distinct call of it runs once and its result is saved.
- * With plain {@code java} it is an ordinary method.
+ * Marks a method as a pure function. On a cluster, each distinct call of it runs once and its result is saved.
+ * With plain {@code java} it is an ordinary method. The object of an instance method counts as one more argument.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)

@@ -13,26 +13,31 @@ import org.jspecify.annotations.Nullable;
  *
  * @param identity null if it is refused
  * @param statics the authors' static fields that it reads, and that can change or hold what can
+ * @param unsupported a sentence for each declared type that cannot be passed or returned
  */
-public record Explanation(String function, @Nullable Key identity, String text, List<String> statics) {
+public record Explanation(
+        String function, @Nullable Key identity, String text, List<String> statics, List<String> unsupported) {
     /** Explains each function of a bundle, without running any of its code. */
     public static List<Explanation> of(Bundle bundle) {
         Catalog catalog = new Catalog(bundle.classes());
         Identities identities = new Identities(bundle, catalog);
+        TypeCheck types = new TypeCheck(bundle);
         return identities.functions().stream()
-                .map(function -> of(function, identities, catalog))
+                .map(function -> of(function, identities, catalog, types.unsupportedIn(function)))
                 .toList();
     }
 
-    private static Explanation of(Symbol function, Identities identities, Catalog catalog) {
+    private static Explanation of(Symbol function, Identities identities, Catalog catalog, List<String> unsupported) {
         try {
             List<String> statics = StaticReads.of(catalog, function).stream()
                     .filter(field -> catalog.authored.contains(field.owner()))
                     .map(Symbol::label)
                     .toList();
-            return new Explanation(function.label(), identities.of(function), identities.explain(function), statics);
+            return new Explanation(
+                    function.label(), identities.of(function), identities.explain(function), statics, unsupported);
         } catch (KnotworkException refusal) {
-            return new Explanation(function.label(), null, String.valueOf(refusal.getMessage()), List.of());
+            return new Explanation(
+                    function.label(), null, String.valueOf(refusal.getMessage()), List.of(), unsupported);
         }
     }
 }

@@ -1,9 +1,10 @@
 package dev.knotwork.code;
 
+import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.ValueClasses;
-import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.values.form.UnsupportedTypes;
 import java.lang.reflect.Method;
 import java.util.Arrays;
@@ -15,10 +16,19 @@ final class TypeCheck {
     private final ValueClasses values;
     private final ClassLoader loader;
 
-    TypeCheck(Program program, Classes classes) {
-        this.classes = classes;
-        this.values = new ValueClasses(classes);
-        this.loader = program.loader();
+    TypeCheck(Bundle bundle) {
+        this.classes = bundle.classes();
+        this.values = valueClassesOf(bundle);
+        this.loader = new BundleLoader(bundle) {
+            @Override
+            byte[] prepare(String name, byte[] bytes) {
+                return bytes;
+            }
+        };
+    }
+
+    static ValueClasses valueClassesOf(Bundle bundle) {
+        return new ValueClasses(bundle.classes(), bundle.classes().listedIn(StaticChecks.VOUCHED));
     }
 
     List<String> unsupportedIn(Symbol function) {

@@ -17,8 +17,8 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "explain",
         header = "Shows which edits make each function of a jar run again, and why.",
-        description = "It also names the static fields that each one reads, which main must leave alone."
-                + " It needs no cluster.")
+        description = "It also names the static fields that each one reads, which main must leave alone,"
+                + " and the types that it cannot be passed or return. It needs no cluster.")
 @SuppressWarnings("NullAway.Init")
 public final class ExplainCommand implements Callable<Integer> {
     @Spec
@@ -39,6 +39,7 @@ public final class ExplainCommand implements Callable<Integer> {
             out.println(
                     Table.printable(each.function()) + "  " + Objects.requireNonNullElse(each.identity(), "refused"));
             out.println("    " + Table.printable(each.text()));
+            each.unsupported().forEach(problem -> out.println("    " + Table.printable(problem)));
             if (!each.statics().isEmpty()) {
                 out.println("    Nothing may change " + Table.printable(String.join(", ", each.statics())) + ".");
             }

@@ -15,18 +15,18 @@ import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.ArrayStoreInstruction;
-import java.lang.classfile.instruction.LoadInstruction;
-import java.lang.classfile.instruction.StoreInstruction;
-import java.util.HashSet;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.constant.ConstantDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -34,7 +34,8 @@ import java.util.stream.Stream;
 
 /** What the code of one class, and of the classes nested with it, does with the fields that it declares. */
 public final class FieldUse {
-    private static final Set<Opcode> TESTS = Set.of(Opcode.IF_ACMPEQ, Opcode.IF_ACMPNE, Opcode.IFNULL, Opcode.IFNONNULL, Opcode.IFEQ, Opcode.IFNE);
+    private static final Set<Opcode> TESTS =
+            Set.of(Opcode.IF_ACMPEQ, Opcode.IF_ACMPNE, Opcode.IFNULL, Opcode.IFNONNULL, Opcode.IFEQ, Opcode.IFNE);
     private static final Set<String> CACHE_MARKS =
             Set.of("Ldev/knotwork/Cache;", "Lcom/google/errorprone/annotations/concurrent/LazyInit;");
 
@@ -44,7 +45,9 @@ public final class FieldUse {
         }
 
         boolean isPrivate() {
-            return own && method.flags().has(AccessFlag.PRIVATE) && !method.flags().has(AccessFlag.STATIC);
+            return own
+                    && method.flags().has(AccessFlag.PRIVATE)
+                    && !method.flags().has(AccessFlag.STATIC);
         }
 
         boolean takesNothing() {
@@ -54,7 +57,8 @@ public final class FieldUse {
         boolean calls(Code other) {
             return instructions.stream()
                     .anyMatch(step -> step instanceof InvokeInstruction call
-                            && call.name().equalsString(other.method.methodName().stringValue())
+                            && call.name()
+                                    .equalsString(other.method.methodName().stringValue())
                             && call.typeSymbol().equals(other.method.methodTypeSymbol()));
         }
     }
@@ -179,7 +183,9 @@ public final class FieldUse {
     private boolean mayChangeArray(Code code, Field field) {
         return field.getType().isArray()
                 && code.instructions.stream().anyMatch(step -> touches(step, field))
-                && !(isHelper(code) && firstTest(code, field) < 0 && writers(field).anyMatch(code::equals))
+                && !(isHelper(code)
+                        && firstTest(code, field) < 0
+                        && writers(field).anyMatch(code::equals))
                 && (code.method.methodTypeSymbol().returnType().isArray()
                         || code.instructions.stream().anyMatch(ArrayStoreInstruction.class::isInstance));
     }

@@ -1,7 +1,5 @@
 package dev.knotwork.values.form;
 
-import dev.knotwork.values.Key;
-import dev.knotwork.values.content.Refusal;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -41,5 +39,4 @@ public final class Difference {
         }
         return Optional.empty();
     }
-
 }

@@ -1,10 +1,9 @@
 package dev.knotwork.values.form;
 
-import dev.knotwork.values.fields.FieldUse;
 import dev.knotwork.values.content.Refusal;
+import dev.knotwork.values.fields.FieldUse;
 import java.io.Externalizable;
 import java.io.Serializable;
-import java.util.concurrent.Executor;
 import java.lang.constant.ConstantDesc;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -111,7 +111,8 @@ final class Layout {
             Member member = new Member(field);
             boolean droppable = trusted && !writesItself && Modifier.isTransient(field.getModifiers());
             Optional<String> getter = use.lazyGetter(field);
-            if ((use.isMarkedAsCache(field) || program.isListedAsCache(member.toString())) && addCache(member, use.initialValue(field))) {
+            if ((use.isMarkedAsCache(field) || program.isListedAsCache(member.toString()))
+                    && addCache(member, use.initialValue(field))) {
                 continue;
             }
             if (droppable && restorer != null && use.isRestoredOnReading(field)) {

@@ -32,8 +32,10 @@ public final class UnsupportedTypes {
      *
      * @param subtypes gives the program's own classes that extend or implement one of its own
      */
-    public static List<String> in(Method function, ProgramClasses program, Function<Class<?>, List<Class<?>>> subtypes) {
-        UnsupportedTypes search = new UnsupportedTypes(function.getDeclaringClass().getClassLoader(), program, subtypes);
+    public static List<String> in(
+            Method function, ProgramClasses program, Function<Class<?>, List<Class<?>>> subtypes) {
+        UnsupportedTypes search =
+                new UnsupportedTypes(function.getDeclaringClass().getClassLoader(), program, subtypes);
         if (!Modifier.isStatic(function.getModifiers())) {
             search.visit(function.getDeclaringClass(), "its object");
         }
@@ -81,9 +83,12 @@ public final class UnsupportedTypes {
         }
         List<Field> fields = type.isRecord()
                 ? Member.declaredBy(type)
-                : new Layout(type, program).state.stream().map(member -> member.field).toList();
+                : new Layout(type, program)
+                        .state.stream().map(member -> member.field).toList();
         for (Field field : fields) {
-            visit(field.getGenericType(), "the field " + field.getDeclaringClass().getTypeName() + "." + field.getName());
+            visit(
+                    field.getGenericType(),
+                    "the field " + field.getDeclaringClass().getTypeName() + "." + field.getName());
         }
     }
 
