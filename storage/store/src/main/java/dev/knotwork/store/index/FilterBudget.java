@@ -19,8 +19,8 @@ final class FilterBudget {
         this.bytes = bytes;
     }
 
-    /** Drops the filters that no longer fit, and loads those that do. */
-    void share(List<IndexRun> runs) throws IOException {
+    /** Drops the filters that no longer fit, and loads a piece of one that does. Returns whether there was one. */
+    boolean share(List<IndexRun> runs) throws IOException {
         List<RunFilter> wanted = new ArrayList<>();
         long used = 0;
         for (RunFilter filter : runs.stream()
@@ -28,18 +28,20 @@ final class FilterBudget {
                 .sorted(Comparator.comparingLong(RunFilter::bytes))
                 .toList()) {
             // The margin keeps a large filter from being loaded and dropped in turn as small ones come and go.
-            long limit = filter.isInMemory() ? bytes : bytes - bytes / 8;
+            long limit = filter.hasMemory() ? bytes : bytes - bytes / 8;
             if (used + filter.bytes() <= limit) {
                 used += filter.bytes();
                 wanted.add(filter);
-            } else if (filter.isInMemory()) {
+            } else if (filter.hasMemory()) {
                 filter.unload(guard);
             }
         }
         for (RunFilter filter : wanted) {
             if (!filter.isInMemory()) {
-                filter.load(guard);
+                filter.loadPiece(guard);
+                return true;
             }
         }
+        return false;
     }
 }

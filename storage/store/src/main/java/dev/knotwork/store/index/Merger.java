@@ -64,7 +64,7 @@ public final class Merger implements Closeable {
     private void work(long mostEntries) throws IOException {
         while (true) {
             folder.sweep();
-            filters.share(index.currentRuns());
+            boolean loading = filters.share(index.currentRuns());
             RecentTable spilling;
             List<IndexRun> due = List.of();
             int runsWhereDue = 0;
@@ -86,10 +86,11 @@ public final class Merger implements Closeable {
             }
             if (spilling != null && (merging.isEmpty() ? runsWhereDue : mostRuns) < MAX_RUNS) {
                 spill(spilling);
-            } else if (!due.isEmpty()) {
+            } else if (!loading) {
+                if (due.isEmpty()) {
+                    return;
+                }
                 merge(due);
-            } else {
-                return;
             }
         }
     }

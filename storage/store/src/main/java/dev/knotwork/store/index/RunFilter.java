@@ -33,8 +33,12 @@ final class RunFilter implements AutoCloseable {
     private final long offset;
     private final long lines;
 
-    // These change only while there is no reader.
+    // Only the merging thread uses these.
     private @Nullable Arena arena;
+    private MemorySegment draft = MemorySegment.NULL;
+    private long loaded;
+
+    /** It changes only while there is no reader. */
     private @Nullable MemorySegment memory;
 
     RunFilter(Path file, FileChannel channel, RunInfo run) {
@@ -81,24 +85,26 @@ final class RunFilter implements AutoCloseable {
         return line.bytes();
     }
 
+    /** Whether it takes memory, which it does from the first step of loading. */
+    boolean hasMemory() {
+        return arena != null;
+    }
+
     /**
-     * Reads it into memory. A private mapping serves as plain memory once each page has been written, and returns to the
-     * system when it is closed, whereas malloc would keep it.
+     * Reads one more piece into memory. Searches use the copy once it is whole. A private mapping serves as plain memory
+     * once each page has been written, and returns to the system when it is closed, whereas malloc would keep it.
      */
-    void load(Guard guard) throws IOException {
-        Arena own = Arena.ofShared();
-        try {
-            MemorySegment copy = channel.map(FileChannel.MapMode.PRIVATE, offset, bytes(), own);
-            for (long at = 0; at < bytes(); at += PIECE_BYTES) {
-                readPiece(at, copy.asSlice(at, Math.min(PIECE_BYTES, bytes() - at)));
-            }
-            guard.swap(() -> {
-                arena = own;
-                memory = copy;
-            });
-        } catch (IOException e) {
-            own.close();
-            throw e;
+    void loadPiece(Guard guard) throws IOException {
+        if (arena == null) {
+            arena = Arena.ofShared();
+            draft = channel.map(FileChannel.MapMode.PRIVATE, offset, bytes(), arena);
+            loaded = 0;
+        }
+        long length = Math.min(PIECE_BYTES, bytes() - loaded);
+        readPiece(loaded, draft.asSlice(loaded, length));
+        loaded += length;
+        if (loaded == bytes()) {
+            guard.swap(() -> memory = draft);
         }
     }
 

@@ -24,8 +24,8 @@ class RunFilterTest {
                 writer.add(hashes[i], i);
             }
             try (IndexRun run = writer.finish()) {
-                if (inMemory) {
-                    run.filter().load(new Guard());
+                while (inMemory && !run.filter().isInMemory()) {
+                    run.filter().loadPiece(new Guard());
                 }
                 for (int i = 0; i < KEYS; i++) {
                     assertThat(run.positions(hashes[i])).containsExactly(i);
