@@ -13,6 +13,7 @@ import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Content;
+import dev.knotwork.values.content.HeldNames;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -65,7 +66,7 @@ public final class Bundle {
         this.salts = salts;
         this.environment = environment;
         this.probe = probe;
-        this.key = Content.keyOf(open());
+        this.key = Content.keyOf(open(), parts());
     }
 
     private static Bundle of(String mainClass, ClassPath path) throws IOException {
@@ -160,12 +161,13 @@ public final class Bundle {
 
     /** Uploads what the store lacks, and returns when all of the bundle is durable. */
     public Key publish(ChunkStore chunks) {
+        HeldNames.hold(key);
         try {
             Library.publish(libraries, chunks);
         } catch (IOException e) {
             throw ClassPath.unreadable("the cache", e);
         }
-        return Content.write(chunks, open());
+        return Content.write(chunks, open(), parts());
     }
 
     /** The binary name of the jar's Main-Class, or empty. */
@@ -191,6 +193,11 @@ public final class Bundle {
 
     Classes classes() {
         return classes;
+    }
+
+    /** Naming these keeps them stored for as long as an accepted call names the bundle. */
+    private List<Key> parts() {
+        return libraries.stream().flatMap(library -> library.parts().stream()).toList();
     }
 
     private InputStream open() {

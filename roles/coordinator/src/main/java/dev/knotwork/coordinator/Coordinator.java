@@ -115,7 +115,8 @@ public final class Coordinator implements AutoCloseable {
         long recentBytes = Math.clamp(heapBytes / 16, 32L << 20, 256L << 20);
         long machineBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        long filterBytes = Math.min(heapBytes, machineBytes / 4) / config.shards();
+        long filterMib = Long.getLong("knotwork.filterMiB", Math.min(heapBytes, machineBytes / 4) >> 20);
+        long filterBytes = (filterMib << 20) / config.shards();
         addLoop(number, name, loop -> {
             Shard shard = new Shard(loop, number, config.shards(), this::status, InstantSource.system());
             groups.put(name, (dir, group) -> {

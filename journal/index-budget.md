@@ -1,0 +1,1 @@
+# Keeping the index within a budget
