@@ -1,19 +1,9 @@
 package dev.knotwork.code;
 
-import dev.knotwork.code.classfile.Digest;
-import dev.knotwork.code.classfile.IdentityScope;
 import dev.knotwork.code.classfile.Symbol;
-import dev.knotwork.code.library.Domain;
-import dev.knotwork.code.library.Library;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.Reach;
-import dev.knotwork.code.reach.Shapes;
-import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.values.Key;
-import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassTransform;
-import java.lang.classfile.MethodModel;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,19 +11,12 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Gives each function of a bundle its identity. docs/reruns.md states the rules. */
 final class Identities {
-    /** Changes with the rules, so that no result is trusted that weaker ones let through. */
-    private static final int VERSION = 10;
-
-    private static final ClassFile WITHOUT_DEBUG_INFORMATION = ClassFile.of(
-            ClassFile.ConstantPoolSharingOption.NEW_POOL,
-            ClassFile.DebugElementsOption.DROP_DEBUG,
-            ClassFile.LineNumbersOption.DROP_LINE_NUMBERS,
-            ClassFile.StackMapsOption.DROP_STACK_MAPS);
-
     private final Bundle bundle;
     private final Catalog catalog;
-    private final Map<IdentityScope, Key> beyond = new EnumMap<>(IdentityScope.class);
     private final Map<Symbol, Finding> known = new ConcurrentHashMap<>();
+
+    /** Made again, and kept, only for a program whose libraries load an unexpected class by name. */
+    private final Map<Symbol, Reach> reaches = new ConcurrentHashMap<>();
 
     Identities(Bundle bundle, Catalog catalog) {
         this.bundle = bundle;
@@ -65,18 +48,7 @@ final class Identities {
     }
 
     private Finding analyse(Symbol function) {
-        MethodModel method = Objects.requireNonNull(catalog.classes.resolve(function));
-        Reach reach = new Reach(catalog, List.of(method));
-        return new Finding(new Digest()
-                .add(VERSION, Runtime.version().feature(), function, Shapes.genericType(method))
-                .add(catalog.facts(method).digest, reach.digest())
-                .add(catalog.classes.listedIn(StaticChecks.VOUCHED))
-                .add(
-                        reach.doubt().compareTo(IdentityScope.CODE) >= 0
-                                ? bundle.salts()
-                                : bundle.salts().of(reach.methods.keySet()))
-                .add(beyond.computeIfAbsent(reach.doubt(), this::digestBeyond))
-                .finish());
+        return new Finding(new Coverage(bundle, catalog, function).identity());
     }
 
     /** The authors' functions, in order of class. */
@@ -86,32 +58,46 @@ final class Identities {
 
     /** What a function's identity covers, in words. */
     synchronized String explain(Symbol function) {
-        return new Reach(catalog, List.of(Objects.requireNonNull(catalog.classes.resolve(function)))).explain();
+        return reachOf(function).explain();
     }
 
-    private Key digestBeyond(IdentityScope doubt) {
-        Digest digest = new Digest().add(doubt);
-        for (Library library : doubt == IdentityScope.NONE ? List.<Library>of() : bundle.libraries()) {
-            digest.add(library.resources());
-            for (Domain domain : doubt == IdentityScope.RESOURCES ? List.<Domain>of() : library.domains()) {
-                digest.add(domain.name, doubt == IdentityScope.CODE ? code(library, domain) : domain.summary.digest());
-            }
-        }
-        return digest.finish();
+    private Reach reachOf(Symbol function) {
+        return new Reach(catalog, List.of(Objects.requireNonNull(catalog.classes.resolve(function))));
     }
 
-    /** Libraries are not rebuilt with new comments, so only the authors' classes are worth rewriting without them. */
-    private Key code(Library library, Domain domain) {
-        if (!catalog.authored.contains(domain.classes().keySet().iterator().next())) {
-            return domain.summary.digest();
+    /**
+     * Whether the function that this thread works for covers a class that a library has loaded by name. The thread may
+     * be a pool's, so every function that can reach the authors' methods on the stack must cover it.
+     */
+    boolean coversLoading(String className) {
+        if (!catalog.isOwn(className) || catalog.loadableByName().contains(className)) {
+            return true;
         }
-        Digest digest = new Digest();
-        for (String name : domain.classes().keySet()) {
-            byte[] bare = WITHOUT_DEBUG_INFORMATION.transformClass(
-                    WITHOUT_DEBUG_INFORMATION.parse(Objects.requireNonNull(library.read(name + Library.CLASS))),
-                    ClassTransform.transformingMethodBodies((code, element) -> code.with(element)));
-            digest.add(name, Key.ofContent(bare));
+        List<Reach> all = known.keySet().stream()
+                .map(function -> reaches.computeIfAbsent(function, this::reachOf))
+                .filter(reach -> reach.callsLibraries() || reach.coversWhole(className))
+                .toList();
+        if (all.stream().allMatch(reach -> reach.coversWhole(className))) {
+            return true;
         }
-        return digest.finish();
+        List<Reach> running = StackWalker.getInstance()
+                .walk(frames -> frames.filter(frame -> catalog.authored.contains(ownerOf(frame)))
+                        .map(frame -> all.stream()
+                                .filter(reach -> reach.methods.keySet().stream()
+                                        .anyMatch(method -> method.owner().equals(ownerOf(frame))
+                                                && method.name().equals(frame.getMethodName())))
+                                .toList())
+                        .filter(found -> !found.isEmpty())
+                        .reduce((inner, outer) -> {
+                            List<Reach> both =
+                                    inner.stream().filter(outer::contains).toList();
+                            return both.isEmpty() ? inner : both;
+                        }))
+                .orElse(all);
+        return running.stream().allMatch(reach -> reach.coversWhole(className));
+    }
+
+    private static String ownerOf(StackWalker.StackFrame frame) {
+        return frame.getClassName().replace('.', '/');
     }
 }

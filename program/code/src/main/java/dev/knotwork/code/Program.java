@@ -46,6 +46,7 @@ public final class Program {
                 bundle,
                 fetched ? StaticState.Place.WORKER : StaticState.Place.MAIN,
                 catalog,
+                fetched ? identities::coversLoading : _ -> true,
                 dispatcher,
                 this::routine);
         this.runsMain = !fetched;

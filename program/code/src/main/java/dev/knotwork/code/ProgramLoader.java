@@ -32,12 +32,16 @@ final class ProgramLoader extends BundleLoader implements Hooks.Host, GuardedLoa
 
     private final Bundle bundle;
     private final Weaver weaver;
+    private final LibraryWeaving libraries;
     private final Branching branching;
     private final Dispatcher dispatcher;
     private final Function<String, Routine> routines;
     private final StaticState staticState;
     private final @Nullable Machine machine;
     private final MethodHandles.Lookup lookup;
+
+    /** See {@link ByNameCheck}. */
+    final Predicate<String> mayLoadByName;
 
     /** Few programs bind a scoped value, and this spares the rest a check in each call. */
     volatile boolean hasBound;
@@ -46,11 +50,14 @@ final class ProgramLoader extends BundleLoader implements Hooks.Host, GuardedLoa
             Bundle bundle,
             StaticState.Place place,
             Catalog catalog,
+            Predicate<String> mayLoadByName,
             Dispatcher dispatcher,
             Function<String, Routine> routines) {
         super(bundle);
         this.bundle = bundle;
         this.weaver = new Weaver(bundle.classes());
+        this.libraries = new LibraryWeaving(catalog);
+        this.mayLoadByName = mayLoadByName;
         this.dispatcher = dispatcher;
         this.routines = routines;
         Classes classes = bundle.classes();
@@ -111,15 +118,23 @@ final class ProgramLoader extends BundleLoader implements Hooks.Host, GuardedLoa
     @Override
     byte[] prepare(String name, byte[] bytes) {
         try {
-            byte[] woven = weaver.weave(bytes);
-            byte[] checked = Guard.isInstalled() ? WriteChecks.weave(woven) : woven;
+            byte[] woven = libraries.woven(name.replace('.', '/'), () -> weave(name, bytes));
             // This step depends on the environment, and adds no write.
-            return machine == null ? checked : CallSites.adapt(machine, weaver.classFile(), checked);
+            return machine == null ? woven : CallSites.adapt(machine, weaver.classFile(), woven);
         } catch (IllegalArgumentException e) {
             throw new KnotworkException(
                     "Cannot prepare " + name + " to run on a cluster: " + e.getMessage()
                             + ". If a method or initializer is close to the JVM's limit of 64 KB, split it.",
                     e);
         }
+    }
+
+    /** The steps that depend only on the bundle's classes. */
+    private byte[] weave(String name, byte[] bytes) {
+        byte[] woven = weaver.weave(bytes);
+        if (!bundle.classes().authored().contains(name.replace('.', '/'))) {
+            woven = ByNameCheck.weave(name, woven);
+        }
+        return Guard.isInstalled() ? WriteChecks.weave(woven) : woven;
     }
 }

@@ -74,7 +74,7 @@ class IdentityTest {
                 @Knot static boolean asks() { return LOG.isOn(); }
                 int other() { return %d; }""";
         Sample first = library.linkedTo(model.formatted(1));
-        Sample second = library.linkedTo(model.formatted(2));
+        Sample second = library.linkedTo(model.formatted(2)).with("logging.xml", "<level>debug</level>");
         assertThat(identity(first, "writes")).isEqualTo(identity(second, "writes"));
         assertThat(identity(first, "asks")).isNotEqualTo(identity(second, "asks"));
     }
@@ -131,7 +131,7 @@ class IdentityTest {
                 }""");
         Sample sample = library.linkedTo("@Knot static int f() { return org.other.Model.count(); }");
         assertThat(Explanation.of(sample.bundle()).getFirst().text())
-                .endsWith("Model.f() -> Model.count() -> ... -> Class.getMethods()");
+                .endsWith("a library can get at, because of Model.f() -> Model.count()");
     }
 
     @Test

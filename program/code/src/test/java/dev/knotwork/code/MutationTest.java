@@ -2,20 +2,28 @@ package dev.knotwork.code;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.ImmutableList;
 import dev.knotwork.Knot;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.values.Key;
 import java.io.InputStream;
 import java.lang.reflect.Method;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.reflect.MethodUtils;
 import org.junit.jupiter.api.Test;
 
 /** Edits a program at random. Wherever two versions give a function one identity, plain Java must give one answer. */
@@ -25,12 +33,31 @@ class MutationTest {
 
     private final Map<Key, String> answers = new HashMap<>();
     private final Map<String, Set<String>> answersByFunction = new HashMap<>();
+    private List<Path> libraries = List.of();
     private int reused;
 
     @Test
     void anEditNeverGetsAnOldAnswer() throws Throwable {
+        mutate("mutable-model.txt", 35, 2);
+    }
+
+    @Test
+    void norWhenRealLibrariesReachTheEditByReflection() throws Throwable {
+        libraries = Stream.of(
+                        ObjectMapper.class,
+                        JsonFactory.class,
+                        JsonProperty.class,
+                        ImmutableList.class,
+                        MethodUtils.class)
+                .map(Sample::jarOf)
+                .toList();
+        mutate("mutable-library-model.txt", 21, 1);
+    }
+
+    /** @param leastReuse how many times each identity must on average be met again */
+    private void mutate(String model, int functions, int leastReuse) throws Throwable {
         String template;
-        try (InputStream in = getClass().getResourceAsStream("mutable-model.txt")) {
+        try (InputStream in = getClass().getResourceAsStream(model)) {
             template = new String(in.readAllBytes(), StandardCharsets.UTF_8);
         }
         template = template.substring(template.indexOf('\n'));
@@ -48,11 +75,11 @@ class MutationTest {
             choices = random.ints(places + 1, 0, 6).toArray();
         }
         assertThat(answersByFunction)
-                .hasSize(35)
+                .hasSize(functions)
                 .allSatisfy((name, seen) -> assertThat(seen)
                         .as("answers of %s, which some edit must change", name)
                         .hasSizeGreaterThan(1));
-        assertThat(reused).isGreaterThan(2 * answers.size());
+        assertThat(reused).isGreaterThan(leastReuse * answers.size());
     }
 
     private void check(String template, int[] choices) throws Throwable {
@@ -61,7 +88,9 @@ class MutationTest {
             String[] options = match.group(1).split("¦", -1);
             return Matcher.quoteReplacement(options[choices[place.getAndIncrement()] % options.length]);
         });
-        Sample sample = Sample.compile(source).with("rates.txt", "rate " + choices[place.get()]);
+        Sample sample = Sample.compileWith(libraries, source)
+                .with("rates.txt", "rate " + choices[place.get()])
+                .with("plugin.txt", libraries.isEmpty() ? "" : "Model$Configured");
         Program program = sample.load(new Recorder());
         sample.inPlainJava(loader -> {
             for (Method function : loader.loadClass("Model").getDeclaredMethods()) {

@@ -90,6 +90,21 @@ record Sample(Map<String, byte[]> files) {
         return new Sample(files).with(JarFile.MANIFEST_NAME, "Manifest-Version: 1.0\nMain-Class: Model\n");
     }
 
+    static Path jarOf(Class<?> type) {
+        return Path.of(type.getProtectionDomain().getCodeSource().getLocation().getPath());
+    }
+
+    /** A program whose manifest names these jars. */
+    static Sample compileWith(List<Path> libraries, String source) {
+        StringBuilder classPath = new StringBuilder(API);
+        StringBuilder manifest = new StringBuilder("Manifest-Version: 1.0\nMain-Class: Model\nClass-Path: ");
+        for (Path jar : libraries) {
+            classPath.append(File.pathSeparator).append(jar);
+            manifest.append("\n  ").append(jar.toUri());
+        }
+        return compile(source, "-cp", classPath.toString()).with(JarFile.MANIFEST_NAME, manifest + "\n");
+    }
+
     /** A fat jar of this library and a {@code Model} with these members. */
     Sample linkedTo(String members) throws IOException {
         Path jar = writeJar(Files.createTempFile("library", ".jar"), 0);
@@ -156,8 +171,10 @@ record Sample(Map<String, byte[]> files) {
         Path jar = writeJar(Files.createTempFile("sample", ".jar"), 0);
         try (URLClassLoader loader = new URLClassLoader(new URL[] {jar.toUri().toURL()})) {
             loader.setDefaultAssertionStatus(false);
+            Thread.currentThread().setContextClassLoader(loader);
             return use.of(loader);
         } finally {
+            Thread.currentThread().setContextClassLoader(Sample.class.getClassLoader());
             Files.delete(jar);
         }
     }

@@ -40,6 +40,7 @@ public final class Classes {
     private final Map<String, List<Part>> domains = new HashMap<>();
     private final Map<String, Optional<ClassModel>> models = new ConcurrentHashMap<>();
     private final Map<String, Set<String>> ancestors = new ConcurrentHashMap<>();
+    private final Set<String> authoredDomains;
     private final Set<String> authored;
     private final String mainClass;
     private final List<Library> libraries;
@@ -53,7 +54,8 @@ public final class Classes {
                 domains.computeIfAbsent(domain.name, _ -> new ArrayList<>()).add(new Part(library, domain));
             }
         }
-        authored = inDomains(Authors.domains(mainClass, libraries));
+        authoredDomains = Authors.domains(mainClass, libraries);
+        authored = inDomains(authoredDomains);
     }
 
     private static Set<String> jdkPackages() {
@@ -69,6 +71,10 @@ public final class Classes {
     /** The classes that are no library's: see {@link Authors}. */
     public Set<String> authored() {
         return authored;
+    }
+
+    public Set<String> authoredDomains() {
+        return authoredDomains;
     }
 
     /** The binary name of the jar's Main-Class, or empty. */

@@ -174,6 +174,11 @@ public final class Library {
         return file.substring(0, file.length() - CLASS.length());
     }
 
+    /** Whether a file only describes its jar. */
+    public static boolean isPackaging(String file) {
+        return file.equals(JarFile.MANIFEST_NAME) || file.startsWith("META-INF/maven/");
+    }
+
     public static void checkVersion(int found, int known) {
         if (found != known) {
             throw new KnotworkException("The code was uploaded in format " + found + " and this node reads format "

@@ -90,16 +90,11 @@ record LibraryIndex(
         classes.forEach((name, members) -> domains.put(name, summarize(name, members)));
         return new LibraryIndex(
                 size.get(),
-                files.stream().anyMatch(file -> !isPackaging(file.file)),
+                files.stream().anyMatch(file -> !Library.isPackaging(file.file)),
                 visible.size() < all.size(),
                 resources.finish(),
                 folders,
                 domains);
-    }
-
-    /** Whether a file only describes its jar. */
-    static boolean isPackaging(String name) {
-        return name.equals(JarFile.MANIFEST_NAME) || name.startsWith("META-INF/maven/");
     }
 
     private static byte[] read(JarFile jar, String name, AtomicLong size, Path origin) {
@@ -107,7 +102,7 @@ record LibraryIndex(
             byte[] bytes = in.readNBytes(ClassPath.MAX_FILE_BYTES + 1);
             ClassPath.checkSize(origin, size.addAndGet(bytes.length), bytes.length);
             // Maven notes the time of the build in a comment.
-            return isPackaging(name) && name.endsWith("/pom.properties")
+            return Library.isPackaging(name) && name.endsWith("/pom.properties")
                     ? new String(bytes, ISO_8859_1)
                             .replaceAll("(?m)^#.*\\R", "")
                             .getBytes(ISO_8859_1)

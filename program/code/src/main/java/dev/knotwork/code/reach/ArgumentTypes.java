@@ -1,23 +1,28 @@
 package dev.knotwork.code.reach;
 
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+
 import dev.knotwork.code.classfile.Header;
-import dev.knotwork.code.classfile.IdentityScope;
+import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
 import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.MethodSignature;
 import java.lang.classfile.Signature;
-import java.lang.classfile.attribute.RecordComponentInfo;
+import java.lang.reflect.AccessFlag;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** Finds the classes whose objects a function can be given, although none of its code makes them. */
+/**
+ * Finds the classes whose objects a function can be given, although none of its code makes them. Any plain class can be
+ * a value, so those are the subtypes of each declared type, and then the same for the types of their fields.
+ */
 final class ArgumentTypes {
-    /** With more types than this in its libraries, a function that takes anything reaches nearly everything. */
-    private static final int MOST_LIBRARY_TYPES = 100;
-
     private static final Set<String> CONTAINERS =
             Set.of("java/util/Optional", "java/lang/Iterable", "dev/knotwork/Ref", "java/util/Map$Entry");
 
@@ -25,21 +30,28 @@ final class ArgumentTypes {
     private static final Set<String> NEVER_SORTED =
             Set.of("java/util/List", "java/util/ArrayList", "java/util/Optional", "dev/knotwork/Ref");
 
+    /** What a library's view of a collection keeps, as Guava's {@code transform} and {@code filter} do. */
+    private static final String ADAPTER = ".*/(Function|Predicate|Supplier|Transformer|Equivalence)";
+
     /** The libraries' enums that could sort an argument. */
     final Set<String> libraryOrders = new TreeSet<>();
 
     private final Catalog catalog;
     private final Classes classes;
     private final Reach reach;
-    private final IdentityScopes doubts;
     private final Set<String> seen = new HashSet<>();
-    private boolean anything;
 
-    ArgumentTypes(Catalog catalog, Reach reach, IdentityScopes doubts) {
+    ArgumentTypes(Catalog catalog, Reach reach) {
         this.catalog = catalog;
         this.classes = catalog.classes;
         this.reach = reach;
-        this.doubts = doubts;
+    }
+
+    /** The object that a function is called on is its first argument. */
+    void throughReceiver(MethodModel function) {
+        if (!function.flags().has(AccessFlag.STATIC)) {
+            addClass(Symbol.of(function).owner(), false, true);
+        }
     }
 
     void throughParameters(MethodModel method) {
@@ -85,31 +97,57 @@ final class ArgumentTypes {
         if (!seen.add(name + " " + hasArguments + " " + incoming)) {
             return;
         }
-        if (classes.isBundled(name)) {
+        if (catalog.isRead(name)) {
             for (String subtype : catalog.subtypes(name)) {
                 addValue(subtype, incoming, hasArguments && subtype.equals(name));
             }
             return;
         }
-        Set<String> ancestors = classes.ancestors(name);
-        if (CONTAINERS.contains(name)
-                || ancestors.contains("java/util/Collection")
-                || ancestors.contains("java/util/Map")) {
-            addAnything(incoming && !hasArguments);
-            if (incoming) {
-                addSubtypes(name); // A record, or a type with a codec, can be a collection too.
-            }
-            if (incoming && !NEVER_SORTED.contains(name)) {
-                addComparators();
-            }
+        boolean opaque = catalog.isOpaque(name);
+        if (opaque) {
+            reach.enterLibrary(
+                    name, () -> "an argument or result of type " + Symbol.simple(name.replaceAll(".*/", "")));
+        }
+        if (!incoming) {
+            return;
+        }
+        if (isContainer(name)) {
+            addContainer(name, hasArguments);
+        } else if (opaque && isFinal(name)) {
+            addFields(name, true, hasArguments);
+        } else if (isFinal(name)
+                || classes.ancestors(name).contains("java/lang/Number")
+                || name.matches("java/time/ZoneId|java/util/\\w+SummaryStatistics")) {
+            addSubtypes(name);
         } else {
-            boolean closed = classes.header(name).is(ClassFile.ACC_FINAL)
-                    || ancestors.contains("java/lang/Number")
-                    || name.matches("java/time/ZoneId|java/util/\\w+SummaryStatistics");
-            if (incoming && closed) {
-                addSubtypes(name);
-            }
-            addAnything(incoming && !closed);
+            addAnything(true);
+        }
+    }
+
+    private boolean isFinal(String name) {
+        return classes.header(name).is(ClassFile.ACC_FINAL)
+                || classes.header(name).is(ClassFile.ACC_ENUM);
+    }
+
+    private boolean isContainer(String name) {
+        Set<String> ancestors = classes.ancestors(name);
+        return CONTAINERS.contains(name)
+                || ancestors.contains("java/util/Collection")
+                || ancestors.contains("java/util/Map");
+    }
+
+    /** The collection may be the program's own or a library's, and may have been given a comparator or a function. */
+    private void addContainer(String name, boolean hasArguments) {
+        addAnything(!hasArguments);
+        addSubtypes(name);
+        if (!NEVER_SORTED.contains(name)) {
+            addComparators();
+        }
+        if (catalog.libraries.exist() && !isFinal(name) && seen.add("adapters")) {
+            reach.countLibraries();
+            catalog.own().stream()
+                    .filter(type -> classes.ancestors(type).stream().anyMatch(above -> above.matches(ADAPTER)))
+                    .forEach(type -> addValue(type, true, false));
         }
     }
 
@@ -118,7 +156,7 @@ final class ArgumentTypes {
             return;
         }
         for (String type : catalog.subtypes("java/util/Comparator")) {
-            if (classes.isBundled(type)
+            if (catalog.isRead(type)
                     && !catalog.authored.contains(type)
                     && classes.header(type).is(ClassFile.ACC_ENUM)) {
                 libraryOrders.add(type);
@@ -135,40 +173,68 @@ final class ArgumentTypes {
     }
 
     private void addValue(String name, boolean incoming, boolean bound) {
-        if (!classes.isBundled(name) || !isValue(name)) {
-            return;
-        }
-        reach.instantiate(name);
-        for (RecordComponentInfo component : new Shapes(classes, name).components()) {
-            String generic = Shapes.genericType(component);
-            Signature type =
-                    generic.isEmpty() ? Signature.of(component.descriptorSymbol()) : Signature.parseFrom(generic);
-            add(type, incoming, bound);
+        if (catalog.isRead(name) && isValue(name)) {
+            reach.instantiate(name);
+            addFields(name, incoming, bound);
         }
     }
 
-    /** Objects of other classes arrive only through a codec that is a service, and that makes them itself. */
+    private void addFields(String name, boolean incoming, boolean bound) {
+        for (String type : classes.ancestors(name)) {
+            ClassModel model = classes.isBundled(type) ? classes.model(type) : null;
+            for (FieldModel field : model == null ? List.<FieldModel>of() : model.fields()) {
+                if (!field.flags().has(AccessFlag.STATIC)) {
+                    String generic = Shapes.genericType(field);
+                    add(
+                            generic.isEmpty() ? Signature.of(field.fieldTypeSymbol()) : Signature.parseFrom(generic),
+                            incoming,
+                            bound && type.equals(name));
+                }
+            }
+            if (!classes.isBundled(type) && !type.equals("java/lang/Object") && isOpenToAnything(type, name)) {
+                addAnything(incoming);
+            }
+        }
+    }
+
+    /** A class that extends one of the JDK's, such as {@code ArrayList}, has contents that no field of its own shows. */
+    private boolean isOpenToAnything(String jdkType, String subclass) {
+        return !classes.header(jdkType).is(ClassFile.ACC_INTERFACE)
+                && !jdkType.matches("java/lang/(Record|Enum|Number)|java/util/Abstract\\w+")
+                && !classes.ancestors(subclass).contains("java/lang/Throwable");
+    }
+
+    /** Where every library is read, a library's plain classes are left out, or each function would reach them all. */
     private boolean isValue(String name) {
         Header header = classes.header(name);
         return header.is(ClassFile.ACC_ENUM)
                 || header.superclass().equals("java/lang/Record")
-                || (catalog.authored.contains(name)
-                        && classes.ancestors(name).stream()
-                                .filter(type -> classes.header(type).usesKnotwork())
-                                .anyMatch(type ->
-                                        new Shapes(classes, type).codec().isPresent()));
+                || (!header.is(ClassFile.ACC_INTERFACE) && (catalog.stopsAtLibraries || catalog.isOwn(name)));
     }
 
     private void addAnything(boolean really) {
-        if (!really || anything) {
+        if (!really || !seen.add("anything")) {
             return;
         }
-        anything = true;
-        List<String> values = classes.bundled().stream().filter(this::isValue).toList();
-        List<String> authored =
-                values.stream().filter(catalog.authored::contains).toList();
-        boolean tooMany = values.size() - authored.size() > MOST_LIBRARY_TYPES;
-        doubts.add(tooMany ? IdentityScope.CODE : IdentityScope.NONE, () -> "a parameter that may be of any type");
-        (tooMany ? authored : values).forEach(reach::instantiate);
+        if (catalog.libraries.exist()) {
+            reach.enterLibrary("", () -> "a parameter that may hold any type");
+        }
+        classes.inDomains(catalog.libraries.readDomains()).stream()
+                .filter(name -> isValue(name) && hasObjects(name))
+                .forEach(reach::instantiate);
+    }
+
+    /** A class of static members has no objects worth sending, and neither has one with an instance {@code main}. */
+    private boolean hasObjects(String name) {
+        ClassModel model = Objects.requireNonNull(classes.model(name));
+        List<MethodModel> methods = model.methods().stream()
+                .filter(method -> !method.flags().has(AccessFlag.STATIC)
+                        && !method.methodName().equalsString(INIT_NAME))
+                .toList();
+        return methods.stream().noneMatch(method -> method.methodName().equalsString("main"))
+                && (!methods.isEmpty()
+                        || !classes.header(name).supertypes().equals(List.of("java/lang/Object"))
+                        || model.fields().stream()
+                                .anyMatch(field -> !field.flags().has(AccessFlag.STATIC)));
     }
 }

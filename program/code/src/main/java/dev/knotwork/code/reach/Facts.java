@@ -39,6 +39,7 @@ import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.invoke.MethodHandleInfo;
 import java.lang.reflect.AccessFlag;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -58,6 +59,11 @@ public final class Facts {
     public final Set<String> types = new LinkedHashSet<>();
     /** Classes that it makes objects of, and interfaces that it makes lambdas of. */
     final Set<String> made = new LinkedHashSet<>();
+
+    /** Classes whose literals it may hand to other code. */
+    final Set<String> literals = new LinkedHashSet<>();
+    /** Those of them whose names it takes. */
+    final Set<String> nameTaken = new LinkedHashSet<>();
 
     public final Key digest;
     IdentityScope doubt = IdentityScope.NONE;
@@ -96,12 +102,41 @@ public final class Facts {
                 Listing.targets(instruction).forEach(label -> text.add(code.position(label)));
                 text.add(";");
             }
+            addLiterals(code.instructions);
             for (ExceptionCatch handler : code.handlers) {
                 text.add(code.position(handler.tryStart()), code.position(handler.tryEnd()));
                 text.add(code.position(handler.handler()));
                 handler.catchType().ifPresentOrElse(this::addType, () -> text.add(""));
             }
         });
+    }
+
+    /** A literal that only names a logger, finds a resource or serves an {@code assert} leads nobody to its class. */
+    private void addLiterals(List<Instruction> instructions) {
+        for (int i = 0; i < instructions.size(); i++) {
+            if (instructions.get(i) instanceof ConstantInstruction.LoadConstantInstruction load
+                    && load.constantEntry() instanceof ClassEntry type) {
+                String first = calledAt(instructions, i + 1);
+                String second = calledAt(instructions, i + 2);
+                boolean named = first.matches("get(Canonical|Type)?Name");
+                boolean harmless = first.matches("getLog(ger)?|desiredAssertionStatus|getClassLoader|getSimpleName")
+                        || (named && second.matches("getLog(ger)?"))
+                        || (second.startsWith("getResource")
+                                && (instructions.get(i + 1) instanceof ConstantInstruction
+                                        || instructions.get(i + 1) instanceof LoadInstruction));
+                String name = type.asInternalName();
+                if (!harmless) {
+                    literals.addAll(name.startsWith("[") ? Classes.namedIn(name) : List.of(name));
+                    nameTaken.addAll(named ? List.of(name) : List.of());
+                }
+            }
+        }
+    }
+
+    private static String calledAt(List<Instruction> instructions, int position) {
+        return position < instructions.size() && instructions.get(position) instanceof InvokeInstruction call
+                ? call.name().stringValue()
+                : "";
     }
 
     private void add(Instruction instruction) {

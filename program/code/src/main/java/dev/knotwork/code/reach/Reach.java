@@ -3,12 +3,11 @@ package dev.knotwork.code.reach;
 import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 
-import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.code.classfile.Header;
 import dev.knotwork.code.classfile.IdentityScope;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
-import dev.knotwork.values.Key;
+import dev.knotwork.code.library.Domain;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
@@ -22,18 +21,26 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All the code that some functions can run, by rapid type analysis: a call on an object reaches its implementations in
  * those classes that can have objects, which are the ones that reached code makes and the ones that can arrive in an
- * argument. The JDK is not read. It is taken to call every method that overrides one of its own.
+ * argument. The JDK is not read. It is taken to call every method that overrides one of its own. The same holds
+ * for {@link OpaqueLibraries}, which can also reach the classes of the {@link Exposure}.
  */
 public final class Reach {
     private static final Set<String> LOGGER_FACTORIES =
             Set.of("org/slf4j/LoggerFactory", "org/apache/logging/log4j/LogManager");
     private static final Set<String> LOGGERS = Set.of("org/slf4j/Logger", "org/apache/logging/log4j/Logger");
+
+    /** Calls that lead a library to classes that the program never names. */
+    private static final Pattern SCANNERS = Pattern.compile("java/lang/Class\\.getPackageName.*|io/github/classgraph/.*"
+            + "|org/reflections/.*|com/google/common/reflect/ClassPath.*|org/springframework/context/.*");
 
     public final Map<Symbol, MethodModel> methods = new LinkedHashMap<>();
     public final Set<Symbol> fields = new HashSet<>();
@@ -44,8 +51,16 @@ public final class Reach {
     private final IdentityScopes doubts;
     private final Deque<MethodModel> unread = new ArrayDeque<>();
 
-    /** A line for each thing that behaviour can depend on. */
-    private final SortedSet<String> lines = new TreeSet<>();
+    private final Exposure exposure;
+
+    /** Each thing that behaviour can depend on, with its digest. */
+    private final SortedMap<Part, String> parts = new TreeMap<>();
+
+    /** The opaque domains that it calls, where an empty name stands for all. */
+    private final Set<String> entered = new HashSet<>();
+
+    private boolean countsLibraries;
+    private @Nullable Symbol scanner;
 
     private final Set<String> touched = new HashSet<>();
     private final Set<String> initialized = new HashSet<>();
@@ -61,28 +76,39 @@ public final class Reach {
         this.catalog = catalog;
         this.classes = catalog.classes;
         this.doubts = new IdentityScopes(catalog.authored);
-        this.arrivals = new ArgumentTypes(catalog, this, doubts);
-        lines.add("codecs " + catalog.codecs);
-        catalog.codecs.forEach(this::useCodec);
+        this.arrivals = new ArgumentTypes(catalog, this);
+        this.exposure = new Exposure(catalog, this);
+        cover(Part.of(Part.Kind.CODECS), catalog.codecs());
+        catalog.codecs().forEach(this::useCodec);
         for (MethodModel function : functions) {
             enter(function);
             initialize(Symbol.of(function).owner());
+            arrivals.throughReceiver(function);
             arrivals.throughParameters(function);
             arrivals.throughResult(function);
         }
         readAll();
         addLibraryOrders();
-    }
-
-    private void readAll() {
-        while (!unread.isEmpty()) {
-            read(unread.remove());
+        if (exposure.hasBegun() && scanner != null) {
+            doubts.add(IdentityScope.CODE, scanner::label);
+        }
+        if (exposure.hasBegun() && catalog.libraries.referToOwnCode()) {
+            doubts.add(IdentityScope.CODE, () -> "a library that was compiled against the program");
         }
     }
 
+    private void readAll() {
+        do {
+            while (!unread.isEmpty()) {
+                read(unread.remove());
+            }
+            doubts.leaveMethod();
+        } while (exposure.advance());
+    }
+
     /**
-     * Their code counts, but not their doubts unless they lead back to the authors' code. Guava has one that uses
-     * {@code Unsafe}, which would make every edit count for every function that takes a map.
+     * Their code counts, but not their doubts unless they lead back to the authors' code. One that uses
+     * {@code Unsafe} would otherwise make every edit count for every function that takes a map.
      */
     private void addLibraryOrders() {
         doubts.tentatively(() -> {
@@ -101,8 +127,49 @@ public final class Reach {
         return doubts.explain();
     }
 
-    public Key digest() {
-        return new Digest().add(lines.toArray()).finish();
+    /** The calls that lead to a method, or nothing if it is not reached by one. */
+    public String pathTo(Symbol method) {
+        return doubts.pathTo(method);
+    }
+
+    public SortedMap<Part, String> parts() {
+        return parts;
+    }
+
+    /** Whether it can run code of an opaque library, if only that of a collection that it is given. */
+    public boolean countsLibraries() {
+        return countsLibraries;
+    }
+
+    /** Whether it calls an opaque library, which may then read any resource. */
+    public boolean callsLibraries() {
+        return exposure.hasBegun();
+    }
+
+    /** Whether the opaque libraries that it calls refer to the domain of this class. */
+    public boolean enters(String className) {
+        return entered.contains("") || catalog.libraries.closure(entered).contains(Domain.of(className));
+    }
+
+    /** Whether every part of one of the program's own classes counts. */
+    public boolean coversWhole(String className) {
+        return doubt().compareTo(IdentityScope.CODE) >= 0 || exposure.covers(className);
+    }
+
+    void cover(Part part, Object digest) {
+        parts.put(part, digest.toString());
+    }
+
+    void countLibraries() {
+        countsLibraries = true;
+    }
+
+    /** @param className empty if it may be any */
+    void enterLibrary(String className, Supplier<String> cause) {
+        countLibraries();
+        entered.add(Domain.of(className));
+        doubts.enteredLibrary(cause);
+        exposure.begin();
     }
 
     /** The methods that can run outside a class initializer. */
@@ -118,7 +185,7 @@ public final class Reach {
         return found;
     }
 
-    private void enter(MethodModel method) {
+    void enter(MethodModel method) {
         if (reach(method)) {
             entries.add(method);
         }
@@ -127,7 +194,7 @@ public final class Reach {
     /** Returns whether the method is the bundle's. */
     private boolean reach(MethodModel method) {
         Symbol member = Symbol.of(method);
-        boolean bundled = classes.isBundled(member.owner());
+        boolean bundled = catalog.isRead(member.owner());
         if (bundled && methods.putIfAbsent(member, method) == null) {
             unread.add(method);
             doubts.reached(member);
@@ -138,10 +205,11 @@ public final class Reach {
     private void read(MethodModel method) {
         Facts facts = catalog.facts(method);
         if (!Facts.isLambda(method)) {
-            lines.add("method " + Symbol.of(method) + " " + facts.digest);
+            cover(Part.method(Symbol.of(method)), facts.digest);
         }
         doubts.read(Symbol.of(method), facts);
         facts.types.forEach(this::touch);
+        facts.literals.forEach(exposure::offerWithSubtypes);
         facts.made.forEach(this::instantiate);
         facts.fields.forEach(this::access);
         facts.direct.stream().filter(call -> !getsLogger(call)).forEach(this::callDirectly);
@@ -153,8 +221,8 @@ public final class Reach {
     }
 
     /**
-     * A logging library finds its parts by reflection, but changes no answer as long as it is only written to. So it is
-     * not entered, and {@link #link} doubts any call that asks a logger something.
+     * A logging library finds its parts by reflection, but changes no answer as long as it is only written to. So only a
+     * call that asks a logger something enters it.
      */
     private static boolean getsLogger(Symbol call) {
         return call.name().equals("getLogger") && LOGGER_FACTORIES.contains(call.owner());
@@ -162,7 +230,7 @@ public final class Reach {
 
     /** What a call without dispatch can run. A {@code super} call picks among default methods, so all count. */
     private List<MethodModel> targets(Symbol call) {
-        MethodModel nearest = classes.isBundled(call.owner()) ? classes.resolve(call) : null;
+        MethodModel nearest = catalog.isRead(call.owner()) ? classes.resolve(call) : null;
         if (nearest == null) {
             return List.of();
         }
@@ -180,7 +248,7 @@ public final class Reach {
 
     private void callOnObject(Symbol call) {
         link(call);
-        if (classes.isBundled(call.owner()) && followed.add(call)) {
+        if (catalog.isRead(call.owner()) && followed.add(call)) {
             calledOn.computeIfAbsent(call.owner(), _ -> new ArrayList<>()).add(call);
             for (String type : liveUnder.getOrDefault(call.owner(), List.of())) {
                 classes.declarations(type, call).forEach(this::enter);
@@ -188,35 +256,51 @@ public final class Reach {
         }
     }
 
-    /** Notes the doubt in a call that ends outside the bundle, as one of an inherited method can. */
+    /** Notes the doubt in a call that ends outside the code that is read, as one of an inherited method can. */
     private void link(Symbol call) {
+        if (LOGGERS.contains(call.owner())) {
+            if (!call.descriptor().endsWith(")V")) {
+                enterLibrary(call.owner(), call::label);
+            }
+            return;
+        }
         touch(call.owner());
-        if (LOGGERS.contains(call.owner()) && !call.descriptor().endsWith(")V")) {
-            doubts.add(IdentityScope.CODE, call::label);
+        if (SCANNERS.matcher(call.toString()).matches()) {
+            scanner = call;
         }
         if (call.owner().equals(IdentityScope.RESOURCE_BUNDLE)) {
             catalog.subtypes(call.owner()).forEach(this::makeByName);
         }
-        MethodModel inherited = classes.isBundled(call.owner()) ? classes.resolve(call) : null;
+        MethodModel inherited = catalog.isRead(call.owner()) ? classes.resolve(call) : null;
         Symbol target = inherited == null ? call : Symbol.of(inherited);
-        if (!classes.isBundled(target.owner())) {
+        if (catalog.isOpaque(target.owner())) {
+            enterLibrary(target.owner(), target::label);
+        } else if (!catalog.isRead(target.owner())) {
             IdentityScope inCall = IdentityScope.ofCall(target);
             // An optional library that is absent holds no code.
-            doubts.add(
-                    inCall == IdentityScope.NONE || classes.model(target.owner()) != null ? inCall : IdentityScope.NONE,
-                    target::label);
+            if (inCall == IdentityScope.NONE || classes.model(target.owner()) == null) {
+                return;
+            }
+            if (inCall != IdentityScope.RESOURCES && doubts.isInLibrary() && catalog.stopsAtLibraries) {
+                enterLibrary("", target::label);
+            } else {
+                doubts.add(inCall, target::label);
+            }
         }
     }
 
     private void access(Symbol reference) {
-        if (!classes.isBundled(reference.owner()) || !followed.add(reference)) {
+        if (catalog.isOpaque(reference.owner())) {
+            enterLibrary(reference.owner(), reference::label);
+        }
+        if (!catalog.isRead(reference.owner()) || !followed.add(reference)) {
             return;
         }
         touch(reference.owner());
         FieldModel field = classes.resolveField(reference);
         if (field != null) {
             fields.add(Symbol.of(field));
-            lines.add("field " + reference + " " + Shapes.of(field));
+            cover(new Part(Part.Kind.FIELD, reference.toString()), Shapes.of(field));
             if (field.flags().has(AccessFlag.STATIC)) {
                 initialize(Symbol.of(field).owner());
             }
@@ -224,11 +308,12 @@ public final class Reach {
     }
 
     private void touch(String name) {
-        if (!classes.isBundled(name) || !touched.add(name)) {
+        countsLibraries |= catalog.isOpaque(name);
+        if (!catalog.isRead(name) || !touched.add(name)) {
             return;
         }
         Header header = classes.header(name);
-        lines.add("class " + name + " " + header.flags() + " " + header.supertypes());
+        cover(new Part(Part.Kind.HEADER, name), header.flags() + " " + header.supertypes());
         header.supertypes().forEach(this::touch);
         if (header.is(ClassFile.ACC_ENUM)) {
             instantiate(name); // The JDK can get an enum's constants from its class alone.
@@ -236,7 +321,9 @@ public final class Reach {
     }
 
     private void initialize(String name) {
-        if (classes.isBundled(name) && initialized.add(name)) {
+        if (catalog.isOpaque(name)) {
+            enterLibrary(name, () -> "the class " + name.replace('/', '.'));
+        } else if (catalog.isRead(name) && initialized.add(name)) {
             touch(name);
             classes.header(name).supertypes().forEach(this::initialize);
             MethodModel initializer = classes.declared(name, CLASS_INIT_NAME, "()V");
@@ -248,16 +335,17 @@ public final class Reach {
 
     /** Objects of this class can exist. */
     void instantiate(String name) {
-        if (!classes.isBundled(name) || !live.add(name)) {
+        initialize(name);
+        if (!catalog.isRead(name) || !live.add(name)) {
             return;
         }
-        initialize(name);
+        exposure.offer(name);
         Set<String> ancestors = classes.ancestors(name);
         List<String> outside =
-                ancestors.stream().filter(type -> !classes.isBundled(type)).toList();
+                ancestors.stream().filter(type -> !catalog.isRead(type)).toList();
         boolean copied = ancestors.contains("java/lang/Throwable") || ancestors.contains("java/lang/Record");
         for (String type : ancestors) {
-            if (!classes.isBundled(type)) {
+            if (!catalog.isRead(type)) {
                 continue;
             }
             liveUnder.computeIfAbsent(type, _ -> new ArrayList<>()).add(name);
@@ -265,9 +353,10 @@ public final class Reach {
                 classes.declarations(name, call).forEach(this::enter);
             }
             Shapes shape = new Shapes(classes, type);
-            lines.add("shape " + type + " " + shape.digest());
+            cover(new Part(Part.Kind.SHAPE, type), shape.digest());
             for (MethodModel method : classes.methods(type)) {
-                if (overridesAny(method, outside) || (copied && shape.isUsedToCopy(method))) {
+                if (overridesAny(method, outside)
+                        || (copied ? shape.isUsedToCopy(method) : Shapes.isUsedToCopyPlainObject(method))) {
                     enter(method);
                 } else if (method.methodName().equalsString("values") && ancestors.contains("java/lang/Enum")) {
                     reach(method);
@@ -292,7 +381,8 @@ public final class Reach {
     /** The JDK or the runtime can make one by reflection. Returns whether that is news. */
     private boolean makeByName(String type) {
         Symbol constructor = new Symbol(type, INIT_NAME, "()V");
-        boolean news = classes.isBundled(type) && followed.add(constructor);
+        initialize(type);
+        boolean news = catalog.isRead(type) && followed.add(constructor);
         if (news) {
             instantiate(type);
             callDirectly(constructor);
@@ -306,10 +396,10 @@ public final class Reach {
             return;
         }
         for (String type : classes.ancestors(codec)) {
-            for (MethodModel method : classes.isBundled(type) ? classes.methods(type) : List.<MethodModel>of()) {
+            for (MethodModel method : catalog.isRead(type) ? classes.methods(type) : List.<MethodModel>of()) {
                 if (method.methodName().equalsString("decode")
                         && !method.flags().has(AccessFlag.BRIDGE)) {
-                    lines.add("codec " + Symbol.of(method) + " " + Shapes.genericType(method));
+                    cover(new Part(Part.Kind.CODECS, Symbol.of(method).toString()), Shapes.genericType(method));
                     arrivals.throughParameters(method);
                 }
             }

@@ -11,10 +11,13 @@ import java.lang.classfile.AnnotationValue;
 import java.lang.classfile.AttributedElement;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeModel;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.attribute.RecordAttribute;
 import java.lang.classfile.attribute.RecordComponentInfo;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.reflect.AccessFlag;
 import java.util.List;
 import java.util.Objects;
@@ -66,6 +69,18 @@ public final class Shapes {
     boolean isUsedToCopy(MethodModel method) {
         return method.methodName().equalsString(INIT_NAME)
                 || components().stream().anyMatch(component -> component.name().equals(method.methodName()));
+    }
+
+    /** The same for a plain class: the hooks of Java serialization, and getters that may fill a field lazily. */
+    static boolean isUsedToCopyPlainObject(MethodModel method) {
+        return !method.flags().has(AccessFlag.STATIC)
+                && !method.methodName().equalsString(INIT_NAME)
+                && (method.methodName().stringValue().matches("readResolve|writeReplace|readObject")
+                        || (method.methodType().stringValue().startsWith("()")
+                                && method.code().stream()
+                                        .flatMap(CodeModel::elementStream)
+                                        .anyMatch(element -> element instanceof FieldInstruction field
+                                                && field.opcode() == Opcode.PUTFIELD)));
     }
 
     /** The class that its own {@code @UseCodec} names. */

@@ -27,7 +27,7 @@ public final class StaticChecks {
 
     private final Catalog catalog;
     private final ClassLoader loader;
-    private final Map<Symbol, List<Symbol>> reads = new ConcurrentHashMap<>();
+    private final Map<Map.Entry<Symbol, List<String>>, List<Symbol>> reads = new ConcurrentHashMap<>();
 
     /** For each function, the last set of changes that it was found not to read. */
     private final Map<Symbol, Map<String, String>> passed = new ConcurrentHashMap<>();
@@ -51,8 +51,12 @@ public final class StaticChecks {
         if (changed.isEmpty() || passed.get(function) == changed) {
             return;
         }
-        for (Symbol field : readsOf(function)) {
-            String place = changed.get(field.owner().replace('/', '.') + "." + field.name());
+        List<String> inLibraries = changed.keySet().stream()
+                .filter(field -> catalog.isOpaque(
+                        field.substring(0, field.lastIndexOf('.')).replace('.', '/')))
+                .toList();
+        for (Symbol field : readsOf(function, inLibraries)) {
+            String place = changed.get(StaticReads.nameOf(field));
             if (place != null) {
                 throw refusal(function, field, "your process has changed at " + place);
             }
@@ -62,7 +66,7 @@ public final class StaticChecks {
 
     /** Throws if a function reads a scoped value that is bound on this thread, as it would not be on the callee's. */
     public void checkUnbound(Symbol function) {
-        for (Symbol field : readsOf(function)) {
+        for (Symbol field : readsOf(function, List.of())) {
             if (field.descriptor().equals(ScopedValue.class.descriptorString())
                     && Fingerprint.valueOf(loader, field).orElse(null) instanceof ScopedValue<?> scoped
                     && scoped.isBound()) {
@@ -72,8 +76,9 @@ public final class StaticChecks {
         }
     }
 
-    private List<Symbol> readsOf(Symbol function) {
-        return reads.computeIfAbsent(function, _ -> StaticReads.of(catalog, function));
+    private List<Symbol> readsOf(Symbol function, List<String> inLibraries) {
+        return reads.computeIfAbsent(
+                Map.entry(function, inLibraries), _ -> StaticReads.including(inLibraries, catalog, function));
     }
 
     /** In a client: a routine's name, followed by fingerprints of the fields that it reads, if there are any. */
@@ -135,7 +140,9 @@ public final class StaticChecks {
             Symbol method = Symbol.parse(routine);
             return candidates.isEmpty() || catalog.classes.resolve(method) == null
                     ? List.of()
-                    : StaticReads.of(catalog, method).stream()
+                    : StaticReads.including(
+                                    candidates.stream().map(StaticReads::nameOf).toList(), catalog, method)
+                            .stream()
                             .filter(candidates::contains)
                             .toList();
         });
@@ -163,7 +170,7 @@ public final class StaticChecks {
                 }
             }
             List<String> vouched = catalog.classes.listedIn(VOUCHED);
-            known.removeIf(field -> vouched.contains(field.owner().replace('/', '.') + "." + field.name()));
+            known.removeIf(field -> vouched.contains(StaticReads.nameOf(field)));
             settable = known;
         }
         return known;

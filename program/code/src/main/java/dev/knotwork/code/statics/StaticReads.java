@@ -6,12 +6,14 @@ import dev.knotwork.code.reach.Reach;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
 import java.lang.reflect.AccessFlag;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Finds the static fields that a function's code names, of those that can change or hold what can. */
 public final class StaticReads {
@@ -19,7 +21,39 @@ public final class StaticReads {
 
     /** They are in order of name. An enum's constants count if one of its changeable fields is read. */
     public static List<Symbol> of(Catalog catalog, Symbol function) {
-        Reach reach = new Reach(catalog, List.of(Objects.requireNonNull(catalog.classes.resolve(function))));
+        return of(catalog, reachOf(catalog, function));
+    }
+
+    /**
+     * The same, with those that large libraries name too. That takes seconds, so it is done only if one of the fields in
+     * question could be among them.
+     *
+     * @param fields such as {@code org.lib.Config.rate}
+     */
+    static List<Symbol> including(Collection<String> fields, Catalog catalog, Symbol function) {
+        Reach reach = reachOf(catalog, function);
+        List<Symbol> named = of(catalog, reach);
+        List<String> known = named.stream().map(StaticReads::nameOf).toList();
+        boolean hidden = fields.stream()
+                .filter(field -> !known.contains(field))
+                .map(field -> field.substring(0, field.lastIndexOf('.')).replace('.', '/'))
+                .anyMatch(owner -> catalog.isOpaque(owner) && reach.enters(owner));
+        return hidden
+                ? Stream.concat(named.stream(), of(catalog.readingLibraries(), function).stream())
+                        .distinct()
+                        .toList()
+                : named;
+    }
+
+    static String nameOf(Symbol field) {
+        return field.owner().replace('/', '.') + "." + field.name();
+    }
+
+    private static Reach reachOf(Catalog catalog, Symbol function) {
+        return new Reach(catalog, List.of(Objects.requireNonNull(catalog.classes.resolve(function))));
+    }
+
+    private static List<Symbol> of(Catalog catalog, Reach reach) {
         Set<Symbol> afterInitialization = reach.afterInitialization();
         SortedSet<Symbol> found = new TreeSet<>(Comparator.comparing(Symbol::toString));
         reach.methods.forEach((member, method) -> {

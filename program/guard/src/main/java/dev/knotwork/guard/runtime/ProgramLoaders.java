@@ -51,8 +51,14 @@ public final class ProgramLoaders {
                         || (thread instanceof ForkJoinWorkerThread && real instanceof GuardedLoader))) {
             return real;
         }
-        ClassLoader program = known.walker.walk(frames -> find(frames.iterator(), false));
+        ClassLoader program = ofCaller();
         return program == null ? real : program;
+    }
+
+    /** The loader of the nearest caller outside the JDK, if that is a program's. */
+    static @Nullable ClassLoader ofCaller() {
+        Installed known = installed;
+        return known == null ? null : known.walker.walk(frames -> find(frames.iterator(), false));
     }
 
     /**

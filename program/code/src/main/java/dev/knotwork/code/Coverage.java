@@ -1,0 +1,73 @@
+package dev.knotwork.code;
+
+import dev.knotwork.code.classfile.Digest;
+import dev.knotwork.code.classfile.IdentityScope;
+import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.library.Library;
+import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.reach.Part;
+import dev.knotwork.code.reach.Reach;
+import dev.knotwork.code.reach.Shapes;
+import dev.knotwork.code.statics.StaticChecks;
+import dev.knotwork.values.Key;
+import java.lang.classfile.MethodModel;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Everything that one function's identity covers: what it reaches, and what counts beyond that where there is doubt. */
+final class Coverage {
+    /** Changes with the rules, so that no result is trusted that weaker ones let through. */
+    private static final int VERSION = 11;
+
+    final Reach reach;
+    final SortedMap<Part, String> parts;
+
+    private final Symbol function;
+
+    Coverage(Bundle bundle, Catalog catalog, Symbol function) {
+        this.function = function;
+        MethodModel method = Objects.requireNonNull(catalog.classes.resolve(function));
+        reach = new Reach(catalog, List.of(method));
+        parts = new TreeMap<>(reach.parts());
+        add(Part.method(function), catalog.facts(method).digest + Shapes.genericType(method));
+        IdentityScope doubt = reach.doubt();
+        boolean allCode = doubt.compareTo(IdentityScope.CODE) >= 0;
+        add(
+                Part.of(Part.Kind.SETTINGS),
+                List.of(
+                        allCode ? bundle.salts() : bundle.salts().of(reach.methods.keySet()),
+                        catalog.classes.listedIn(StaticChecks.VOUCHED)));
+        if (allCode) {
+            catalog.own()
+                    .forEach(name -> add(Part.whole(name), catalog.whole(name).digest()));
+        }
+        if (doubt == IdentityScope.EVERYTHING) {
+            add(
+                    Part.of(Part.Kind.BYTES),
+                    bundle.libraries().stream()
+                            .flatMap(library -> library.domains().stream())
+                            .map(domain -> domain.summary.digest())
+                            .toList());
+        }
+        if (allCode || reach.countsLibraries()) {
+            add(Part.of(Part.Kind.LIBRARIES), catalog.libraries.digest());
+        }
+        if (doubt != IdentityScope.NONE || reach.callsLibraries()) {
+            add(
+                    Part.of(Part.Kind.RESOURCES),
+                    bundle.libraries().stream().map(Library::resources).toList());
+        }
+    }
+
+    private void add(Part part, Object digest) {
+        parts.put(part, digest.toString());
+    }
+
+    Key identity() {
+        Digest digest = new Digest().add(VERSION, Runtime.version().feature(), function);
+        parts.forEach((part, value) -> digest.add(part.kind(), part.subject(), value));
+        return digest.finish();
+    }
+}

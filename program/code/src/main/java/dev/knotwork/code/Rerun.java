@@ -1,0 +1,131 @@
+package dev.knotwork.code;
+
+import dev.knotwork.code.classfile.IdentityScope;
+import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.library.Library;
+import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.reach.Part;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * What becomes of one function's saved results between two versions of a program.
+ *
+ * @param causes the edits that make it run again, which are none if it keeps them
+ */
+public record Rerun(String function, List<String> causes) {
+    /** One for each function of the later version. It runs none of their code. */
+    public static List<Rerun> between(Bundle before, Bundle after) {
+        Comparison comparison = new Comparison(before, after);
+        return after.classes().functions().stream()
+                .map(Symbol::of)
+                .map(function -> new Rerun(function.label(), comparison.causes(function)))
+                .toList();
+    }
+
+    private static final class Comparison {
+        private final Bundle before;
+        private final Bundle after;
+        private final Catalog old;
+        private final Catalog now;
+
+        Comparison(Bundle before, Bundle after) {
+            this.before = before;
+            this.after = after;
+            old = new Catalog(before.classes());
+            now = new Catalog(after.classes());
+        }
+
+        List<String> causes(Symbol function) {
+            if (before.classes().functions().stream().map(Symbol::of).noneMatch(function::equals)) {
+                return List.of("It is new.");
+            }
+            Coverage from = new Coverage(before, old, function);
+            Coverage to = new Coverage(after, now, function);
+            Set<Part> differing = new TreeSet<>(from.parts.keySet());
+            differing.addAll(to.parts.keySet());
+            differing.removeIf(part -> Objects.equals(from.parts.get(part), to.parts.get(part)));
+            // An edit that adds or removes a call also adds or removes all that the callee reaches, which is no edit.
+            List<Part> edited = differing.stream()
+                    .filter(part -> from.parts.containsKey(part) && to.parts.containsKey(part))
+                    .toList();
+            List<String> causes = new ArrayList<>();
+            Set<String> explained = new HashSet<>();
+            for (Part part : edited.isEmpty() ? List.copyOf(differing) : edited) {
+                boolean known = !explained.add(part.subject().replaceFirst("\\..*", ""));
+                if (!known || part.kind() != Part.Kind.WHOLE) {
+                    String change = !from.parts.containsKey(part)
+                            ? "now counts"
+                            : to.parts.containsKey(part) ? "changed" : "no longer counts";
+                    causes.add(describe(part, change, to));
+                }
+            }
+            return causes;
+        }
+
+        private String describe(Part part, String change, Coverage coverage) {
+            String type = part.subject().replace('/', '.');
+            return switch (part.kind()) {
+                case METHOD -> {
+                    Symbol method = Symbol.parse(part.subject());
+                    String path = coverage.reach.pathTo(method);
+                    yield "The code of " + method.label() + " " + change + (path.isEmpty() ? "." : ": " + path);
+                }
+                case FIELD -> "The field " + type.replaceFirst(";.*", "") + " " + change + ".";
+                case HEADER -> "The declaration of " + type + " " + change + ".";
+                case SHAPE -> "The list of fields of " + type + " " + change + ".";
+                case WHOLE ->
+                    "The class " + type + " " + change + ", and all of it counts, since "
+                            + (coverage.reach.doubt().compareTo(IdentityScope.CODE) >= 0
+                                    ? "the function uses reflection."
+                                    : "a library can get at it.");
+                case BYTES -> "The bytes of a class " + change + ", and even line numbers count.";
+                case RESOURCES -> "A resource " + change + inEither(this::changedResources);
+                case LIBRARIES -> "A library " + change + inEither(this::changedJars);
+                case CODECS -> "A codec " + change + ".";
+                case SETTINGS -> "The list of fields that are vouched for as caches " + change + ".";
+            };
+        }
+
+        /** The first few names, from either version, of what the other version does not have. */
+        private String inEither(Function<Boolean, Stream<String>> names) {
+            List<String> all =
+                    Stream.of(true, false).flatMap(names).distinct().limit(6).toList();
+            return all.isEmpty()
+                    ? "."
+                    : ": " + String.join(", ", all.size() < 6 ? all : all.subList(0, 5))
+                            + (all.size() < 6 ? "" : " and more");
+        }
+
+        private Stream<Library> unmatched(boolean later, Function<Library, Object> digest) {
+            List<Object> others =
+                    (later ? before : after).libraries().stream().map(digest).toList();
+            return (later ? after : before).libraries().stream().filter(jar -> !others.contains(digest.apply(jar)));
+        }
+
+        private Stream<String> changedJars(boolean later) {
+            Catalog catalog = later ? now : old;
+            Function<Library, Object> digest = jar -> jar.domains().stream()
+                    .filter(domain -> !catalog.libraries.isOwnDomain(domain.name))
+                    .map(domain -> domain.summary.digest())
+                    .toList();
+            return unmatched(later, digest).map(jar -> jar.id().name());
+        }
+
+        private Stream<String> changedResources(boolean later) {
+            List<Library> others = (later ? before : after).libraries();
+            return unmatched(later, Library::resources)
+                    .flatMap(jar -> jar.files().stream()
+                            .filter(file -> !file.endsWith(Library.CLASS))
+                            .filter(file -> others.stream()
+                                    .noneMatch(other -> Arrays.equals(other.read(file), jar.read(file)))));
+        }
+    }
+}
