@@ -10,6 +10,7 @@ import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.TailCall;
+import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.protocol.RunSummary;
 import dev.knotwork.values.call.Arguments;
@@ -49,7 +50,7 @@ final class MainDispatcher implements Dispatcher {
     static final ThreadLocal<@Nullable Batch> BATCH = new ThreadLocal<>();
 
     static {
-        Sequence.listen(target -> {
+        Guard.listen(target -> {
             Sequence sequence = SEQUENCE.get();
             if (sequence != null) {
                 sequence.beforeWrite(target);

@@ -5,7 +5,9 @@ import dev.knotwork.Knotwork;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.guard.runtime.StaticState;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,20 @@ import org.jspecify.annotations.Nullable;
 
 /** One program's {@code map} and {@code fork}. The package's description says how they keep plain Java's answer. */
 public final class Branching {
+    /** A parent that wrote to such an object would wait for its fork while holding a monitor that the fork may need. */
+    private static final ClassValue<Boolean> LOCKS_ITSELF = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+            try {
+                return type.getName().startsWith("java.util.Collections$Synchronized")
+                        || Arrays.stream(type.getMethods())
+                                .anyMatch(method -> Modifier.isSynchronized(method.getModifiers()));
+            } catch (LinkageError typeOfAParameterIsMissing) {
+                return false;
+            }
+        }
+    };
+
     final Runner runner;
 
     private final StaticState statics;
@@ -46,16 +62,21 @@ public final class Branching {
             return forkHere(lambda);
         }
         Site site = Site.of(lambda);
-        if (site.conflicted || (style == Style.ONLY_CALL && !site.waits) || isTooRisky(lambda, body)) {
-            Function<@Nullable Object, ?> item = _ -> lambda.get();
-            return shareable(runner.fork(
-                    new OrderedRun(site, new Object[1], item, new ArrayList<>(), true, OrderedRun.Until.END)));
+        if (!site.conflicted && (style != Style.ONLY_CALL || site.waits) && !isTooRisky(lambda, body)) {
+            Sequence parent = Sequence.of(runner);
+            parent.makeRoom();
+            TriedFork fork = new TriedFork(runner, parent, lambda, style != Style.PLAIN, makerOf(body));
+            fork.trial.loan.add(lambda);
+            if (!fork.trial.loan.holdsAny(object -> LOCKS_ITSELF.get(object.getClass()))) {
+                markStatics(fork.trial);
+                parent.add(fork);
+                return shareable(fork.start());
+            }
+            fork.trial.loan.close();
         }
-        Sequence parent = Sequence.of(runner);
-        TriedFork fork = new TriedFork(runner, parent, lambda, style != Style.PLAIN, makerOf(body));
-        parent.add(fork);
-        mark(fork.trial, lambda, Integer.MAX_VALUE);
-        return shareable(fork.start());
+        Function<@Nullable Object, ?> item = _ -> lambda.get();
+        return shareable(
+                runner.fork(new OrderedRun(site, new Object[1], item, new ArrayList<>(), true, OrderedRun.Until.END)));
     }
 
     /** A {@code fork} that runs to its end on the calling thread. */
@@ -70,7 +91,7 @@ public final class Branching {
             Object result = fork.join();
             Sequence joiner = runner.sequence();
             if (joiner != maker && joiner != null && joiner.isTried() && !Immutables.contains(result)) {
-                throw Sequence.stop("the result of a fork that it captured");
+                throw Sequence.stop("joins a fork that it captured");
             }
             return result;
         };
@@ -95,6 +116,14 @@ public final class Branching {
 
     /** Marks all that lambdas could change, and returns false if that is more than so many objects. */
     boolean mark(Marks marks, Object root, int most) {
-        return marks.loan.add(statics).add(root).size() <= most;
+        markStatics(marks);
+        return marks.loan.add(root, most);
+    }
+
+    /** The barrier watches the rest of the static state by itself. */
+    private void markStatics(Marks marks) {
+        if (!runner.canStartOver()) {
+            marks.loan.addChanged(statics).add(System.in);
+        }
     }
 }

@@ -1,6 +1,8 @@
 package dev.knotwork.code.branch;
 
+import dev.knotwork.guard.runtime.Effects;
 import dev.knotwork.guard.runtime.Guard;
+import dev.knotwork.guard.runtime.Loan;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.guard.runtime.ThreadLocals;
 import java.util.ArrayDeque;
@@ -9,7 +11,6 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,9 +42,6 @@ public final class Sequence {
         this.parentsLocals = parentsLocals;
     }
 
-    /** Says who finds the sequence of a thread that is about to change a marked object. */
-    public static void listen(Consumer<@Nullable Object> listener) {}
-
     static Sequence of(Runner runner) {
         Sequence sequence = runner.sequence();
         if (sequence == null) {
@@ -65,31 +63,32 @@ public final class Sequence {
     /**
      * The write barrier calls this before a write to a marked object, and it may wait or throw.
      *
-     * @param target null for static state, and for an effect outside the heap
+     * @param target null for static state, and {@link Effects#ANY} for an effect outside the heap
      */
     public void beforeWrite(@Nullable Object target) {
-        if (suspended) {
+        if (suspended || (!tried && open.isEmpty()) || (target == Effects.ANY && !Effects.isPrograms())) {
             return;
         }
         settle();
-        if (tried) {
-            throw stop(
-                    target == null
-                            ? "static state, a file or a thread"
-                            : "a " + target.getClass().getTypeName());
+        if (tried && target == null) {
+            throw stop("changes static state");
+        } else if (tried && target == Effects.ANY) {
+            throw stop("writes a file or uses another thread");
+        } else if (tried && target != null && Loan.isLent(target)) {
+            throw stop("changes a shared " + target.getClass().getTypeName());
         }
     }
 
     /** Comes before each use of a thread-local. A library's own is a cache, unless the parent's thread has it too. */
     public void beforeUse(ThreadLocal<?> local, boolean byAuthors) {
         if (tried && (byAuthors || parentsLocals.contains(local))) {
-            throw stop("a thread-local");
+            throw stop("uses a thread-local");
         }
     }
 
     /** Ends a tried item. The barrier remembers that, so it does not matter whether the item catches it. */
     static Error stop(String what) {
-        return Scope.refuse("its lambda changes or depends on " + what);
+        return Scope.refuse("its lambda " + what);
     }
 
     /** Prints something, now or when plain Java would have got this far. */
@@ -128,11 +127,15 @@ public final class Sequence {
         open.add(marks);
     }
 
-    void add(TriedFork fork) {
+    /** Comes before a fork's objects are marked, since it may take off marks that those would rely on. */
+    void makeRoom() {
         if (open.size() >= Limits.MOST_OPEN_FORKS) {
             finish();
             release();
         }
+    }
+
+    void add(TriedFork fork) {
         synchronized (this) {
             pending.add(fork);
         }
@@ -189,7 +192,7 @@ public final class Sequence {
     RuntimeException conflict(Site site, String message) {
         site.conflicted = true;
         if (tried) {
-            throw stop("what a branch within it changes");
+            throw stop("has a branch that makes a change");
         }
         return runner.conflict(message);
     }

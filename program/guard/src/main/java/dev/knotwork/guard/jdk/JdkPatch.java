@@ -19,6 +19,7 @@ public interface JdkPatch {
         return List.of(
                 new VmPatch(),
                 new RoutesPatch(),
+                new EffectsPatch(),
                 new LoaderPatch(),
                 new SourcePatch(),
                 new HashPatch(),

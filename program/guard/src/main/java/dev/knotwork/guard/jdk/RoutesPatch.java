@@ -70,7 +70,7 @@ final class RoutesPatch implements JdkPatch {
         };
     }
 
-    private static ClassTransform atStart(String signature, Consumer<CodeBuilder> hook) {
+    static ClassTransform atStart(String signature, Consumer<CodeBuilder> hook) {
         return inMethod(signature, new CodeTransform() {
             @Override
             public void atStart(CodeBuilder code) {

@@ -1,5 +1,6 @@
 package dev.knotwork.guard.runtime;
 
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,7 @@ public final class Guard {
 
     /**
      * Sets the JVM's one listener. It is called on the writing thread before a write to a lent object, and with null
-     * before {@code main} changes static state. It may wait or throw. If it returns, the write goes on.
+     * before {@code main} changes static state. It also hears of {@link Effects}. It may wait or throw. If it returns, the write goes on.
      */
     public static void listen(Consumer<@Nullable Object> beforeWrite) {
         listener = beforeWrite;
@@ -29,15 +30,21 @@ public final class Guard {
 
     static void beforeWrite(@Nullable Object lent) {
         Scope scope = Scope.current();
-        if (scope != null && (scope.kind() == Scope.Kind.INITIALIZER || scope.kind() == Scope.Kind.RUNTIME)) {
-            return;
+        if (tell(lent) && scope != null && Loan.isLent(lent)) {
+            scope.beforeWriteToLent(Objects.requireNonNull(lent));
         }
+    }
+
+    /** Returns false if this thread may change anything. */
+    static boolean tell(@Nullable Object target) {
         Consumer<@Nullable Object> told = listener;
+        Scope scope = Scope.current();
+        if (scope != null && (scope.kind() == Scope.Kind.INITIALIZER || scope.kind() == Scope.Kind.RUNTIME)) {
+            return false;
+        }
         if (told != null) {
-            told.accept(lent);
+            told.accept(target);
         }
-        if (scope != null && lent != null) {
-            scope.beforeWriteToLent(lent);
-        }
+        return true;
     }
 }

@@ -2,6 +2,7 @@ package dev.knotwork.guard.runtime;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,10 @@ public final class Loan implements AutoCloseable {
             Marks.setLent(object, true);
             lent.add(object);
         }
+    }
+
+    public boolean holdsAny(Predicate<Object> test) {
+        return lent.stream().anyMatch(test);
     }
 
     /** How many objects it holds. */

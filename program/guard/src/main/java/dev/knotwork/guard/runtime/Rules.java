@@ -40,6 +40,8 @@ final class Rules {
         if ((kind & Store.CONSTANT) != 0 || (author != Author.PROGRAM && (kind & Store.GETTER) != 0)) {
             if (state != 0) {
                 admit(value, author == Author.PROGRAM ? Marks.SHARED : Marks.CACHED);
+            } else if (author != Author.JDK && Marks.isMarkable(value, false)) {
+                Guard.beforeWrite(target); // Lambdas would share the new object, and it has no mark.
             }
         } else if (state == 0) {
             Guard.beforeWrite(target);

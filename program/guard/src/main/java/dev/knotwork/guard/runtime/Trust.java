@@ -192,6 +192,10 @@ final class Trust {
         return false;
     }
 
+    static boolean isLogging(Class<?> type) {
+        return hasWord(type.getPackageName().split("\\."), LOGGING_PACKAGES);
+    }
+
     static boolean isKnotworks(ClassLoader loader) {
         return loader.getClass().getName().startsWith("jdk.internal.loader.ClassLoaders");
     }

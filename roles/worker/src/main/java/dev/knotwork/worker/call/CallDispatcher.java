@@ -7,6 +7,7 @@ import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.inputs.Machine;
+import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
@@ -35,7 +36,7 @@ final class CallDispatcher implements Dispatcher {
     private final KeyCache<Outcome> cache;
 
     static {
-        Sequence.listen(target -> {
+        Guard.listen(target -> {
             UserStrand strand = UserStrand.current();
             if (strand != null && strand.sequence != null) {
                 strand.sequence.beforeWrite(target);
