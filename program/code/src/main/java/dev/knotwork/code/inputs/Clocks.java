@@ -10,12 +10,16 @@ final class Clocks {
     private static final Pattern INSTANTS = Pattern.compile("java\\.(time\\.(Clock|Instant).*|util\\.Date)");
     private static final Pattern DATES = Pattern.compile("java\\.(time\\..*|util\\.(Date|.*Calendar))");
 
+    private static final Pattern STOPWATCH = Pattern.compile("(?i)stopwatch|timer");
+
     private Clocks() {}
 
     static Object check(Asker asker, Source source) {
-        // A library that notes when it was loaded, or when an object was made, does not compute with that.
+        // A library that notes when it was loaded, or when an object or a stopwatch began, derives no date from that.
         boolean timestamp = !asker.own()
-                && (asker.inInitializer() || asker.frame().getMethodName().equals("<init>"))
+                && (asker.inInitializer()
+                        || asker.frame().getMethodName().equals("<init>")
+                        || STOPWATCH.matcher(asker.frame().getClassName()).find())
                 && source == Source.CLOCK
                 && asker.isDirect(INSTANTS.asMatchPredicate());
         return timestamp || (source == Source.CLOCK && !asker.isDirect(DATES.asMatchPredicate()))
