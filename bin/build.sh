@@ -37,7 +37,7 @@ make_build() {
     return 1
   fi
   mv app/cli/target/lib "$staging" &&
-    cp app/cli/target/knotwork-cli-*.jar app/cli/src/main/resources/jvm/*.args "$staging" || return
+    cp app/cli/target/knotwork-cli-*.jar app/cli/src/main/resources/jvm/* "$staging" || return
   [[ -d $1 ]] || mv "$staging" "$1" || return
   bin/cache-classes "$1" >"$log" 2>&1 9>&- || echo "knotwork: commands will start slowly. See $PWD/$log."
   remove_unused_builds "$1"

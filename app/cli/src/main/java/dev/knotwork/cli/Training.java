@@ -2,7 +2,6 @@ package dev.knotwork.cli;
 
 import dev.knotwork.cli.local.Ports;
 import dev.knotwork.net.Credentials;
-import dev.knotwork.worker.restart.Restart;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,7 +14,7 @@ final class Training {
 
     /** Takes a folder for the data, which must also be the one that {@link Credentials#VARIABLE} names. */
     public static void main(String[] arguments) {
-        Restart.forgo(0);
+
         Path dir = Path.of(arguments[0]);
         Credentials.create(dir);
         int first = Ports.findFree(COORDINATORS * Ports.PER_NODE);

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -32,11 +31,6 @@ public final class Uplink {
     /** Where the link leads, until that hub sends this node on. */
     private @Nullable Address address;
 
-    /** Where the last link that opened led. Any thread may read it. */
-    private volatile @Nullable Address lastHub;
-
-    private List<Address> coordinators = List.of();
-    private boolean shunsSeparateHubs;
     private boolean open;
     private long nextRound;
     private long waryUntil;
@@ -49,19 +43,6 @@ public final class Uplink {
         this.seeds = seeds;
         this.random = new Random(randomSeed);
         known.addAll(seeds);
-    }
-
-    /**
-     * Starts at a hub that another node on this machine is using, and is not sent on from there to a separate hub. That
-     * node may have found all those out of reach, and finding it out again would take seconds.
-     */
-    public void startAt(Address hub) {
-        untried.add(hub);
-        shunsSeparateHubs = true;
-    }
-
-    public Optional<Address> lastHub() {
-        return Optional.ofNullable(lastHub);
     }
 
     public boolean isOpen() {
@@ -77,7 +58,6 @@ public final class Uplink {
 
     public void opened() {
         open = true;
-        lastHub = address;
         failedAt.remove(address);
         untried.clear();
         if (bound) {
@@ -109,14 +89,13 @@ public final class Uplink {
                 known.addAll(seeds);
                 known.addAll(directory.coordinators());
                 known.addAll(directory.hubs());
-                coordinators = directory.coordinators();
             }
             case NodeMessage.Move move -> {
                 // A hub keeps a worker that comes straight back, whereas another would send it on again.
                 if (address != null) {
                     untried.add(address);
                 }
-                if (!isAvoided(move.hub()) && (!shunsSeparateHubs || coordinators.contains(move.hub()))) {
+                if (!isAvoided(move.hub())) {
                     untried.add(move.hub());
                 }
                 address = null;

@@ -42,18 +42,6 @@ class UplinkTest {
     }
 
     @Test
-    void aNodeStartedBesideAnotherIsSentOnOnlyToCoordinators() {
-        Address beside = Address.parse("b:1");
-        Address coordinator = Address.parse("c:1");
-        uplink.startAt(beside);
-        assertThat(dial()).isEqualTo(beside);
-        uplink.received(wires, new NodeMessage.Directory(List.of(beside, coordinator), List.of(FAR), 1, 0));
-
-        assertThat(sentTo(FAR)).isEqualTo(beside);
-        assertThat(sentTo(coordinator)).isEqualTo(coordinator);
-    }
-
-    @Test
     void aClientLeavesAQuietHubButAWorkerStaysWithItsClaims() {
         Uplink client =
                 new Uplink(wires, new Hello(Hello.Role.CLIENT, "ann", Hello.HUB), Address.parseAll("a:1,b:1"), 1);

@@ -49,7 +49,7 @@ final class Workers {
             this.since = since;
         }
 
-        /** A worker without slots is draining, or is another's child process, which only tries suspect calls. */
+        /** A worker without slots is draining. */
         boolean takesWork() {
             return !leaving && (report == null || report.slots() > 0);
         }
@@ -206,7 +206,7 @@ final class Workers {
     }
 
     /**
-     * Strong suspicion starts a process wherever a call goes next, so it waits until the cluster can afford no further
+     * A call over the limit needs a child process wherever it goes next, so it waits until the cluster can afford no further
      * loss. A worker that falls silent was most likely frozen or cut off, so one such loss is never enough.
      */
     private Loss lossOf(Link link) {

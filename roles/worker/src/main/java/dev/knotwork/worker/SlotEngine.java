@@ -7,15 +7,16 @@ import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.Uplink;
-import dev.knotwork.values.content.HeldNames;
 import dev.knotwork.worker.call.Heap;
 import dev.knotwork.worker.call.Programs;
 import dev.knotwork.worker.call.Stopped;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.Engine;
+import dev.knotwork.worker.core.Isolation;
 import dev.knotwork.worker.core.Lane;
-import dev.knotwork.worker.core.Quarantine;
 import dev.knotwork.worker.core.Scheduler;
+import dev.knotwork.worker.isolation.IsolatedCalls;
+import dev.knotwork.worker.isolation.IsolatedFunctions;
 import dev.knotwork.worker.restart.Restart;
 import dev.knotwork.worker.slot.HeldMemory;
 import dev.knotwork.worker.slot.Inbox;
@@ -23,9 +24,6 @@ import dev.knotwork.worker.slot.RunLane;
 import dev.knotwork.worker.slot.Slots;
 import dev.knotwork.worker.slot.Strand;
 import dev.knotwork.worker.slot.UnwantedCalls;
-import dev.knotwork.worker.trial.Distrust;
-import dev.knotwork.worker.trial.Dock;
-import dev.knotwork.worker.trial.Suspects;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,16 +31,13 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Runs frames as user code on slots, and carries their news back to the scheduler's thread. */
-final class SlotEngine implements Engine, RunLane.Owner, Slots.Witness {
+final class SlotEngine implements Engine, RunLane.Owner {
     private static final long CHORES_NANOS = 100_000_000;
 
     private final Programs programs;
     private final Inbox inbox;
-    private final @Nullable Dock dock;
-    private final Distrust distrust;
 
     private final Loop loop;
     private final Scheduler scheduler;
@@ -52,7 +47,7 @@ final class SlotEngine implements Engine, RunLane.Owner, Slots.Witness {
     private final Slots slots;
     private final UnwantedCalls unwanted;
     private final GcLoad gcLoad;
-    private final Quarantine quarantine;
+    private final IsolatedCalls isolation;
     private final Set<RunLane> lanes = new LinkedHashSet<>();
     private final AtomicBoolean woken = new AtomicBoolean();
     private final long incarnation = ThreadLocalRandom.current().nextLong();
@@ -65,34 +60,14 @@ final class SlotEngine implements Engine, RunLane.Owner, Slots.Witness {
         name = config.name();
         chunks = new Chunks(loop, uplink);
         programs = new Programs(chunks);
-        dock = Dock.ofThisProcess(uplink, programs::inherit, this::wakeScheduler);
-        distrust = new Distrust(config.slots() + Slots.RESERVES, Restart.lastWords(), System.nanoTime());
-        if (dock == null) {
-            Restart.whenTheJvmEnds(distrust.lastWords);
-        }
         Restart.standBy();
         inbox = new Inbox(config.slots() + Slots.RESERVES, this::wakeScheduler);
-        quarantine = dock != null
-                ? dock
-                : new Suspects(
-                        () -> Dock.command(config.ownCommand(), uplink),
-                        programs::findings,
-                        distrust,
-                        this::finish,
-                        (frame, change) -> ((RunLane) frame.lane()).countBlocked(change));
-        boolean alone = dock != null && dock.oneAtATime;
-        slots = alone
-                ? new Slots(1, 0, new HeldMemory(heap), this, this::wakeScheduler)
-                : new Slots(config.slots(), Slots.RESERVES, new HeldMemory(heap), this, this::wakeScheduler);
+        IsolatedFunctions functions = new IsolatedFunctions(config.slots(), loop.now());
+        isolation = new IsolatedCalls(config.childCommand(), config.slots(), functions, programs, inbox);
+        slots = new Slots(config.slots(), Slots.RESERVES, new HeldMemory(heap), functions, this::wakeScheduler);
         unwanted = new UnwantedCalls(slots);
         gcLoad = new GcLoad(loop.now());
         StopCheck.onCheck(Stopped::ifUnwanted);
-    }
-
-    /** Ends a frame from a thread that is no strand. */
-    private void finish(Attempt frame, byte[] outcome) {
-        HeldNames.holdNamesIn(outcome);
-        inbox.post(Inbox.NO_SLOT, new Inbox.Finished(frame, outcome), true);
     }
 
     private void wakeScheduler() {
@@ -106,9 +81,7 @@ final class SlotEngine implements Engine, RunLane.Owner, Slots.Witness {
         slots.beginTurn();
         woken.set(false);
         inbox.tellAll(scheduler);
-        if (dock != null) {
-            dock.handOver(scheduler);
-        }
+        isolation.dispatch(now);
         slots.watch();
         if (now >= choresAt) {
             choresAt = now + CHORES_NANOS;
@@ -119,11 +92,7 @@ final class SlotEngine implements Engine, RunLane.Owner, Slots.Witness {
             if (gcLoad.update(now, Heap.collectionNanos(), heap.oldShare())) {
                 Restart.after(new OutOfMemoryError("The worker spends most of its time collecting garbage."));
             }
-            if (quarantine instanceof Suspects suspects) {
-                suspects.watch();
-            } else if (dock != null) {
-                dock.showSignOfLife();
-            }
+            isolation.watch(!lanes.isEmpty());
         }
     }
 
@@ -138,13 +107,13 @@ final class SlotEngine implements Engine, RunLane.Owner, Slots.Witness {
     }
 
     @Override
-    public Quarantine quarantine() {
-        return quarantine;
+    public Isolation isolation() {
+        return isolation;
     }
 
     @Override
     public Lane lane(long run) {
-        RunLane lane = new RunLane(run, this, slots, inbox, quarantine);
+        RunLane lane = new RunLane(run, this, slots, inbox, isolation);
         lanes.add(lane);
         return lane;
     }
@@ -152,19 +121,6 @@ final class SlotEngine implements Engine, RunLane.Owner, Slots.Witness {
     @Override
     public Strand strandFor(RunLane lane, Attempt frame) {
         return programs.strandFor(lane, frame);
-    }
-
-    @Override
-    public void enter(int slot, Attempt frame) {
-        if (dock != null) {
-            dock.note(frame);
-        }
-        distrust.enter(slot, frame);
-    }
-
-    @Override
-    public void leave(int slot) {
-        distrust.leave(slot);
     }
 
     @Override
@@ -196,11 +152,11 @@ final class SlotEngine implements Engine, RunLane.Owner, Slots.Witness {
             executions += lane.record.executions();
             lane.record.report(everything, usage, hub);
         }
-        int offered = dock == null ? slots.count() : 0;
+
         hub.accept(new NodeMessage.Report(
                 name,
                 incarnation,
-                offered,
+                slots.count(),
                 slots.busyNanos(),
                 executions,
                 liveCalls,

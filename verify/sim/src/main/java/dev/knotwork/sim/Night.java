@@ -113,7 +113,6 @@ final class Night implements Program {
         trial.noteSeconds("seconds beyond perfect", (long) (took * (1 - work / capacity)));
         trial.note("percent of the capacity used", percent(work / capacity));
         LongSummaryStatistics busy = world.liveWorkers().stream()
-                .filter(worker -> !worker.isChild)
                 .mapToLong(worker -> worker.slots.busyNanos)
                 .summaryStatistics();
         trial.note("percent of the time that slots were busy", percent(busy.getAverage() / took));

@@ -1,7 +1,6 @@
 package dev.knotwork.sim;
 
 import static dev.knotwork.sim.net.Clock.MILLIS;
-import static dev.knotwork.sim.net.Clock.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.protocol.KeyMessage;
@@ -9,7 +8,6 @@ import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage;
-import dev.knotwork.sim.cluster.Shape;
 import dev.knotwork.sim.program.Program;
 import dev.knotwork.sim.program.Programs;
 import dev.knotwork.sim.program.Script;
@@ -23,7 +21,6 @@ import org.junit.jupiter.api.Test;
 /** Hazards in a worker's scheduler, each forced by a hub that the test plays. */
 class WorkerHazardTest {
     private static final String WORKER = "worker-0";
-    private static final String TRIAL = "worker-0-trial";
 
     private static Message granted(long id, boolean suspect) {
         return new KeyMessage.Granted(Program.keyOf(id), suspect ? Suspicion.STRONG : Suspicion.NONE);
@@ -77,32 +74,15 @@ class WorkerHazardTest {
     }
 
     @Test
-    void aTrialProcessWithNoMemoryLeftStillTakesASuspect() {
-        Puppet hub = new Puppet(Shape.of(1).withBudget(64 << 10), Programs.chain(1000, MILLIS));
+    void anIsolatedCallKeepsItsClaimAndItsWorkerClaimsItsCallees() {
+        Puppet hub = new Puppet(Programs.chain(1, MILLIS));
         hub.tell(WORKER, Puppet.task(0));
         hub.tell(WORKER, granted(0, true));
-        hub.world.clock.pass(SECONDS);
-        LongStream.range(0, 40).forEach(id -> hub.tell(TRIAL, granted(id, false)));
-        hub.tell(TRIAL, new KeyMessage.Wait(Program.keyOf(40)));
 
-        hub.tell(WORKER, Puppet.task(500));
-        List<Message> sent = hub.tell(TRIAL);
-        hub.tell(WORKER, granted(500, true));
-
-        assertThat(sent).contains(new KeyMessage.Hold(Program.keyOf(500)));
-    }
-
-    @Test
-    void aTrialProcessDoesNotLendItsSuspectsBack() {
-        Puppet hub = new Puppet(Programs.chain(0, 10 * MILLIS));
-        for (long id = 0; id < 50; id++) {
-            hub.tell(WORKER, Puppet.task(id));
-            hub.tell(WORKER, granted(id, true));
-        }
-        Message[] grants =
-                LongStream.range(0, 50).mapToObj(id -> granted(id, true)).toArray(Message[]::new);
-        hub.tell(TRIAL, grants);
-
-        assertThat(given(hub.tell(TRIAL, new WorkMessage.Give(Puppet.RUN, 50)))).isEmpty();
+        List<Message> sent = hub.tell(WORKER, new WorkMessage.Give(Puppet.RUN, 50));
+        assertThat(given(sent)).isEmpty();
+        assertThat(sent).doesNotHaveAnyElementsOfTypes(KeyMessage.Release.class);
+        hub.world.clock.pass(1000 * MILLIS);
+        assertThat(hub.tell(WORKER, granted(1, false))).hasAtLeastOneElementOfType(KeyMessage.Commit.class);
     }
 }

@@ -141,7 +141,7 @@ record ClusterFile(
     private static LocalNode node(Path dir, Role role, int number, @Nullable String address) {
         String name = role + "-" + number;
         Path log = dir.resolve("logs").resolve(name + ".log");
-        return new LocalNode(name, role, null, dir.resolve(name).toString(), log.toString(), address);
+        return new LocalNode(name, role, null, null, dir.resolve(name).toString(), log.toString(), address);
     }
 
     private static void requireSame(Path dir, String option, @Nullable Integer asked, int existing) {
@@ -172,7 +172,7 @@ record ClusterFile(
         for (LocalNode node : nodes) {
             for (LocalNode was : old.nodes) {
                 if (was.isSameNode(node) && was.pid() != null) {
-                    file = file.with(node.withPid(was.pid()));
+                    file = file.with(node.withPid(was.pid()).withSupervisor(was.supervisor()));
                 }
             }
         }

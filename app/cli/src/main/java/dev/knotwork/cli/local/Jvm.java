@@ -69,12 +69,21 @@ public final class Jvm {
                 .collect(joining(File.pathSeparator));
     }
 
+    /** What goes before a worker's command, to start another JVM whenever one crashes. */
+    static List<String> supervisor() {
+        String script = linesOf("supervise.sh")
+                .filter(line -> !line.strip().startsWith("#"))
+                .collect(joining("\n"));
+        return List.of("bash", "--norc", "-c", script, "knotwork-supervisor");
+    }
+
     public static List<String> flagsIn(String file) {
-        try (InputStream in = requireNonNull(Jvm.class.getResourceAsStream("/jvm/" + file + ".args"))) {
-            return new String(in.readAllBytes(), UTF_8)
-                    .lines()
-                    .filter(line -> line.startsWith("-"))
-                    .toList();
+        return linesOf(file + ".args").filter(line -> line.startsWith("-")).toList();
+    }
+
+    private static Stream<String> linesOf(String file) {
+        try (InputStream in = requireNonNull(Jvm.class.getResourceAsStream("/jvm/" + file))) {
+            return new String(in.readAllBytes(), UTF_8).lines();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

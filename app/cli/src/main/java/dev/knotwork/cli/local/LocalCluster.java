@@ -148,7 +148,25 @@ public final class LocalCluster implements AutoCloseable {
         }
         try (Readiness readiness = new Readiness(file, launcher)) {
             readiness.await();
+        } finally {
+            writeCurrentPids();
         }
+    }
+
+    /** Brings the process ids in a cluster's file up to date, after a supervisor has replaced a worker's JVM. */
+    public static void relist(Path dir) throws IOException {
+        LocalCluster cluster = new LocalCluster(dir, null);
+        try (var _ = cluster.lock()) {
+            cluster.writeCurrentPids();
+        }
+    }
+
+    private void writeCurrentPids() throws IOException {
+        ClusterFile file = ClusterFile.require(dir);
+        for (LocalNode node : file.nodes()) {
+            file = file.with(node.relisted());
+        }
+        file.write(dir);
     }
 
     private ClusterFile file() {

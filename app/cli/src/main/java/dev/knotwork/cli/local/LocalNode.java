@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * One node of a local cluster, as {@code cluster.json} lists it.
  *
  * @param pid that of its latest process, or null if it has never been started
+ * @param supervisor that of the process which replaces a worker's when it crashes, or null for another node
  * @param dir its data, and nothing else: wiping this folder is losing the node's disk
  * @param address where it listens, or null for a worker
  */
@@ -21,13 +23,43 @@ public record LocalNode(
         String name,
         Role role,
         @Nullable Long pid,
+        @Nullable Long supervisor,
         String dir,
         String log,
         @Nullable String address) {
 
-    /** The node's process, if it is running. */
+    /** The node's process, if it is running. A worker's may be newer than {@link #pid}. */
     public Optional<ProcessHandle> process() {
-        return Optional.ofNullable(pid).flatMap(ProcessHandle::of).filter(_ -> isMarked());
+        return marked(pid).or(() -> {
+            // For an instant after its JVM has ended, a supervisor has neither started another nor gone.
+            Polling.until(
+                    Duration.ofSeconds(2),
+                    () -> supervisorProcess().isEmpty() || supervised().isPresent());
+            return supervised();
+        });
+    }
+
+    Optional<ProcessHandle> supervisorProcess() {
+        return marked(supervisor);
+    }
+
+    /** This node with the id of the JVM that its supervisor has now. */
+    LocalNode relisted() {
+        return supervised().map(jvm -> withPid(jvm.pid())).orElse(this);
+    }
+
+    LocalNode withSupervisor(@Nullable Long id) {
+        return new LocalNode(name, role, pid, id, dir, log, address);
+    }
+
+    private Optional<ProcessHandle> supervised() {
+        return supervisorProcess()
+                .flatMap(parent ->
+                        parent.children().filter(child -> isMarked(child.pid())).findAny());
+    }
+
+    private Optional<ProcessHandle> marked(@Nullable Long id) {
+        return Optional.ofNullable(id).filter(this::isMarked).flatMap(ProcessHandle::of);
     }
 
     /** A flag on the node's command line, by which to know its process from a later one with the same id. */
@@ -40,23 +72,25 @@ public record LocalNode(
     }
 
     LocalNode withPid(long pid) {
-        return new LocalNode(name, role, pid, dir, log, address);
+        return new LocalNode(name, role, pid, supervisor, dir, log, address);
     }
 
     /** Whether a signal has paused it, so that it will answer nothing until somebody resumes it. */
     boolean isPaused() {
-        return process().isPresent() && kernelFile("status").contains("\nState:\tT");
+        return process()
+                .filter(it -> kernelFile(it.pid(), "status").contains("\nState:\tT"))
+                .isPresent();
     }
 
     /** A zombie's command line is empty. ProcessHandle.info would cut a long one short. */
-    private boolean isMarked() {
-        return kernelFile("cmdline").contains('\0' + mark() + '\0');
+    private boolean isMarked(long id) {
+        return kernelFile(id, "cmdline").contains('\0' + mark() + '\0');
     }
 
     /** Empty if the process has gone. */
-    private String kernelFile(String file) {
+    private static String kernelFile(long id, String file) {
         try {
-            return new String(Files.readAllBytes(Path.of("/proc/" + pid, file)), UTF_8);
+            return new String(Files.readAllBytes(Path.of("/proc/" + id, file)), UTF_8);
         } catch (IOException e) {
             return "";
         }

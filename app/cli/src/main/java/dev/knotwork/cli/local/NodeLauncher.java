@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Starts and stops the processes of a local cluster. */
 final class NodeLauncher {
@@ -33,6 +34,11 @@ final class NodeLauncher {
     LocalNode start(LocalNode node, ClusterFile cluster) throws IOException {
         // In a session of its own, a node is spared the signals meant for the terminal or script that started it.
         List<String> command = new ArrayList<>(List.of("setsid"));
+        if (node.role() == Role.WORKER) {
+            command.addAll(Jvm.supervisor());
+            // The listed process leads its own group, so that one signal can reach its children too.
+            command.add("setsid");
+        }
         command.addAll(Jvm.command(node.role(), flags(node, cluster)));
         command.addAll(arguments(node, cluster));
         ProcessBuilder builder = new ProcessBuilder(command)
@@ -43,13 +49,15 @@ final class NodeLauncher {
         builder.environment().put(Credentials.VARIABLE, cluster.credentials());
         Process process = builder.start();
         children.put(node.name(), process);
-        return node.withPid(process.pid());
+        return node.withPid(process.pid()).withSupervisor(node.role() == Role.WORKER ? process.pid() : null);
     }
 
     /** A child counts from its first moment, when its command line may not yet show what it is. */
     boolean isRunning(LocalNode node) {
         Process child = children.get(node.name());
-        return (child != null && child.isAlive()) || node.process().isPresent();
+        return (child != null && child.isAlive())
+                || node.supervisorProcess().isPresent()
+                || node.process().isPresent();
     }
 
     /** Returns when the nodes have gone. One that does not stop when asked is killed. */
@@ -68,9 +76,15 @@ final class NodeLauncher {
     private boolean signal(List<LocalNode> nodes, boolean kill) {
         for (LocalNode node : nodes) {
             Process child = children.get(node.name());
-            node.process()
-                    .or(() -> Optional.ofNullable(child).map(Process::toHandle))
-                    .ifPresent(kill || node.isPaused() ? ProcessHandle::destroyForcibly : ProcessHandle::destroy);
+            // The supervisor is first, or it could replace a JVM that happens to crash just then.
+            Stream.of(
+                            node.supervisorProcess()
+                                    .or(() -> Optional.ofNullable(child).map(Process::toHandle)),
+                            node.process())
+                    .flatMap(Optional::stream)
+                    .distinct()
+                    .toList()
+                    .forEach(kill || node.isPaused() ? ProcessHandle::destroyForcibly : ProcessHandle::destroy);
         }
         return Polling.until(TO_STOP, () -> nodes.stream().noneMatch(this::isRunning));
     }
@@ -98,6 +112,7 @@ final class NodeLauncher {
                         List.of(
                                 "--slots=" + cluster.slots(),
                                 "--batching=" + machine.batching(cluster.count(Role.WORKER) * cluster.slots()),
+                                "--listed-in=" + new File(node.dir()).getParent(),
                                 "--drain=" + TO_DRAIN.toSeconds() + "s");
                 });
         if (temporary) {

@@ -1,7 +1,9 @@
 package dev.knotwork.cli.node;
 
+import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.common.Span;
 import dev.knotwork.cli.local.ClusterShape;
+import dev.knotwork.cli.local.LocalCluster;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.net.SocketLoop;
 import dev.knotwork.protocol.Address;
@@ -15,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -23,7 +26,7 @@ import picocli.CommandLine.Option;
         header = "Runs one worker in the foreground.",
         description = "A worker runs calls. It keeps no files and listens on no port, and waits for the cluster if"
                 + " that is down. Its name is the machine's and its process id, unless given.")
-public sealed class WorkerCommand extends NodeCommand permits WorkerChild {
+public final class WorkerCommand extends NodeCommand {
     @Option(names = "--slots", paramLabel = "K", description = "Calls to run at once. Default: the machine's cores.")
     int slots = Runtime.getRuntime().availableProcessors();
 
@@ -40,19 +43,28 @@ public sealed class WorkerCommand extends NodeCommand permits WorkerChild {
             description = "How long it may take to finish its calls when told to stop, such as 5m. Default: 30s.")
     Duration drain = Duration.ofSeconds(30);
 
-    WorkerConfig config() throws IOException {
+    /** The folder of the local cluster whose {@code cluster.json} lists this worker's process. */
+    @Option(names = "--listed-in", hidden = true)
+    @Nullable
+    Path listedIn;
+
+    private WorkerConfig config() throws IOException {
         ClusterShape.requireRange("--slots", slots, 1, ClusterShape.MAX_SLOTS);
         ClusterShape.requireRange("--batching", batching, 1, 8);
         List<Address> addresses = cluster.required();
         String host = Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
         String name = nameOr(host + "-" + ProcessHandle.current().pid());
-        return new WorkerConfig(name, addresses, slots, batching, WorkerChild.command(name, addresses, slots));
+        return new WorkerConfig(name, addresses, slots, batching, WorkerChild.command(name));
     }
 
     @Override
     void start(Credentials credentials) throws IOException {
         WorkerConfig config = config();
-        Restart.allow();
+        Restart.attach();
+        Path folder = listedIn;
+        if (folder != null && Restart.isReplacement()) {
+            Thread.ofPlatform().name("relist").daemon().start(() -> relist(folder));
+        }
         CompletableFuture<Worker> worker = new CompletableFuture<>();
         SocketLoop loop = keep(SocketLoop.start(
                 "worker",
@@ -63,14 +75,23 @@ public sealed class WorkerCommand extends NodeCommand permits WorkerChild {
                 },
                 Restart::after));
         keep(() -> drain(worker.join(), loop));
+        Restart.allow();
         LOG.info("{} has {} slots, and works for {}", config.name(), config.slots(), config.cluster());
+    }
+
+    private static void relist(Path folder) {
+        try {
+            LocalCluster.relist(folder);
+        } catch (IOException | KnotworkException e) {
+            LOG.warn("Cannot record the new process id in {}: {}", folder, e.toString());
+        }
     }
 
     private void drain(Worker worker, SocketLoop loop) throws InterruptedException {
         // A call can end the JVM too, by reflection or from a library. That is a crash, and must leave it suspect.
         if (Thread.getAllStackTraces().keySet().stream()
                 .anyMatch(thread -> thread.getName().matches("SIG\\w+ handler"))) {
-            Restart.forgo(0);
+            Restart.forgo();
             LOG.info("Finishing its calls, for at most {} s", drain.toSeconds());
             CountDownLatch left = new CountDownLatch(1);
             loop.execute(() -> worker.drain(drain, left::countDown));
@@ -80,7 +101,7 @@ public sealed class WorkerCommand extends NodeCommand permits WorkerChild {
 
     @Override
     void halt() {
-        Restart.forgo(0);
+        Restart.forgo();
         super.halt();
     }
 }

@@ -9,6 +9,7 @@ import dev.knotwork.values.KeyCache;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.HeldNames;
 import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.core.Callee;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.slot.RunLane;
 import dev.knotwork.worker.slot.Strand;
@@ -82,6 +83,16 @@ public final class Programs {
     public Strand strandFor(RunLane lane, Attempt frame) {
         Task task = frame.task();
         return task == null ? new Body(lane, frame) : new TaskStrand(lane, frame, task, this);
+    }
+
+    /** The cluster's content, behind this worker's cache. */
+    public ChunkStore chunks() {
+        return chunks;
+    }
+
+    /** See {@link #functionOf}. Any thread may call it. */
+    public Callee calleeOf(Task task) {
+        return functionOf(task);
     }
 
     /** Finds a task's function, and downloads its program first if need be. */

@@ -5,6 +5,7 @@ import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.core.ChildAttempt;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.core.Request;
 import dev.knotwork.worker.slot.Inbox;
@@ -26,21 +27,26 @@ final class TaskStrand extends UserStrand {
     protected void work() {
         try {
             Function function = programs.functionOf(task);
-            boolean onTrial = lane.quarantine.isHere() && task.ticket() != null;
+            if (frame instanceof ChildAttempt isolated && function.routine.isKnot()) {
+                // The worker holds its claim.
+                isolated.resolve(function);
+                Body.execute(this, frame);
+                return;
+            }
             if (!function.routine.isKnot()) {
-                boolean suspect = task.suspicion() == Suspicion.STRONG || lane.quarantine.distrusts(function);
-                if (suspect && !onTrial) {
-                    post(_ -> lane.quarantine.run(frame));
+                boolean mayCrash = task.suspicion() == Suspicion.STRONG || lane.isolation.covers(function);
+                if (mayCrash && !frame.isAllowedInWorker()) {
+                    post(_ -> lane.isolation.run(frame));
                 } else if (isAdmitted(function)) {
                     finish(Body.evaluate(this, function, task.arguments()));
                 }
                 return;
             }
-            if (task.ticket() != null && !onTrial) {
+            if (task.ticket() != null) {
                 function.tally(lane.record).add(slotIndex, Tally.Figure.REQUESTS, 1);
             }
             Request request = new Forwarded(this, function, task.arguments());
-            post(onTrial ? scheduler -> scheduler.insist(request) : scheduler -> scheduler.ask(request));
+            post(scheduler -> scheduler.ask(request));
         } catch (RuntimeException | Error failure) {
             tainted(failure);
             String reason = failure instanceof KnotworkException ? failure.getMessage() : null;

@@ -2,7 +2,6 @@ package dev.knotwork.worker.call;
 
 import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.worker.core.Attempt;
-import dev.knotwork.worker.restart.Restart;
 import dev.knotwork.worker.slot.RunLane;
 import dev.knotwork.worker.slot.Strand;
 import org.jspecify.annotations.Nullable;
@@ -66,10 +65,7 @@ abstract class UserStrand extends Strand {
     /** Notes a failure of circumstance that arose here, and returns it to be thrown. */
     final <T extends Throwable> T tainted(T failure) {
         if (failure instanceof OutOfMemoryError && failure != taint) {
-            if (lane.quarantine.isHere()) {
-                // The memory may never come back, and the next call to run here would be blamed for that.
-                Runtime.getRuntime().halt(Restart.EXHAUSTED);
-            }
+
             frame.ranOutOfMemory();
         }
         return inherited(failure);

@@ -2,9 +2,9 @@ package dev.knotwork.worker.call;
 
 import dev.knotwork.values.Key;
 import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.core.AttemptHost;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.core.Request;
-import dev.knotwork.worker.core.Scheduler;
 import dev.knotwork.worker.slot.Inbox;
 import dev.knotwork.worker.slot.Strand;
 import dev.knotwork.worker.slot.Tally;
@@ -65,7 +65,7 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
     }
 
     @Override
-    public void tell(Scheduler scheduler) {
+    public void tell(AttemptHost scheduler) {
         scheduler.ask(this);
     }
 
@@ -75,7 +75,7 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
     }
 
     @Override
-    public long prefetch(Scheduler scheduler) {
+    public long prefetch(AttemptHost scheduler) {
         return scheduler.prefetchToAsk(this) + waiter.ordinal();
     }
 

@@ -2,7 +2,6 @@ package dev.knotwork.worker.core;
 
 import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.Task;
-import dev.knotwork.protocol.Ticket;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Seal;
 import java.lang.invoke.MethodHandles;
@@ -15,7 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt at a granted call's body, or at a task from the hub. The engine ends it with {@link Scheduler#finish}. */
-public final class Attempt {
+public sealed class Attempt permits ChildAttempt {
     /** A guess at the memory of a frame with its parked thread. */
     static final int BYTES = 2500;
 
@@ -74,6 +73,8 @@ public final class Attempt {
     /** It takes the place of one that ran out of memory. */
     private boolean retry;
 
+    private boolean allowedInWorker;
+
     /** See {@link #isLost}. */
     boolean lost;
 
@@ -88,6 +89,12 @@ public final class Attempt {
                 : call.state == Call.State.WAITING || call.suspicion != Suspicion.NONE;
         callee = call == null ? null : call.callee;
         arguments = call == null ? Objects.requireNonNull(task).arguments() : call.arguments;
+    }
+
+    /** For a {@link ChildAttempt}, which overrides all that would read its run. */
+    @SuppressWarnings("NullAway")
+    Attempt(Task task) {
+        this(null, task.depth(), null, task);
     }
 
     /** Its body, or a branch of it, has read this content of a {@code Ref}. Any thread may call it. */
@@ -196,7 +203,7 @@ public final class Attempt {
         CLOSED.setRelease(this, true);
     }
 
-    /** Notes that it ran out of memory beside other calls. If it fails, it is tried again in {@link Quarantine}. */
+    /** Notes that it ran out of memory beside other calls. If it fails, it is tried again in {@link Isolation}. */
     public void ranOutOfMemory() {
         outOfMemory = true;
     }
@@ -206,8 +213,8 @@ public final class Attempt {
         return retry;
     }
 
-    /** Whether a failure is to be followed by another attempt, in {@link Quarantine}. */
-    boolean deservesTrial() {
+    /** Whether a failure is to be followed by another attempt, in {@link Isolation}. */
+    boolean needsRetryAlone() {
         return outOfMemory && !closed;
     }
 
@@ -224,11 +231,13 @@ public final class Attempt {
         return run.id;
     }
 
-    /** Its work, for another process to do. */
-    public Task asTask(Ticket ticket) {
-        return task != null
-                ? new Task(task.bundle(), task.routine(), task.arguments(), depth, ticket)
-                : new Task(callee().bundle(), callee().name(), arguments(), depth - 1, ticket);
+    /** The crash that it was isolated for has turned out to be another call's. */
+    public void allowInWorker() {
+        allowedInWorker = true;
+    }
+
+    public boolean isAllowedInWorker() {
+        return allowedInWorker;
     }
 
     void add(MapItems group) {

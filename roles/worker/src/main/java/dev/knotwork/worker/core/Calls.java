@@ -35,13 +35,13 @@ final class Calls {
     private final ArrayDeque<Attempt> doomed = new ArrayDeque<>();
 
     private final Outbox outbox;
-    private final Quarantine quarantine;
+    private final Isolation isolation;
     private final CommitGate gate;
     private long grantsInARow;
 
-    Calls(Outbox outbox, Quarantine quarantine) {
+    Calls(Outbox outbox, Isolation isolation) {
         this.outbox = outbox;
-        this.quarantine = quarantine;
+        this.isolation = isolation;
         this.gate = new CommitGate(commit -> outbox.send(commit, outbox.lastPatience));
     }
 
@@ -161,14 +161,11 @@ final class Calls {
                 chosen = other;
             }
         }
-        if (quarantine.distrusts(call.callee)) {
+        if (isolation.covers(call.callee)) {
             call.suspicion = Suspicion.STRONG;
         }
-        byte[] verdict = quarantine.verdict(call.key());
-        if (verdict != null) {
-            fail(call, verdict);
-        } else if (call.suspicion == Suspicion.STRONG && !quarantine.isHere()) {
-            quarantine.run(hold(call, chosen.frame.run, chosen.frame.depth + 1));
+        if (call.suspicion == Suspicion.STRONG) {
+            isolation.run(hold(call, chosen.frame.run, chosen.frame.depth + 1));
         } else {
             start(call, chosen);
         }
@@ -208,14 +205,6 @@ final class Calls {
         }
     }
 
-    /** Takes over the call of an open request, if the request is insistent and the call is not running here yet. */
-    void insist(Request request) {
-        Call call = request.call;
-        if (request.insistent && call != null && call.frame == null && call.state != State.COMMITTING) {
-            takeOver(call, request);
-        }
-    }
-
     /** A call's body has ended. */
     void finish(Attempt frame, byte[] outcome) {
         Call call = Objects.requireNonNull(frame.call);
@@ -237,9 +226,9 @@ final class Calls {
                 if (gate.admit(commit)) {
                     outbox.send(commit, call.run);
                 }
-            } else if (frame.deservesTrial()) {
+            } else if (frame.needsRetryAlone()) {
                 call.suspicion = Suspicion.STRONG;
-                quarantine.run(hold(call, frame.run, frame.depth).retrying());
+                isolation.run(hold(call, frame.run, frame.depth).retrying());
             } else if (!abandoned) {
                 fail(call, outcome);
             } else if (call.waiters != null) {
@@ -352,7 +341,7 @@ final class Calls {
         if (instead != null) {
             request.key = instead;
             open(request);
-            insist(request);
+
             return;
         }
         request.frame.run.use(-request.bytes);

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 public interface Engine {
     int slots();
 
-    Quarantine quarantine();
+    Isolation isolation();
 
     /** Makes the queue for a new run's work. */
     Lane lane(long run);

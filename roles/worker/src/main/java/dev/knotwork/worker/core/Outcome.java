@@ -42,6 +42,11 @@ public final class Outcome extends Keyed {
         return arguments != null && Outcomes.needsArguments(bytes) ? new Outcome(key(), bytes, arguments) : this;
     }
 
+    /** As it was saved, with its stamp. */
+    public byte[] saved() {
+        return stamp == null ? bytes : Stamped.wrap(bytes, stamp);
+    }
+
     boolean isTooDeep() {
         return Outcomes.Failure.TOO_DEEP.is(bytes);
     }

@@ -12,9 +12,6 @@ public abstract class Request {
     /** It changes if what is saved under it was computed for another environment. */
     public Key key;
 
-    /** Whether this worker is to run the call, whoever holds its claim. */
-    boolean insistent;
-
     /** The call that it waits for, while it is open. */
     @Nullable
     Call call;

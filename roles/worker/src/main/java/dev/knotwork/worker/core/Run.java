@@ -174,8 +174,7 @@ final class Run {
         return isSurging()
                 && !dealing
                 && window.nanosFor(load.ready()) < LITTLE_WORK_NANOS
-                && budget.used < budget.limit / 4
-                && !engine.quarantine().isHere();
+                && budget.used < budget.limit / 4;
     }
 
     /** How many more steps may be opened at a depth. */
@@ -292,22 +291,10 @@ final class Run {
                 + postponed.size();
     }
 
-    /**
-     * How many of those it keeps for itself. A trial process holds on to its claims, since no thief could
-     * have those that its parent holds.
-     */
-    long withheld() {
-        return lendsClaims() ? 0 : (long) tasks.size() + load.unstarted();
-    }
-
-    private boolean lendsClaims() {
-        return !engine.quarantine().isHere();
-    }
-
     /** Gives away up to so many calls: first those with the most work beneath them, and last those it has claimed. */
     List<Task> give(int count) {
         Gift gift = new Gift(count);
-        while (lendsClaims() && gift.hasRoom() && !tasks.isEmpty()) {
+        while (gift.hasRoom() && !tasks.isEmpty()) {
             gift.add(tasks.removeLast());
         }
         for (Call call; gift.hasRoom() && (call = postponed.takeLast()) != null; ) {
@@ -323,7 +310,7 @@ final class Run {
             }
             return gift.hasRoom();
         });
-        for (Attempt frame; lendsClaims() && gift.hasRoom() && (frame = lane.takeBack()) != null; ) {
+        for (Attempt frame; gift.hasRoom() && (frame = lane.takeBack()) != null; ) {
             gift.add(loans.lend(frame));
         }
         return gift.tasks;

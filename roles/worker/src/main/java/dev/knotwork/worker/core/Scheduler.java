@@ -18,8 +18,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A worker's logic. The hub speaks to it as an {@link Endpoint}, and frames through the first four methods. */
-public final class Scheduler implements Endpoint {
+/** A worker's logic. The hub speaks to it as an {@link Endpoint}, and attempts as their {@link AttemptHost}. */
+public final class Scheduler implements Endpoint, AttemptHost {
     /** Longer than it takes to find a run's next cycle, so that stealing pauses until the last is broken. */
     private static final long AFTER_CYCLE_NANOS = 5_000_000_000L;
 
@@ -49,12 +49,12 @@ public final class Scheduler implements Endpoint {
         this.uplink = uplink;
         outbox = new Outbox(uplink, batching);
         this.engine = engine.apply(this);
-        calls = new Calls(outbox, this.engine.quarantine());
+        calls = new Calls(outbox, this.engine.isolation());
         loans = new Loans(calls, outbox);
         stalls = new Stalls(calls, outbox);
     }
 
-    /** A frame needs this call now. */
+    @Override
     public void ask(Request request) {
         request.charge();
         calls.open(request);
@@ -63,12 +63,12 @@ public final class Scheduler implements Endpoint {
         }
     }
 
-    /** Reads what {@link #ask} will need, and returns any number made from that. */
+    @Override
     public long prefetchToAsk(Request request) {
         return calls.prefetch(request);
     }
 
-    /** A group exists, and its latest turn made these requests, to be opened when there is room or else lent. */
+    @Override
     public void offer(MapItems group, List<? extends Request> requests) {
         if (group.frame.closed) {
             group.abandon();
@@ -79,7 +79,7 @@ public final class Scheduler implements Endpoint {
         group.frame.run.backlog.add(group, requests);
     }
 
-    /** An attempt has not begun, because there is no room for the bytes that it would hold. */
+    @Override
     public void postpone(Attempt attempt, long bytes) {
         if (attempt.closed) {
             finish(attempt, Outcome.ABANDONED.bytes);
@@ -88,7 +88,7 @@ public final class Scheduler implements Endpoint {
         }
     }
 
-    /** A frame has ended. */
+    @Override
     public void finish(Attempt frame, byte[] outcome) {
         Task task = frame.task();
         if (task == null) {
@@ -97,10 +97,8 @@ public final class Scheduler implements Endpoint {
         }
         if (task.ticket() != null && !frame.closed) {
             WorkMessage.Answer answer = new WorkMessage.Answer(frame.run.id, task.ticket(), outcome);
-            if (frame.deservesTrial() && Outcomes.isFailure(outcome)) {
-                engine.quarantine().run(frame.run.frameFor(task).retrying());
-            } else if (engine.quarantine().isHere()) {
-                engine.quarantine().answer(answer);
+            if (frame.needsRetryAlone() && Outcomes.isFailure(outcome)) {
+                engine.isolation().run(frame.run.frameFor(task).retrying());
             } else {
                 outbox.send(answer, frame.run);
             }
@@ -108,18 +106,6 @@ public final class Scheduler implements Endpoint {
         frame.run.taskFrames.remove(frame);
         frame.run.use(-Attempt.BYTES);
         calls.close(frame);
-    }
-
-    /** In {@link Quarantine}: starts tasks at once, so that no thief gets them. Returns whether their run is open. */
-    public boolean adopt(WorkMessage.Tasks tasks) {
-        return ifOpen(tasks.run(), trader -> tasks.tasks().forEach(trader.run::start));
-    }
-
-    /** In {@link Quarantine}: runs the call of an adopted task, whose claim is with the worker that sent it. */
-    public void insist(Request request) {
-        request.insistent = true;
-        ask(request);
-        calls.insist(request);
     }
 
     /**
@@ -178,13 +164,12 @@ public final class Scheduler implements Endpoint {
         }
     }
 
-    /** A message can outlive its run. Returns whether this one is open. */
-    private boolean ifOpen(long run, Consumer<StealClient> action) {
+    /** A message can outlive its run. */
+    private void ifOpen(long run, Consumer<StealClient> action) {
         StealClient trader = runs.get(run);
         if (trader != null) {
             action.accept(trader);
         }
-        return trader != null;
     }
 
     private void changeRuns(List<WorkMessage.OpenRun> open) {

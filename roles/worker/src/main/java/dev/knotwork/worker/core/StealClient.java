@@ -132,12 +132,7 @@ final class StealClient {
         boolean isShort = run.dealing
                 ? run.backlog.queued + run.backlog.untouched < run.window.size
                 : inHand() <= Math.max(run.window.keep / 2, supply() - 1) && (keep() > 1 || run.load.running() == 0);
-        if (engine.quarantine().isHere()
-                || withdrawn
-                || !run.hasMemory()
-                || stuckHere
-                || run.isSurging()
-                || !(isShort || isIdle())) {
+        if (withdrawn || !run.hasMemory() || stuckHere || run.isSurging() || !(isShort || isIdle())) {
             return 0;
         }
         // Start small and double, so that the first worker to ask does not take a whole small run.
@@ -147,7 +142,7 @@ final class StealClient {
 
     private int spare(boolean withUntouched) {
         long keep = withdrawn || engine.isStuck() ? 0 : keep() + engine.idleSlots();
-        return Math.clamp(run.unstarted(withUntouched) - Math.max(keep, run.withheld()), 0, Integer.MAX_VALUE / 4096);
+        return Math.clamp(run.unstarted(withUntouched) - keep, 0, Integer.MAX_VALUE / 4096);
     }
 
     /** While tasks come in large batches it stays a batch ahead, and does not pass them on as soon as they arrive. */

@@ -2,74 +2,105 @@ package dev.knotwork.worker.restart;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces a broken worker with a fresh JVM under the same process id, or a function that is called with many arguments
- * could end every worker.
+ * Ends a broken worker's JVM, for its supervisor to start another. Otherwise a function that is called with many
+ * arguments could end every worker. {@link #after} is the one way to ask for that.
  *
  * <p>A call may crash or halt the JVM. Or it may fill the heap, and the error then goes to whichever thread allocates
  * next. If that one was in the worker's own code, its state cannot be trusted. All is made ready beforehand, since by
  * then there is no memory, and the thread that was hit may have no stack.
+ *
+ * <p>The supervisor is {@code supervise.sh}. It shares a small file in memory with each of its JVMs, whose first byte
+ * says whether that JVM should be replaced when it ends. An exit status could not, since a call may halt with any.
  */
 public final class Restart {
     /** The exit status after running out of memory. */
     public static final int EXHAUSTED = 71;
 
-    private static final long POLL_NANOS = 100_000_000;
-    private static final int HALT_STATUS = 70;
+    /** The exit status after {@link #PLANNED}. */
+    public static final int ON_PURPOSE = 72;
 
-    /** A cause that is no fault, and is not reported as one. */
+    private static final int FAULTY = 70;
+    private static final long POLL_NANOS = 100_000_000;
+
+    /** The supervisor sets this to the number of JVMs that it has started before this one. */
+    private static final String VARIABLE = "KNOTWORK_RESTARTS";
+
+    private static final Path SHARED_FILE = Path.of("/proc/self/fd/3");
+    private static final int REPLACE_AT = 0;
+    private static final int BLAMELESS_AT = 1;
+    private static final int HEADER_BYTES = 64;
+
+    /** A cause that is no fault. It is not reported, and no function is isolated for it. */
     @SuppressWarnings("StaticAssignmentOfThrowable")
     public static final Error PLANNED = new Error();
 
     /** What broke the worker. Setting it takes neither memory nor stack. */
     public static volatile @Nullable Throwable cause;
 
-    private static @Nullable Relaunch relaunch;
-    private static boolean allowed;
-    private static boolean forgone;
+    private static volatile ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    private static boolean supervised;
 
     private Restart() {}
 
-    /** Reports what ended a thread that the worker cannot do without. */
+    /** Has the JVM replaced within a moment. Any thread may call it. An exception, unlike an error, ends the worker. */
     @SuppressWarnings("StaticAssignmentOfThrowable")
     public static void after(Throwable failure) {
         cause = failure;
     }
 
-    /** Says that this process is one worker and nothing else. Without this, it ends when its JVM does. */
-    public static synchronized void allow() {
-        allowed = true;
+    /** Says that this process is one worker and nothing else, so that any supervisor above it is that worker's. */
+    public static synchronized void attach() {
+        supervised = System.getenv(VARIABLE) != null;
+        header = shared(0, HEADER_BYTES);
     }
 
-    /** The worker is meant to end. However its JVM now does, the process ends too, with this status. */
-    public static synchronized void forgo(int status) {
-        forgone = true;
-        if (relaunch != null) {
-            relaunch.cancel(status);
+    /** The worker has started. From now on it is replaced however its JVM ends, except by SIGKILL. */
+    public static void allow() {
+        header.put(REPLACE_AT, (byte) '1');
+    }
+
+    /** The worker is meant to end. However its JVM now does, there will be no other. */
+    public static void forgo() {
+        header.put(REPLACE_AT, (byte) '0');
+    }
+
+    /** Whether this JVM has taken the place of another. */
+    public static boolean isReplacement() {
+        return !System.getenv().getOrDefault(VARIABLE, "0").equals("0");
+    }
+
+    /** Memory that holds what the last JVM left there if it crashed, and otherwise zeros. */
+    public static synchronized ByteBuffer keptMemory(int bytes) {
+        ByteBuffer memory = shared(HEADER_BYTES, bytes);
+        if (header.get(BLAMELESS_AT) != 0) {
+            memory.put(0, new byte[bytes]);
+            header.put(BLAMELESS_AT, (byte) 0);
         }
+        return memory;
     }
 
-    /** Builds such a thread. */
-    public static Thread.Builder.OfPlatform essential(String name) {
-        return Thread.ofPlatform().name(name).daemon().uncaughtExceptionHandler((_, failure) -> after(failure));
-    }
-
-    /** A child process does without this: it just ends, and its parent draws the conclusions. */
-    public static synchronized void whenTheJvmEnds(MemorySegment lastWords) {
-        try {
-            relaunch = allowed && !forgone ? new Relaunch(lastWords) : null;
+    private static ByteBuffer shared(int from, int bytes) {
+        if (!supervised) {
+            return ByteBuffer.allocateDirect(bytes);
+        }
+        try (FileChannel file = FileChannel.open(SHARED_FILE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            return file.map(FileChannel.MapMode.READ_WRITE, from, bytes);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    /** The text that the JVM before this one passed on. */
-    public static String lastWords() {
-        return System.getenv().getOrDefault(Relaunch.LAST_WORDS, "");
+    /** Builds a thread that the worker cannot do without. */
+    public static Thread.Builder.OfPlatform essential(String name) {
+        return Thread.ofPlatform().name(name).daemon().uncaughtExceptionHandler((_, failure) -> after(failure));
     }
 
     /** Starts the thread that halts the JVM once it is broken. */
@@ -86,11 +117,11 @@ public final class Restart {
                     LockSupport.parkNanos(POLL_NANOS);
                 }
                 status = statusOf(failure);
-                if (status == HALT_STATUS) {
-                    forgo(status);
+                if (status == FAULTY) {
+                    forgo();
                 }
-                if (failure == PLANNED) {
-                    blameNobody();
+                if (status == ON_PURPOSE) {
+                    header.put(BLAMELESS_AT, (byte) 1);
                 } else {
                     describe(failure);
                 }
@@ -100,15 +131,10 @@ public final class Restart {
         });
     }
 
-    private static synchronized void blameNobody() {
-        if (relaunch != null) {
-            relaunch.omitLastWords();
-        }
-    }
-
-    /** An exception is a fault in the worker, and ends it. An error is taken for exhaustion. */
+    /** An exception is a fault in the worker. An error is taken for exhaustion. */
+    @SuppressWarnings("ReferenceEquality")
     private static int statusOf(Throwable failure) {
-        return failure instanceof Error ? EXHAUSTED : HALT_STATUS;
+        return failure == PLANNED ? ON_PURPOSE : failure instanceof Error ? EXHAUSTED : FAULTY;
     }
 
     @SuppressWarnings("CatchAndPrintStackTrace")

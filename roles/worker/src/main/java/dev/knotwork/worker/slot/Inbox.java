@@ -2,7 +2,7 @@ package dev.knotwork.worker.slot;
 
 import dev.knotwork.values.Prefetch;
 import dev.knotwork.worker.core.Attempt;
-import dev.knotwork.worker.core.Scheduler;
+import dev.knotwork.worker.core.AttemptHost;
 import dev.knotwork.worker.restart.Restart;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
@@ -18,22 +18,22 @@ import org.jctools.queues.SpscUnboundedArrayQueue;
  */
 public final class Inbox {
     public interface News {
-        void tell(Scheduler scheduler);
+        void tell(AttemptHost scheduler);
 
         /** Reads what telling it will need, and returns any number made from that. */
-        default long prefetch(Scheduler scheduler) {
+        default long prefetch(AttemptHost scheduler) {
             return 0;
         }
     }
 
     public record Finished(Attempt frame, byte[] outcome) implements News {
         @Override
-        public void tell(Scheduler scheduler) {
+        public void tell(AttemptHost scheduler) {
             scheduler.finish(frame, outcome);
         }
 
         @Override
-        public long prefetch(Scheduler scheduler) {
+        public long prefetch(AttemptHost scheduler) {
             return frame.prefetchToEnd() + outcome.length;
         }
     }
@@ -73,7 +73,7 @@ public final class Inbox {
     }
 
     /** The queue of the threads without a slot is last, because telling the others' news can add to it. */
-    public void tellAll(Scheduler scheduler) {
+    public void tellAll(AttemptHost scheduler) {
         for (Queue<News> queue : queues.reversed()) {
             while (lookAhead(queue, scheduler)) {
                 for (News news : ahead) {
@@ -84,7 +84,7 @@ public final class Inbox {
     }
 
     /** Takes some news, and lets the trips to memory for it overlap. Returns whether there was any. */
-    private boolean lookAhead(Queue<News> queue, Scheduler scheduler) {
+    private boolean lookAhead(Queue<News> queue, AttemptHost scheduler) {
         ahead.clear();
         long sum = 0;
         for (News news; ahead.size() < LOOK_AHEAD && (news = queue.poll()) != null; ) {

@@ -1,8 +1,8 @@
 package dev.knotwork.worker.slot;
 
 import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.core.Isolation;
 import dev.knotwork.worker.core.Lane;
-import dev.knotwork.worker.core.Quarantine;
 import dev.knotwork.worker.restart.Restart;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,7 +22,8 @@ public final class RunLane implements Lane, FairShare.Contender {
     private static final int NANOS = 2;
     private static final int SHARE = 3;
 
-    public final Quarantine quarantine;
+    public final Isolation isolation;
+
     public final RunRecord record;
     private final Owner owner;
     private final Inbox inbox;
@@ -54,10 +55,10 @@ public final class RunLane implements Lane, FairShare.Contender {
         void closed(RunLane lane);
     }
 
-    public RunLane(long run, Owner owner, Slots slots, Inbox inbox, Quarantine quarantine) {
+    public RunLane(long run, Owner owner, Slots slots, Inbox inbox, Isolation isolation) {
         this.owner = owner;
         this.inbox = inbox;
-        this.quarantine = quarantine;
+        this.isolation = isolation;
         this.slots = slots;
         record = new RunRecord(run, slots.countWithReserves());
         counters = new SlotCounters(slots.countWithReserves());
@@ -67,7 +68,7 @@ public final class RunLane implements Lane, FairShare.Contender {
     public void start(Attempt frame, boolean isAwaited) {
         if (frame.task() != null) {
             queue(frame.isLost() ? lostTasks : started, owner.strandFor(this, frame));
-        } else if (!quarantine.holdsBack(frame)) {
+        } else {
             queue(frame.isLost() ? lostBodies : isAwaited ? awaited : others, owner.strandFor(this, frame));
         }
     }

@@ -2,6 +2,7 @@ package dev.knotwork.worker.slot;
 
 import dev.knotwork.protocol.NodeMessage.Usage;
 import dev.knotwork.values.LoneCounter;
+import org.jspecify.annotations.Nullable;
 
 /** A worker's totals for one function in one run. */
 public final class Tally {
@@ -20,6 +21,9 @@ public final class Tally {
     public final RunRecord run;
     private final SlotCounters counters;
 
+    /** The counters of this slot, which no thread has, are for the work of child processes. */
+    private final int childSlot;
+
     /** Requests that brought no work. This and what follows belong to the scheduler's thread. */
     public final LoneCounter duplicates = new LoneCounter();
 
@@ -28,11 +32,27 @@ public final class Tally {
 
     Tally(RunRecord run, int slots) {
         this.run = run;
-        counters = new SlotCounters(slots);
+        childSlot = slots;
+        counters = new SlotCounters(slots + 1);
     }
 
     public void add(int slot, Figure figure, long amount) {
         counters.add(slot, figure.ordinal(), amount);
+    }
+
+    /** Adds what a child process has done since it last reported. Only the scheduler's thread may call it. */
+    public void addFromChild(Usage total, @Nullable Usage before) {
+        addFromChild(total, 1);
+        if (before != null) {
+            addFromChild(before, -1);
+        }
+    }
+
+    private void addFromChild(Usage usage, int sign) {
+        add(childSlot, Figure.REQUESTS, sign * usage.requests());
+        add(childSlot, Figure.EXECUTIONS, sign * usage.executions());
+        add(childSlot, Figure.NANOS, sign * usage.cpuNanos());
+        add(childSlot, Figure.RESULT_BYTES, sign * usage.resultBytes());
     }
 
     /** The slots' counters are dear to read, so the figure is kept for a moment. */

@@ -86,7 +86,7 @@ final class Body {
         if (Outcomes.isThrown(outcome)) {
             worker.world.oracle.allowReruns();
         }
-        if (outcome == Sum.FLAKE && !worker.isHere() && worker.world.clock.oneIn(8)) {
+        if (outcome == Sum.FLAKE && !frame.hasRunOutOfMemory() && worker.world.clock.oneIn(8)) {
             frame.ranOutOfMemory();
         }
         lane.finish(frame, outcome);

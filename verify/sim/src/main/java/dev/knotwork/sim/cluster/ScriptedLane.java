@@ -46,7 +46,7 @@ final class ScriptedLane implements Lane {
 
     private void forward(Attempt frame, long id) {
         Ask ask = new Ask(frame, id, Request.Waiter.NOBODY, outcome -> finish(frame, outcome));
-        post(worker.isHere() ? () -> worker.scheduler.insist(ask) : () -> worker.scheduler.ask(ask));
+        post(() -> worker.scheduler.ask(ask));
     }
 
     void resume(Runnable step) {

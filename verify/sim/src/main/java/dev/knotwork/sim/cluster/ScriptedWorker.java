@@ -1,15 +1,12 @@
 package dev.knotwork.sim.cluster;
 
 import static dev.knotwork.sim.net.Clock.MILLIS;
-import static dev.knotwork.sim.net.Clock.SECONDS;
 
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage;
-import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.Uplink;
-import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.sim.net.Machine;
 import dev.knotwork.sim.net.Node;
 import dev.knotwork.sim.net.SimLoop;
@@ -18,12 +15,11 @@ import dev.knotwork.values.Key;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.Callee;
 import dev.knotwork.worker.core.Engine;
+import dev.knotwork.worker.core.Isolation;
 import dev.knotwork.worker.core.Lane;
 import dev.knotwork.worker.core.Outcome;
-import dev.knotwork.worker.core.Quarantine;
 import dev.knotwork.worker.core.Scheduler;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -37,9 +33,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A worker process: the real {@link Scheduler}, over an engine that runs scripts in simulated time. */
-public final class ScriptedWorker implements Engine, Callee, Quarantine {
-    private static final long CHILD_START_NANOS = 700 * MILLIS;
-    private static final long CHILD_RETIRE_NANOS = 10 * SECONDS;
+public final class ScriptedWorker implements Engine, Callee, Isolation {
+    /** How long a spare child process takes to load the program. */
+    private static final long CHILD_LOAD_NANOS = 700 * MILLIS;
 
     final World world;
     public final Node node;
@@ -56,27 +52,21 @@ public final class ScriptedWorker implements Engine, Callee, Quarantine {
     long stepNanos;
 
     private final SimLoop loop;
-    public final boolean isChild;
+
     private final long incarnation;
     private final ArrayDeque<Runnable> news = new ArrayDeque<>();
     private final SequencedMap<Key, Outcome> cache = new LinkedHashMap<>();
-    private final List<WorkMessage.Tasks> toTry = new ArrayList<>();
-    private final Map<Long, Attempt> onTrial = new LinkedHashMap<>();
-    private @Nullable ScriptedWorker parent;
-    private @Nullable ScriptedWorker child;
-    private long trials;
+
     private boolean woken;
     private long usedBytes;
     private int liveCalls;
-    private long busyAt;
 
-    /** @param isChild it is the process in which the machine's worker tries suspect calls */
-    ScriptedWorker(World world, Machine machine, boolean isChild) {
+    ScriptedWorker(World world, Machine machine) {
         this.world = world;
-        this.isChild = isChild;
-        node = new Node(world.network, machine, machine.name + (isChild ? "-trial" : ""));
+
+        node = new Node(world.network, machine, machine.name);
         incarnation = world.clock.random.nextLong();
-        busyAt = world.clock.now();
+
         slots = new Slots(node, world.shape.slots(), this::wake);
         Hello hello = new Hello(Hello.Role.WORKER, node.name, Hello.HUB);
         scheduler = node.start(
@@ -123,7 +113,7 @@ public final class ScriptedWorker implements Engine, Callee, Quarantine {
     }
 
     @Override
-    public Quarantine quarantine() {
+    public Isolation isolation() {
         return this;
     }
 
@@ -138,7 +128,6 @@ public final class ScriptedWorker implements Engine, Callee, Quarantine {
         while (!news.isEmpty()) {
             news.remove().run();
         }
-        toTry.removeIf(scheduler::adopt);
     }
 
     @Override
@@ -165,19 +154,9 @@ public final class ScriptedWorker implements Engine, Callee, Quarantine {
     @Override
     public void report(boolean everything, int calls, Consumer<Message> hub) {
         liveCalls = calls;
-        onTrial.entrySet().stream()
-                .filter(trial -> trial.getValue().isClosed())
-                .map(Map.Entry::getKey)
-                .toList()
-                .forEach(number -> endTrial(number, Outcome.ABANDONED.bytes));
-        busyAt = onTrial.isEmpty() ? busyAt : loop.now();
-        if (child != null && loop.now() - busyAt > CHILD_RETIRE_NANOS) {
-            node.after(0, child.node::kill);
-            child = null;
-        }
-        int offered = isChild ? 0 : slots();
+
         hub.accept(new NodeMessage.Report(
-                node.name, incarnation, offered, 0, executions, calls, NodeMessage.Vitals.NONE, List.of()));
+                node.name, incarnation, slots(), 0, executions, calls, NodeMessage.Vitals.NONE, List.of()));
     }
 
     @Override
@@ -188,35 +167,10 @@ public final class ScriptedWorker implements Engine, Callee, Quarantine {
     @Override
     public void repeat() {}
 
-    @Override
-    public boolean isHere() {
-        return isChild;
-    }
-
+    /** A child process only executes, so here it is just a delay. */
     @Override
     public void run(Attempt frame) {
-        if (child == null || !child.node.isAlive()) {
-            child = new ScriptedWorker(world, node.machine, true);
-            child.parent = this;
-            child.node.pause();
-            world.clock.after(CHILD_START_NANOS, child.node::resume);
-        }
-        onTrial.put(++trials, frame);
-        busyAt = loop.now();
-        child.toTry.add(new WorkMessage.Tasks(frame.runId(), List.of(frame.asTask(new Ticket(trials, 0)))));
-        child.wake();
-    }
-
-    @Override
-    public void answer(WorkMessage.Answer answer) {
-        Objects.requireNonNull(parent).endTrial(answer.ticket().job(), answer.outcome());
-    }
-
-    private void endTrial(long number, byte[] outcome) {
-        Attempt frame = onTrial.remove(number);
-        if (frame != null) {
-            post(() -> scheduler.finish(frame, outcome), true);
-        }
+        node.after(CHILD_LOAD_NANOS, () -> post(() -> frame.lane().start(frame, true), true));
     }
 
     @Override

@@ -75,7 +75,7 @@ public final class World {
         network.taps.addAll(List.of(oracle, orphans, new ShardReports()));
         coordinators = machines("coordinator", COORDINATORS, this::bootCoordinator);
         hubs = machines("hub", shape.hubs(), machine -> startHub(new Node(network, machine, machine.name), true));
-        workerMachines = machines("worker", shape.workers(), machine -> new ScriptedWorker(this, machine, false));
+        workerMachines = machines("worker", shape.workers(), machine -> new ScriptedWorker(this, machine));
         for (int shard = 0; shard < SHARDS; shard++) {
             shardLogs.add(new ShardLog(oracle::saved));
             groups.add(new Raft(network, shard, coordinators, shardLogs.getLast()::commit));

@@ -1,0 +1,69 @@
+package dev.knotwork.protocol;
+
+import dev.knotwork.protocol.NodeMessage.Usage;
+import dev.knotwork.protocol.RunMessage.Printed;
+import dev.knotwork.values.Key;
+import java.util.List;
+
+/**
+ * Between a worker and one of its child processes, which only executes. It never crosses the network. The worker
+ * numbers the attempts, and the child its requests and transfers.
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public sealed interface ChildMessage extends Message {
+    /** Down: what the worker has found out about a bundle's functions, which spares the child that analysis. */
+    record Findings(Key bundle, byte[] findings) implements ChildMessage {}
+
+    /**
+     * Down: run this function's body, or this client's lambda. Answered with Finished.
+     *
+     * @param alone use a single slot, so that a crash has one cause. A child's first order decides this for good.
+     */
+    record Execute(long attempt, long run, Key bundle, String routine, byte[] arguments, int depth, boolean alone)
+            implements ChildMessage {}
+
+    /** Down: run a request's callee on the thread that waits for it, which holds a lock. Answered with Finished. */
+    record ExecuteNested(long attempt, long request) implements ChildMessage {}
+
+    /** Down: nobody wants this attempt any more. */
+    record Abandon(long attempt) implements ChildMessage {}
+
+    record Finished(long attempt, byte[] outcome) implements ChildMessage {}
+
+    /**
+     * Up: an attempt needs another call. Answered with Resolved.
+     *
+     * @param waiter the ordinal of the kind of thread that waits for it
+     * @param queued it is an item of a {@code map}, so it may wait for room, or be lent to another worker
+     */
+    record Nested(
+            long request,
+            long attempt,
+            Key bundle,
+            String routine,
+            Key key,
+            byte[] arguments,
+            int waiter,
+            boolean queued)
+            implements ChildMessage {}
+
+    record Resolved(long request, byte[] outcome) implements ChildMessage {}
+
+    /** Up: one operation on the cluster's content. Answered with Transferred. */
+    record Transfer(long id, Operation operation, Key key, byte[] chunk) implements ChildMessage {}
+
+    enum Operation {
+        READ,
+        HAS,
+        WRITE
+    }
+
+    /**
+     * @param bytes the chunk for a READ, and one byte for a HAS that found it
+     * @param failure empty if it succeeded
+     */
+    record Transferred(long id, byte[] bytes, String failure) implements ChildMessage {}
+
+    /** Up, before any Finished and as a heartbeat: the child's totals that have changed, and what its calls printed. */
+    record Figures(List<Usage> usage, List<Printed> printed) implements ChildMessage {}
+}

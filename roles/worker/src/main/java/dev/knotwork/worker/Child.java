@@ -1,0 +1,178 @@
+package dev.knotwork.worker;
+
+import dev.knotwork.code.hooks.StopCheck;
+import dev.knotwork.protocol.ChildMessage;
+import dev.knotwork.protocol.ChildMessage.Abandon;
+import dev.knotwork.protocol.ChildMessage.Execute;
+import dev.knotwork.protocol.ChildMessage.ExecuteNested;
+import dev.knotwork.protocol.ChildMessage.Figures;
+import dev.knotwork.protocol.ChildMessage.Findings;
+import dev.knotwork.protocol.ChildMessage.Finished;
+import dev.knotwork.protocol.ChildMessage.Resolved;
+import dev.knotwork.protocol.ChildMessage.Transferred;
+import dev.knotwork.protocol.NodeMessage.Usage;
+import dev.knotwork.protocol.RunMessage.Printed;
+import dev.knotwork.protocol.Wire;
+import dev.knotwork.worker.call.Heap;
+import dev.knotwork.worker.call.Printing;
+import dev.knotwork.worker.call.Programs;
+import dev.knotwork.worker.call.Stopped;
+import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.core.ChildScheduler;
+import dev.knotwork.worker.isolation.ChildProcess;
+import dev.knotwork.worker.isolation.LastCallFile;
+import dev.knotwork.worker.isolation.ParentChunks;
+import dev.knotwork.worker.isolation.Pipe;
+import dev.knotwork.worker.restart.Restart;
+import dev.knotwork.worker.slot.HeldMemory;
+import dev.knotwork.worker.slot.Inbox;
+import dev.knotwork.worker.slot.RunLane;
+import dev.knotwork.worker.slot.Slots;
+import dev.knotwork.worker.slot.Strand;
+import dev.knotwork.worker.slot.UnwantedCalls;
+import java.io.IOException;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * A worker's child process. It executes what the worker sends, on the same kind of slots, and has no link, claim or
+ * timeout of its own. It ends when the worker does.
+ */
+public final class Child implements RunLane.Owner {
+    private static final long CHORES_NANOS = 100_000_000;
+
+    /** The longest pause between turns while attempts run, so that stuck slots are noticed. */
+    private static final long TURN_NANOS = 10_000_000;
+
+    private final Thread loop = Thread.currentThread();
+    private final Pipe worker = new Pipe();
+    private final ParentChunks chunks = new ParentChunks(worker);
+    private final Programs programs = new Programs(chunks);
+    private final Heap heap = new Heap();
+    private final Map<Long, RunLane> lanes = new HashMap<>();
+    private final BlockingQueue<ChildMessage> orders = new LinkedBlockingQueue<>();
+
+    private Child() {}
+
+    /** Returns only if the worker has gone before this process could reach it. */
+    public static void run(int slots, Path folder) throws IOException, InterruptedException {
+        // If the machine runs out of memory, the kernel is to kill this process and not its parent.
+        Files.writeString(Path.of("/proc/self/oom_score_adj"), "1000");
+        Restart.standBy();
+        Printing.capture();
+        StopCheck.onCheck(Stopped::ifUnwanted);
+        // Its first use takes a while, and no call should wait for that.
+        Wire.decode(Wire.encode(new Figures(List.of(), List.of())));
+        Child child = new Child();
+        LastCallFile lastCalls = new LastCallFile(folder.resolve(ChildProcess.LAST_CALLS), slots);
+        if (child.connect(folder)) {
+            child.serve(slots, lastCalls);
+        }
+    }
+
+    /** Returns false if the worker has gone already. */
+    private boolean connect(Path folder) throws IOException {
+        SocketChannel channel;
+        try {
+            channel = SocketChannel.open(UnixDomainSocketAddress.of(folder.resolve(ChildProcess.SOCKET)));
+        } catch (IOException _) {
+            ChildProcess.deleteFiles(folder);
+            return false;
+        }
+        Restart.essential("pipe").start(() -> {
+            worker.serve(channel, this::received);
+            Runtime.getRuntime().halt(0);
+        });
+        return true;
+    }
+
+    private void received(ChildMessage message) {
+        switch (message) {
+            case Transferred transferred -> chunks.received(transferred);
+            case Findings findings -> programs.inherit(findings.bundle(), findings.findings());
+            default -> {
+                orders.add(message);
+                wake();
+            }
+        }
+    }
+
+    private void wake() {
+        LockSupport.unpark(loop);
+    }
+
+    private void serve(int slotCount, LastCallFile lastCalls) throws InterruptedException {
+        Execute first = (Execute) orders.take();
+        int count = first.alone() ? 1 : slotCount;
+        Slots slots = new Slots(count, first.alone() ? 0 : Slots.RESERVES, new HeldMemory(heap), lastCalls, this::wake);
+        Inbox inbox = new Inbox(count + Slots.RESERVES, this::wake);
+        UnwantedCalls unwanted = new UnwantedCalls(slots);
+        ChildScheduler scheduler = new ChildScheduler(
+                this::send,
+                run -> lanes.computeIfAbsent(run, _ -> new RunLane(run, this, slots, inbox, Child::refuse)),
+                count);
+        scheduler.execute(first);
+        long choresAt = System.nanoTime();
+        while (true) {
+            slots.beginTurn();
+            for (ChildMessage order; (order = orders.poll()) != null; ) {
+                obey(order, scheduler);
+            }
+            inbox.tellAll(scheduler);
+            slots.watch();
+            slots.wakeEnough();
+            if (System.nanoTime() - choresAt >= 0) {
+                choresAt = System.nanoTime() + CHORES_NANOS;
+                unwanted.look();
+                sendFigures();
+            }
+            LockSupport.parkNanos(scheduler.isIdle() ? CHORES_NANOS : TURN_NANOS);
+        }
+    }
+
+    private static void obey(ChildMessage order, ChildScheduler scheduler) {
+        switch (order) {
+            case Execute execute -> scheduler.execute(execute);
+            case ExecuteNested nested -> scheduler.execute(nested);
+            case Resolved resolved -> scheduler.resolve(resolved);
+            case Abandon abandon -> scheduler.abandon(abandon.attempt());
+            default -> throw new IllegalArgumentException("A child has no use for " + order.getClass());
+        }
+    }
+
+    /** An outcome may end its run, whose figures must be complete by then. */
+    private void send(ChildMessage message) {
+        if (message instanceof Finished) {
+            sendFigures();
+        }
+        worker.send(message);
+    }
+
+    private void sendFigures() {
+        List<Usage> usage = new ArrayList<>();
+        List<Printed> printed = new ArrayList<>();
+        lanes.values().forEach(lane -> lane.record.report(false, usage, text -> printed.add((Printed) text)));
+        worker.send(new Figures(usage, printed));
+    }
+
+    private static void refuse(Attempt attempt) {
+        throw new IllegalStateException("A child has no children");
+    }
+
+    @Override
+    public Strand strandFor(RunLane lane, Attempt attempt) {
+        return programs.strandFor(lane, attempt);
+    }
+
+    @Override
+    public void closed(RunLane lane) {}
+}

@@ -1,0 +1,26 @@
+package dev.knotwork.worker.core;
+
+import java.util.List;
+
+/**
+ * What running attempts ask of their process. In a worker the {@link Scheduler} decides. In a worker's child process
+ * the {@link ChildScheduler} passes it all on to the worker. One thread makes every call.
+ */
+public interface AttemptHost {
+    /** An attempt needs this call now. */
+    void ask(Request request);
+
+    /** Reads what {@link #ask} will need, and returns any number made from that. */
+    default long prefetchToAsk(Request request) {
+        return 0;
+    }
+
+    /** A group exists, and its latest turn made these requests, to be opened when there is room or else lent. */
+    void offer(MapItems group, List<? extends Request> requests);
+
+    /** An attempt has not begun, because there is no room for the bytes that it would hold. */
+    void postpone(Attempt attempt, long bytes);
+
+    /** An attempt has ended. */
+    void finish(Attempt attempt, byte[] outcome);
+}

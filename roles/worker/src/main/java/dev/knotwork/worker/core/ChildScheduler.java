@@ -1,0 +1,184 @@
+package dev.knotwork.worker.core;
+
+import dev.knotwork.protocol.ChildMessage;
+import dev.knotwork.protocol.ChildMessage.Execute;
+import dev.knotwork.protocol.ChildMessage.ExecuteNested;
+import dev.knotwork.protocol.ChildMessage.Finished;
+import dev.knotwork.protocol.ChildMessage.Nested;
+import dev.knotwork.protocol.ChildMessage.Resolved;
+import dev.knotwork.protocol.Task;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.call.Outcomes;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands in for the {@link Scheduler} in a child process. It claims nothing and times nothing: it starts what the
+ * worker sends, and hands the worker each nested call and each outcome. Its one decision is how far a {@code map} may
+ * run ahead of its answers.
+ */
+public final class ChildScheduler implements AttemptHost {
+    /** A group may have the requests of this many turns unanswered. */
+    private static final int TURNS_AHEAD = 32;
+
+    private record Open(Request request, @Nullable MapItems group) {}
+
+    private final Consumer<ChildMessage> worker;
+    private final LongFunction<Lane> lanes;
+    private final int slots;
+    private final Map<Long, ChildAttempt> attempts = new HashMap<>();
+    private final Map<Long, Open> open = new HashMap<>();
+    private long lastRequest;
+
+    /** @param lanes gives the lane of a run */
+    public ChildScheduler(Consumer<ChildMessage> worker, LongFunction<Lane> lanes, int slots) {
+        this.worker = worker;
+        this.lanes = lanes;
+        this.slots = slots;
+    }
+
+    public boolean isIdle() {
+        return attempts.isEmpty();
+    }
+
+    public void execute(Execute order) {
+        Task task = new Task(order.bundle(), order.routine(), order.arguments(), order.depth(), null);
+        ChildAttempt attempt = new ChildAttempt(order.attempt(), order.run(), lanes.apply(order.run()), task);
+        attempts.put(attempt.id, attempt);
+        attempt.lane().start(attempt, true);
+    }
+
+    public void execute(ExecuteNested order) {
+        Open waiting = open.get(order.request());
+        if (waiting == null) {
+            worker.accept(new Finished(order.attempt(), Outcome.ABANDONED.bytes));
+            return;
+        }
+        Request request = waiting.request();
+        Attempt outer = request.frame;
+        Task task = new Task(request.callee.bundle(), request.callee.name(), request.arguments, outer.depth + 1, null);
+        ChildAttempt attempt = new ChildAttempt(order.attempt(), outer.runId(), outer.lane(), task);
+        attempt.resolve(request.callee);
+        attempts.put(attempt.id, attempt);
+        request.runHere(attempt);
+    }
+
+    public void abandon(long id) {
+        ChildAttempt attempt = attempts.get(id);
+        if (attempt != null) {
+            close(attempt);
+        }
+    }
+
+    public void resolve(Resolved resolved) {
+        Open answered = open.remove(resolved.request());
+        if (answered == null) {
+            return;
+        }
+        Request request = answered.request();
+        ChildAttempt attempt = (ChildAttempt) request.frame;
+        attempt.open.remove(resolved.request());
+        Outcome outcome = new Outcome(request.key, resolved.outcome());
+        // The worker has checked the stamp. Here too it must be seen, since the caller's own stamp has to cover it.
+        Key instead = outcome.stamp == null ? null : request.callee.keyInstead(outcome);
+        if (instead != null) {
+            request.key = instead;
+            if (!send(request, answered.group()) && answered.group() != null) {
+                advance(answered.group(), -1);
+            }
+            return;
+        }
+        if (!Outcomes.isFailure(outcome.bytes)) {
+            // A trip to the worker costs far more than a place in the cache.
+            request.callee.sawDuplicate();
+            request.callee.remember(outcome);
+        }
+        request.answer(outcome);
+        if (answered.group() != null) {
+            advance(answered.group(), -1);
+        }
+    }
+
+    @Override
+    public void ask(Request request) {
+        send(request, null);
+    }
+
+    @Override
+    public void offer(MapItems group, List<? extends Request> requests) {
+        int sent = 0;
+        for (Request request : requests) {
+            sent += send(request, group) ? 1 : 0;
+        }
+        advance(group, sent);
+    }
+
+    @Override
+    public void postpone(Attempt attempt, long bytes) {
+        throw new IllegalStateException("A child process postpones nothing");
+    }
+
+    @Override
+    public void finish(Attempt ended, byte[] outcome) {
+        ChildAttempt attempt = (ChildAttempt) ended;
+        attempts.remove(attempt.id);
+        close(attempt);
+        worker.accept(new Finished(attempt.id, outcome));
+    }
+
+    /** Returns false if it has answered the request instead. */
+    private boolean send(Request request, @Nullable MapItems group) {
+        ChildAttempt attempt = (ChildAttempt) request.frame;
+        if (attempt.closed || !request.isNeeded()) {
+            request.answer(Outcome.ABANDONED);
+            return false;
+        }
+        open.put(++lastRequest, new Open(request, group));
+        attempt.open.add(lastRequest);
+        Callee callee = request.callee;
+        worker.accept(new Nested(
+                lastRequest,
+                attempt.id,
+                callee.bundle(),
+                callee.name(),
+                request.key,
+                request.arguments,
+                request.waiter().ordinal(),
+                group != null));
+        return true;
+    }
+
+    /** Changes how many of a group's requests are open, and queues the turns for which there is then room. */
+    private void advance(MapItems group, int change) {
+        ChildAttempt attempt = (ChildAttempt) group.frame;
+        if (attempt.closed) {
+            group.abandon();
+            return;
+        }
+        int unanswered = attempt.openByGroup.merge(group, change, Integer::sum);
+        int room = TURNS_AHEAD - unanswered / group.requestsPerTurn();
+        int turns = Math.min(Math.min(room, slots), group.untouched());
+        for (int queued = group.queuedTurns(); queued < turns; queued++) {
+            group.queueTurn();
+        }
+        if (unanswered == 0 && group.untouched() == 0) {
+            attempt.openByGroup.remove(group);
+        }
+    }
+
+    /** Answers all that an attempt waits for, so that its threads unwind. */
+    private void close(ChildAttempt attempt) {
+        attempt.markClosed();
+        attempt.openByGroup.keySet().forEach(MapItems::abandon);
+        attempt.openByGroup.clear();
+        for (long request : attempt.open) {
+            Objects.requireNonNull(open.remove(request)).request().answer(Outcome.ABANDONED);
+        }
+        attempt.open.clear();
+    }
+}

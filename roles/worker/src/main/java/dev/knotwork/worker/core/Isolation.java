@@ -1,0 +1,12 @@
+package dev.knotwork.worker.core;
+
+/** Runs attempts that may crash their JVM in another process. Their claims stay with this worker. */
+public interface Isolation {
+    /** Runs an attempt there, and ends it with {@link Scheduler#finish}. Only the scheduler's thread may call it. */
+    void run(Attempt attempt);
+
+    /** Whether every call of a function must go there, because others have lately crashed a JVM. Any thread may ask. */
+    default boolean covers(Callee callee) {
+        return false;
+    }
+}

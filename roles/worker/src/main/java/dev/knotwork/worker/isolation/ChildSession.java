@@ -1,0 +1,253 @@
+package dev.knotwork.worker.isolation;
+
+import dev.knotwork.protocol.ChildMessage;
+import dev.knotwork.protocol.ChildMessage.Abandon;
+import dev.knotwork.protocol.ChildMessage.Execute;
+import dev.knotwork.protocol.ChildMessage.ExecuteNested;
+import dev.knotwork.protocol.ChildMessage.Figures;
+import dev.knotwork.protocol.ChildMessage.Findings;
+import dev.knotwork.protocol.ChildMessage.Finished;
+import dev.knotwork.protocol.ChildMessage.Nested;
+import dev.knotwork.protocol.ChildMessage.Resolved;
+import dev.knotwork.protocol.ChildMessage.Transfer;
+import dev.knotwork.protocol.NodeMessage.Usage;
+import dev.knotwork.protocol.RunMessage.Printed;
+import dev.knotwork.protocol.Task;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.values.content.Envelope;
+import dev.knotwork.values.content.HeldNames;
+import dev.knotwork.worker.call.Programs;
+import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.core.AttemptHost;
+import dev.knotwork.worker.core.Callee;
+import dev.knotwork.worker.core.Isolation;
+import dev.knotwork.worker.core.Outcome;
+import dev.knotwork.worker.core.Request;
+import dev.knotwork.worker.restart.Restart;
+import dev.knotwork.worker.slot.Inbox;
+import dev.knotwork.worker.slot.RunLane;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * A worker's dealings with one child that is in use. Each nested call of the child's becomes an ordinary request of the
+ * worker's own attempt, so it is claimed, shared, lent, checked for cycles and cancelled like any other.
+ *
+ * <p>All state belongs to the scheduler's thread. Other threads reach it through the inbox.
+ */
+final class ChildSession {
+    /** What happens in a session that its owner must act on. */
+    interface Owner {
+        void finished(IsolatedAttempt attempt, byte[] outcome);
+
+        /** Numbers the attempt at a lock holder's callee, which must run in the same child. */
+        IsolatedAttempt adopt(Attempt nested);
+
+        /** See {@link Isolation#run}. */
+        void run(Attempt attempt);
+
+        void ended(ChildSession session, ChildProcess.Ending ending);
+    }
+
+    final Map<Long, IsolatedAttempt> attempts = new LinkedHashMap<>();
+
+    private final ChildProcess child;
+    private final Programs programs;
+    private final Inbox inbox;
+    private final Owner owner;
+
+    /** Finding a callee may analyse it, which the thread that reads the child's heartbeats must not wait for. */
+    private final ExecutorService resolver =
+            Executors.newSingleThreadExecutor(Restart.essential("child-calls").factory());
+
+    private final Set<Long> introduced = new HashSet<>();
+    private final Map<Long, RunLane> lanes = new HashMap<>();
+    private final Map<List<?>, Usage> counted = new HashMap<>();
+
+    /** The content that the child may know by name. The worker holds it for the child, so that it is not freed. */
+    private final Set<Key> names = ConcurrentHashMap.newKeySet();
+
+    private long busyAt;
+
+    ChildSession(ChildProcess child, Programs programs, Inbox inbox, Owner owner, long now) {
+        this.child = child;
+        this.programs = programs;
+        this.inbox = inbox;
+        this.owner = owner;
+        busyAt = now;
+        child.listen(this::received);
+        var _ = child.ended.thenAccept(ending -> {
+            post(_ -> owner.ended(this, ending));
+            resolver.shutdown();
+        });
+    }
+
+    /** @param alone the child is to use one slot, which the first attempt decides for good */
+    void execute(IsolatedAttempt isolated, boolean alone) {
+        Attempt attempt = isolated.attempt;
+        Task task = attempt.task();
+        Key bundle = task == null ? attempt.callee().bundle() : task.bundle();
+        String routine = task == null ? attempt.callee().name() : task.routine();
+        if (introduced.add(isolated.function)) {
+            child.pipe.send(new Findings(bundle, programs.findings(bundle)));
+        }
+        holdNamesIn(attempt.arguments());
+        add(isolated);
+        child.pipe.send(new Execute(
+                isolated.id, attempt.runId(), bundle, routine, attempt.arguments(), attempt.depth(), alone));
+    }
+
+    private void add(IsolatedAttempt isolated) {
+        if (attempts.isEmpty()) {
+            child.expectSignOfLife();
+        }
+        isolated.session = this;
+        attempts.put(isolated.id, isolated);
+        lanes.put(isolated.attempt.runId(), (RunLane) isolated.attempt.lane());
+    }
+
+    void abandon(IsolatedAttempt isolated) {
+        attempts.remove(isolated.id);
+        child.pipe.send(new Abandon(isolated.id));
+    }
+
+    boolean hasActiveAttempt() {
+        return attempts.values().stream().anyMatch(IsolatedAttempt::isActive);
+    }
+
+    /** Kills a child that has frozen. Returns how long it has had nothing to do. */
+    long watch(long now) {
+        if (!attempts.isEmpty()) {
+            busyAt = now;
+            child.killIfSilent();
+        }
+        return now - busyAt;
+    }
+
+    void stop() {
+        child.kill();
+    }
+
+    private void received(ChildMessage message) {
+        switch (message) {
+            case Transfer transfer -> {
+                hold(transfer.key());
+                ParentChunks.serve(transfer, programs.chunks(), child.pipe);
+            }
+            case Nested nested -> resolver.execute(() -> resolve(nested));
+            case Figures figures -> post(_ -> count(figures));
+            case Finished finished -> post(_ -> finish(finished));
+            default -> child.kill();
+        }
+    }
+
+    private void resolve(Nested nested) {
+        try {
+            Callee callee = programs.calleeOf(new Task(nested.bundle(), nested.routine(), nested.arguments(), 0, null));
+            post(scheduler -> open(nested, callee, scheduler));
+        } catch (RuntimeException | LinkageError e) {
+            child.pipe.send(new Resolved(nested.request(), Outcomes.failure(nested.routine() + " cannot run: " + e)));
+        }
+    }
+
+    private void open(Nested nested, Callee callee, AttemptHost scheduler) {
+        IsolatedAttempt caller = attempts.get(nested.attempt());
+        if (caller == null) {
+            return;
+        }
+        caller.countNestedCalls(1);
+        Request request = new NestedRequest(caller, callee, nested);
+        if (nested.queued()) {
+            scheduler.offer(caller.items, List.of(request));
+        } else {
+            scheduler.ask(request);
+        }
+    }
+
+    private void finish(Finished finished) {
+        IsolatedAttempt isolated = attempts.remove(finished.attempt());
+        if (isolated != null) {
+            HeldNames.holdNamesIn(finished.outcome());
+            owner.finished(isolated, finished.outcome());
+        }
+    }
+
+    /** The child's figures count as the worker's own. */
+    private void count(Figures figures) {
+        for (Usage usage : figures.usage()) {
+            Usage before = counted.put(List.of(usage.run(), usage.function()), usage);
+            Objects.requireNonNull(lanes.get(usage.run()))
+                    .record
+                    .tally(usage.function())
+                    .addFromChild(usage, before);
+        }
+        for (Printed printed : figures.printed()) {
+            byte[] text = printed.text().getBytes(StandardCharsets.UTF_8);
+            Objects.requireNonNull(lanes.get(printed.run())).record.print(text, 0, text.length);
+        }
+    }
+
+    private void holdNamesIn(byte[] encoded) {
+        Envelope.names(encoded).forEach(this::hold);
+    }
+
+    private void hold(Key name) {
+        if (names.add(name)) {
+            HeldNames.hold(name);
+        }
+    }
+
+    private void post(Inbox.News news) {
+        inbox.post(Inbox.NO_SLOT, news, true);
+    }
+
+    /** It stays open if the child dies, so that its call goes on, and the next child finds that saved or under way. */
+    private final class NestedRequest extends Request {
+        private final IsolatedAttempt caller;
+        private final long number;
+        private final Waiter waiter;
+
+        NestedRequest(IsolatedAttempt caller, Callee callee, Nested nested) {
+            super(caller.attempt, callee, nested.key(), nested.arguments());
+            this.caller = caller;
+            number = nested.request();
+            waiter = Waiter.values()[nested.waiter()];
+        }
+
+        @Override
+        protected Waiter waiter() {
+            return waiter;
+        }
+
+        @Override
+        protected void answer(Outcome outcome) {
+            caller.countNestedCalls(-1);
+            if (caller.session == ChildSession.this) {
+                holdNamesIn(outcome.bytes);
+                child.pipe.send(new Resolved(number, outcome.saved()));
+            }
+        }
+
+        /** If the lock went with its process, the callee waits for a child as any other attempt does. */
+        @Override
+        protected void runHere(Attempt body) {
+            if (caller.session == ChildSession.this) {
+                IsolatedAttempt nested = owner.adopt(body);
+                add(nested);
+                child.pipe.send(new ExecuteNested(nested.id, number));
+            } else {
+                owner.run(body);
+            }
+        }
+    }
+}

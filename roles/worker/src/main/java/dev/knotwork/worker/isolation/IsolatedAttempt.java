@@ -1,0 +1,100 @@
+package dev.knotwork.worker.isolation;
+
+import dev.knotwork.protocol.Task;
+import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.core.MapItems;
+import dev.knotwork.worker.slot.RunLane;
+import org.jspecify.annotations.Nullable;
+
+/** An attempt that a worker keeps out of its own JVM, and how far it has got. It may pass through several children. */
+final class IsolatedAttempt {
+    final long id;
+    final Attempt attempt;
+    final long function;
+
+    /** It must run by itself, so that a crash is surely its own. */
+    boolean alone;
+
+    /** Names the crash that it last saw, or is 0. Attempts with the same number saw the same one. */
+    long crash;
+
+    /** How often the child was killed while this ran alone in it. */
+    int kills;
+
+    /** The child that has it, or null while it waits for one. */
+    @Nullable
+    ChildSession session;
+
+    /** Takes the items of its maps, whose lambdas run in the child. */
+    final MapItems items;
+
+    private int nestedCalls;
+    private boolean over;
+
+    IsolatedAttempt(long id, Attempt attempt) {
+        this.id = id;
+        this.attempt = attempt;
+        function = IsolatedFunctions.hashOf(attempt);
+        items = new ForwardedItems(attempt);
+        countInWindow(1);
+    }
+
+    String label() {
+        Task task = attempt.task();
+        return task == null ? attempt.callee().label() : task.routine();
+    }
+
+    /** Whether it has work to do, as opposed to waiting for other calls. */
+    boolean isActive() {
+        return nestedCalls == 0 && !over;
+    }
+
+    void countNestedCalls(int change) {
+        boolean before = isActive();
+        nestedCalls += change;
+        if (isActive() != before) {
+            countInWindow(before ? -1 : 1);
+        }
+    }
+
+    /** It is no longer isolated. */
+    void end() {
+        if (isActive()) {
+            countInWindow(-1);
+        }
+        over = true;
+    }
+
+    /** An active one takes no slot here, but must count against its run's window, or the worker would take them all. */
+    private void countInWindow(int change) {
+        ((RunLane) attempt.lane()).countBlocked(change);
+    }
+
+    /** A group whose items have all become requests by the time that the worker sees them. */
+    private static final class ForwardedItems extends MapItems {
+        ForwardedItems(Attempt attempt) {
+            super(attempt);
+        }
+
+        @Override
+        protected int untouched() {
+            return 0;
+        }
+
+        @Override
+        protected int requestsPerTurn() {
+            return 1;
+        }
+
+        @Override
+        protected int queuedTurns() {
+            return 0;
+        }
+
+        @Override
+        protected void queueTurn() {}
+
+        @Override
+        protected void abandon() {}
+    }
+}

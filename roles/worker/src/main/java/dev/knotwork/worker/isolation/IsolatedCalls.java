@@ -1,0 +1,242 @@
+package dev.knotwork.worker.isolation;
+
+import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.worker.call.Programs;
+import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.core.Callee;
+import dev.knotwork.worker.core.Isolation;
+import dev.knotwork.worker.core.Outcome;
+import dev.knotwork.worker.restart.Restart;
+import dev.knotwork.worker.slot.Inbox;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which child process runs each attempt that may crash its JVM, and which attempt is to blame when one dies.
+ *
+ * <p>Nearly all such attempts are sound, and were only on a worker that died. So they start side by side, in the
+ * <em>shared</em> child. If that dies, the few that were on its slots move to the <em>solo</em> child, which is given
+ * one at a time. An attempt fails only if the solo child dies in it. That also explains the earlier crash, so the
+ * attempts of other functions that saw it go back to the worker's own JVM, and wait for no third process. Should one of
+ * them crash too, the worker is restarted, and the call's count sends it here again.
+ *
+ * <p>It belongs to the scheduler's thread, and changes nothing in the scheduler but through the inbox.
+ */
+public final class IsolatedCalls implements Isolation, ChildSession.Owner {
+    private static final Logger LOG = LoggerFactory.getLogger(IsolatedCalls.class);
+
+    /** The statuses after SIGINT, SIGKILL and SIGTERM. */
+    private static final List<Integer> KILLED = List.of(128 + 2, 128 + 9, 128 + 15);
+
+    /** A kill from outside says little about the call, unless it keeps happening, as it does for want of memory. */
+    private static final int KILLS_FOR_BLAME = 10;
+
+    /** After this many children in a row that got as far as no call, the waiting attempts fail. */
+    private static final int MOST_FALSE_STARTS = 10;
+
+    /** A child may have been damaged by what it ran, so an idle one is not kept. */
+    private static final long IDLE_NANOS = 5_000_000_000L;
+
+    /** The number of the crash that all attempts share which ran out of memory in the worker itself. */
+    private static final long WORKER_HEAP_FULL = -1;
+
+    private final IsolatedFunctions functions;
+    private final SpareChildren spares;
+    private final Programs programs;
+    private final Inbox inbox;
+
+    /** Those that no child has yet. The scheduler's budget bounds them, as it does all attempts. */
+    private final ArrayDeque<IsolatedAttempt> forShared = new ArrayDeque<>();
+
+    private final ArrayDeque<IsolatedAttempt> forSolo = new ArrayDeque<>();
+    private @Nullable ChildSession shared;
+    private @Nullable ChildSession solo;
+    private long now;
+    private long lastId;
+    private long crashes;
+    private int falseStarts;
+
+    /** After a crash it returns only once a child is ready, so that the worker takes no call that would wait for one. */
+    public IsolatedCalls(List<String> command, int slots, IsolatedFunctions functions, Programs programs, Inbox inbox) {
+        this.functions = functions;
+        this.programs = programs;
+        this.inbox = inbox;
+        spares = new SpareChildren(command, slots);
+        if (!functions.isEmpty()) {
+            spares.awaitOne();
+        }
+    }
+
+    @Override
+    public boolean covers(Callee callee) {
+        return functions.covers(callee);
+    }
+
+    @Override
+    public void run(Attempt attempt) {
+        IsolatedAttempt isolated = new IsolatedAttempt(++lastId, attempt);
+        if (attempt.hasRunOutOfMemory()) {
+            isolated.alone = true;
+            isolated.crash = WORKER_HEAP_FULL;
+        }
+        queueFor(isolated).add(isolated);
+    }
+
+    @Override
+    public IsolatedAttempt adopt(Attempt nested) {
+        return new IsolatedAttempt(++lastId, nested);
+    }
+
+    /** Hands waiting attempts to the children. Call it in every turn. */
+    public void dispatch(long time) {
+        now = time;
+        while (!forSolo.isEmpty() && (solo == null || !solo.hasActiveAttempt())) {
+            solo = send(forSolo.remove(), solo);
+        }
+        // Attempts that are sent to a child before it is ready could not go back to the worker in the meantime.
+        while (!forShared.isEmpty() && (shared != null || solo == null || spares.hasOneReady())) {
+            shared = send(forShared.remove(), shared);
+        }
+    }
+
+    /**
+     * Call it about ten times a second.
+     *
+     * @param working some run is open
+     */
+    public void watch(boolean working) {
+        functions.expire(now);
+        spares.tick(working);
+        takeWaiting(isolated -> isolated.attempt.isClosed()).forEach(this::abandoned);
+        shared = watch(shared);
+        solo = watch(solo);
+    }
+
+    @Override
+    public void finished(IsolatedAttempt isolated, byte[] outcome) {
+        isolated.session = null;
+        isolated.end();
+        inbox.post(Inbox.NO_SLOT, new Inbox.Finished(isolated.attempt, outcome), true);
+    }
+
+    @Override
+    public void ended(ChildSession session, ChildProcess.Ending ending) {
+        if (session != shared && session != solo) {
+            return;
+        }
+        LOG.warn("A child process with {} calls ended with status {}", session.attempts.size(), ending.status());
+        boolean wasSolo = session == solo;
+        solo = wasSolo ? null : solo;
+        shared = wasSolo ? shared : null;
+        // A child that ends on purpose is getting rid of an abandoned call that would not stop.
+        List<IsolatedAttempt> running = ending.status() == Restart.ON_PURPOSE
+                ? List.of()
+                : ending.lastCalls().stream()
+                        .flatMap(id -> Stream.ofNullable(session.attempts.get(id)))
+                        .toList();
+        requeue(session, running, wasSolo);
+        falseStarts = ending.lastCalls().isEmpty() ? falseStarts + 1 : 0;
+        if (falseStarts >= MOST_FALSE_STARTS) {
+            falseStarts = 0;
+            byte[] failure = Outcomes.failure(
+                    "A call may have crashed a worker, and no child process to run it in will start. See the worker's log.");
+            takeWaiting(_ -> true).forEach(isolated -> finished(isolated, failure));
+        } else if (wasSolo && !running.isEmpty()) {
+            blame(running.getFirst(), ending.status());
+        }
+    }
+
+    /** Queues a dead child's attempts again, with those that were running at the very front. */
+    private void requeue(ChildSession session, List<IsolatedAttempt> running, boolean wasSolo) {
+        crashes++;
+        running.forEach(isolated -> isolated.alone = true);
+        Set<IsolatedAttempt> ordered = new LinkedHashSet<>(running);
+        ordered.addAll(session.attempts.values());
+        session.attempts.clear();
+        for (IsolatedAttempt isolated : List.copyOf(ordered).reversed()) {
+            isolated.session = null;
+            isolated.crash = wasSolo ? isolated.crash : crashes;
+            queueFor(isolated).addFirst(isolated);
+        }
+    }
+
+    private void blame(IsolatedAttempt culprit, int status) {
+        if (KILLED.contains(status) && ++culprit.kills < KILLS_FOR_BLAME) {
+            return;
+        }
+        String harm = status == Restart.EXHAUSTED
+                ? "ran out of memory"
+                : "halted or crashed its JVM, with exit status " + status;
+        LOG.warn("{} {}", culprit.label(), harm);
+        forSolo.remove(culprit);
+        finished(
+                culprit,
+                Outcomes.Failure.GUILTY.outcome("A call of " + culprit.label() + " " + harm
+                        + ", even when it was run alone in a process of its own."));
+        functions.crashed(culprit.function, now);
+        forSolo.addAll(takeWaiting(other -> other.function == culprit.function));
+        for (IsolatedAttempt cleared : takeWaiting(
+                other -> culprit.crash != 0 && other.crash == culprit.crash && !functions.hasCrashed(other.function))) {
+            cleared.end();
+            cleared.attempt.allowInWorker();
+            cleared.attempt.lane().start(cleared.attempt, true);
+        }
+    }
+
+    /** Returns the session, which is a new one if there was none. */
+    private @Nullable ChildSession send(IsolatedAttempt isolated, @Nullable ChildSession session) {
+        if (isolated.attempt.isClosed()) {
+            abandoned(isolated);
+            return session;
+        }
+        if (session == null) {
+            LOG.info(
+                    "Running calls in a child process, {}",
+                    queueFor(isolated) == forSolo ? "one at a time" : "side by side");
+            session = new ChildSession(spares.take(), programs, inbox, this, now);
+        }
+        session.execute(isolated, queueFor(isolated) == forSolo);
+        return session;
+    }
+
+    /** Ends the attempts that nobody wants any more. Returns the session, or null once it has been stopped. */
+    private @Nullable ChildSession watch(@Nullable ChildSession session) {
+        if (session == null) {
+            return null;
+        }
+        for (IsolatedAttempt isolated : List.copyOf(session.attempts.values())) {
+            if (isolated.attempt.isClosed()) {
+                session.abandon(isolated);
+                abandoned(isolated);
+            }
+        }
+        if (session.watch(now) > IDLE_NANOS) {
+            session.stop();
+            return null;
+        }
+        return session;
+    }
+
+    private void abandoned(IsolatedAttempt isolated) {
+        finished(isolated, Outcome.ABANDONED.bytes);
+    }
+
+    private ArrayDeque<IsolatedAttempt> queueFor(IsolatedAttempt isolated) {
+        return isolated.alone || functions.hasCrashed(isolated.function) ? forSolo : forShared;
+    }
+
+    private List<IsolatedAttempt> takeWaiting(Predicate<IsolatedAttempt> which) {
+        List<IsolatedAttempt> taken = new ArrayList<>();
+        forSolo.removeIf(isolated -> which.test(isolated) && taken.add(isolated));
+        forShared.removeIf(isolated -> which.test(isolated) && taken.add(isolated));
+        return taken;
+    }
+}

@@ -1,0 +1,82 @@
+package dev.knotwork.worker.isolation;
+
+import dev.knotwork.protocol.FailureTimes;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Child processes that are started before they are needed, because a start takes seconds on busy cores and sound calls
+ * would wait for it. There are two, since one crashing call ends two children within moments: the one that it shares,
+ * and the one in which it runs alone.
+ */
+final class SpareChildren {
+    private static final int SPARES = 2;
+
+    /** A shorter run is over before a spare could help, and would only be slowed by its start. */
+    private static final long AFTER_NANOS = 2_000_000_000L;
+
+    /** They are stopped when no run has been open for this long. */
+    private static final long IDLE_NANOS = 300_000_000_000L;
+
+    /** After a spare has ended by itself, which others are likely to do too. */
+    private static final long RETRY_NANOS = 10_000_000_000L;
+
+    private final List<String> command;
+    private final int slots;
+    private final ArrayDeque<ChildProcess> spares = new ArrayDeque<>();
+    private long startAt = Long.MAX_VALUE;
+    private long workedAt = System.nanoTime();
+
+    /** @param command empty for a worker that cannot have children */
+    SpareChildren(List<String> command, int slots) {
+        this.command = command;
+        this.slots = slots;
+    }
+
+    /** The child that has had longest to start. Another takes its place at once. */
+    ChildProcess take() {
+        spares.removeIf(spare -> spare.ended.isDone());
+        while (spares.size() <= SPARES) {
+            spares.add(new ChildProcess(command, slots));
+        }
+        return spares.remove();
+    }
+
+    boolean hasOneReady() {
+        return spares.isEmpty() || spares.element().started.isDone();
+    }
+
+    /** Returns once a spare is ready, or has failed to start. */
+    void awaitOne() {
+        while (spares.size() < SPARES) {
+            spares.add(new ChildProcess(command, slots));
+        }
+        spares.element()
+                .started
+                .copy()
+                .completeOnTimeout(false, FailureTimes.CHILD_START_NANOS, TimeUnit.NANOSECONDS)
+                .join();
+    }
+
+    /** @param working some run is open */
+    void tick(boolean working) {
+        long now = System.nanoTime();
+        if (spares.removeIf(spare -> spare.ended.isDone())) {
+            startAt = now + RETRY_NANOS;
+        }
+        if (!working || command.isEmpty()) {
+            startAt = Long.MAX_VALUE;
+            while (now - workedAt > IDLE_NANOS && !spares.isEmpty()) {
+                spares.remove().kill();
+            }
+            return;
+        }
+        workedAt = now;
+        startAt = startAt == Long.MAX_VALUE ? now + AFTER_NANOS : startAt;
+        // One at a time, to take little from the slots.
+        if (now >= startAt && spares.size() < SPARES && spares.stream().allMatch(spare -> spare.started.isDone())) {
+            spares.add(new ChildProcess(command, slots));
+        }
+    }
+}
