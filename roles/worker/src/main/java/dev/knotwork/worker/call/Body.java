@@ -74,9 +74,11 @@ final class Body extends UserStrand {
     }
 
     /** Runs a routine's code, and then waits for the lambdas of its forks, which may be in conflict with it. */
-    static @Nullable Object runToEnd(UserStrand strand, Function function, Received received) throws Throwable {
+    static @Nullable Object runToEnd(UserStrand strand, Function function, Received received, BodyScope scope)
+            throws Throwable {
         Sequence outer = strand.sequence;
         strand.sequence = null;
+        scope.enter();
         try {
             return function.routine.runBody(received.values());
         } finally {
@@ -86,6 +88,7 @@ final class Body extends UserStrand {
                 }
             } finally {
                 strand.sequence = outer;
+                scope.exit();
             }
         }
     }
@@ -106,8 +109,9 @@ final class Body extends UserStrand {
                 Object result = null;
                 Throwable thrown = null;
                 Received received = signature.receive(arguments);
+                BodyScope scope = new BodyScope(function);
                 try {
-                    result = runToEnd(strand, function, received);
+                    result = runToEnd(strand, function, received, scope);
                 } catch (Throwable own) {
                     thrown = own;
                 }
@@ -115,6 +119,10 @@ final class Body extends UserStrand {
                     strand.taint = null;
                     continue;
                 }
+                if (scope.isSuspect() && strand.taint == null && attempt < ATTEMPTS) {
+                    continue;
+                }
+                thrown = scope.verdict(strand, thrown);
                 if (thrown instanceof KnotworkException || thrown instanceof Error) {
                     throw thrown;
                 }
@@ -134,7 +142,12 @@ final class Body extends UserStrand {
                 if (thrown != null || strand.taint != null) {
                     throw thrown != null ? thrown : strand.taint;
                 }
-                return received.encodeResult(result);
+                byte[] outcome = received.encodeResult(result);
+                Class<?> order = scope.orderingEnum();
+                if (order != null) {
+                    function.orderCheck.confirm(strand, order, new OrderCheck.Ended(arguments, result, outcome));
+                }
+                return outcome;
             }
         } catch (Throwable thrown) {
             if (thrown instanceof OutOfMemoryError && strand.taint == null) {

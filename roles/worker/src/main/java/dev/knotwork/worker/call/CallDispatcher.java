@@ -92,7 +92,16 @@ final class CallDispatcher implements Dispatcher {
         }
         function.routine.checkStatics();
         function.tally(strand.lane.record).add(strand.slotIndex, Tally.Figure.REQUESTS, 1);
-        return function.routine.signature().pass(arguments);
+        BodyScope body = BodyScope.running();
+        if (body == null) {
+            return function.routine.signature().pass(arguments);
+        }
+        body.encoding = true;
+        try {
+            return function.routine.signature().pass(arguments);
+        } finally {
+            body.encoding = false;
+        }
     }
 
     private KnotworkException stray(String message) {
@@ -222,6 +231,20 @@ final class CallDispatcher implements Dispatcher {
                     failure instanceof KnotworkException
                             ? String.valueOf(failure.getMessage())
                             : scope.label() + " met " + failure);
+        }
+    }
+
+    @Override
+    public boolean traversing(Class<?> type) {
+        BodyScope body = BodyScope.running();
+        return body != null && body.traversing(type);
+    }
+
+    @Override
+    public void splitting() {
+        BodyScope body = BodyScope.running();
+        if (body != null) {
+            body.parallel = true;
         }
     }
 

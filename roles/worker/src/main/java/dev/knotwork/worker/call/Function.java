@@ -31,6 +31,7 @@ final class Function implements Callee {
 
     final Routine routine;
     final CallDispatcher dispatcher;
+    final OrderCheck orderCheck = new OrderCheck(this);
     final Footprint footprint = new Footprint();
     private final KeyCache<Outcome> cache;
 
