@@ -81,7 +81,9 @@ final class Refs {
     Ref<?> read(Decoder in) {
         Ref<?> known = recent.get(
                 in.readName(),
-                name -> decoded.get(name, key -> {
+                name -> decoded.get(name, cached -> {
+                    // The cache keeps its own key until it is cleaned, so the Ref gets a copy that goes with it.
+                    Key key = new Key(cached.high(), cached.low());
                     HeldNames.hold(key);
                     Fetched fetched = new Fetched(key);
                     Ref<?> ref = RawObjects.reflect(() -> (Ref<?>) NEW_REF.newInstance(fetched));
