@@ -1,5 +1,7 @@
 # Freeing content
 
+[A census](census.md) has since replaced the moment with no run open. The steps in the stores are still as described here.
+
 `forget` [kept all content](forgetting.md), so a program with large values filled the disks for good. Content cannot be computed again
 from its name, and names are in many places that no coordinator sees: a client's `Ref`, a static field on a worker, three kinds of cache,
 and the unsent commit of a frozen process. A result that is saved naming missing content stays wrong until it is forgotten.

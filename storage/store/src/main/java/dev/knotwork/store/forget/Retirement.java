@@ -66,7 +66,9 @@ public final class Retirement {
         if (directive.kind() == Frame.Kind.RETIRE && ticket > old.ticket() && time >= old.retiredBefore()) {
             // Nothing that is saved later may count as retired, whatever the clock of its leader.
             log.raiseClock(time);
-            end = log.firstSince(time);
+            if (time > old.retiredBefore()) {
+                end = log.firstSince(time);
+            }
             marks = new Marks(ticket, time, old.epoch(), old.sweptBefore());
         } else if (ticket == old.ticket()) {
             switch (directive.kind()) {
