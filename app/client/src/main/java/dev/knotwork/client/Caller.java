@@ -1,6 +1,7 @@
 package dev.knotwork.client;
 
 import dev.knotwork.code.Bundle;
+import dev.knotwork.code.ProgramValues;
 import dev.knotwork.code.Salts;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.statics.StaticChecks;
@@ -159,7 +160,7 @@ public final class Caller {
         Bundle bundle = (before == null ? Bundle.ofClassPath(loader) : before.bundle).with(salts);
         bundle.publish(session.chunks());
         Shipped code = before == null
-                ? new Shipped(bundle, salts, new Values(loader, session.chunks()), bundle.staticsIn(loader))
+                ? new Shipped(bundle, salts, ProgramValues.of(bundle, loader, session.chunks()), bundle.staticsIn(loader))
                 : new Shipped(bundle, salts, before.values, before.statics);
         shipped.put(loader, code);
         return code;

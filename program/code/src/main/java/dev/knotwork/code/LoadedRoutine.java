@@ -15,6 +15,7 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Signature;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Opcode;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandle;
@@ -28,6 +29,7 @@ final class LoadedRoutine implements Routine {
     private final Program program;
     private final Symbol method;
     private final boolean knot;
+    private final boolean isStatic;
     private final String name;
     private final String label;
 
@@ -37,10 +39,11 @@ final class LoadedRoutine implements Routine {
     private volatile Hooks.@Nullable Body body;
     private volatile @Nullable Object attachment;
 
-    LoadedRoutine(Program program, Symbol method, boolean knot) {
+    LoadedRoutine(Program program, Symbol method, boolean knot, boolean isStatic) {
         this.program = program;
         this.method = method;
         this.knot = knot;
+        this.isStatic = isStatic;
         this.name = method.toString();
         this.label = method.label();
     }
@@ -119,12 +122,9 @@ final class LoadedRoutine implements Routine {
     private Method reflect() {
         try {
             Class<?> owner = owner();
-            MethodHandle handle = program.programLoader()
-                    .lookupIn(owner)
-                    .findStatic(
-                            owner,
-                            method.name(),
-                            MethodType.fromMethodDescriptorString(method.descriptor(), program.loader()));
+            MethodHandles.Lookup lookup = program.programLoader().lookupIn(owner);
+            MethodType type = MethodType.fromMethodDescriptorString(method.descriptor(), program.loader());
+            MethodHandle handle = isStatic ? lookup.findStatic(owner, method.name(), type) : lookup.findVirtual(owner, method.name(), type);
             return MethodHandles.reflectAs(Method.class, handle);
         } catch (ReflectiveOperationException | LinkageError | TypeNotPresentException e) {
             throw unloadable(e);
@@ -160,14 +160,16 @@ final class LoadedRoutine implements Routine {
 
     private void call(CodeBuilder code, Class<?> owner) {
         MethodTypeDesc type = method.type();
-        for (int i = 0; i < type.parameterCount(); i++) {
+        MethodTypeDesc passed = isStatic ? type : type.insertParameterTypes(0, Emit.desc(owner));
+        for (int i = 0; i < passed.parameterCount(); i++) {
             code.aload(1).loadConstant(i).aaload();
-            Emit.unbox(code, type.parameterType(i));
+            Emit.unbox(code, passed.parameterType(i));
         }
         if (knot) {
             code.aconst_null();
         }
-        code.invokestatic(Emit.desc(owner), method.name(), knot ? Weaver.bodyType(type) : type, owner.isInterface());
+        Opcode virtual = owner.isInterface() ? Opcode.INVOKEINTERFACE : Opcode.INVOKEVIRTUAL;
+ code.invoke(isStatic ? Opcode.INVOKESTATIC : virtual, Emit.desc(owner), method.name(), knot ? Weaver.bodyType(type) : type, owner.isInterface());
         Emit.box(code, type.returnType());
         code.areturn();
     }

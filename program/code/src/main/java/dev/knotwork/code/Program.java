@@ -51,7 +51,7 @@ public final class Program {
                 this::routine);
         this.runsMain = !fetched;
         this.statics = new StaticChecks(catalog, loader);
-        this.values = new Values(loader, chunks, true);
+        this.values = ProgramValues.of(bundle, loader, chunks);
     }
 
     /** Fetches a published bundle. This blocks until all of it is here, so that loading a class never has to. */
@@ -90,7 +90,7 @@ public final class Program {
         return values;
     }
 
-    /** The static method with this {@link Routine#name}, which need not be a {@code @Knot} function. */
+    /** The method with this {@link Routine#name}, which need not be a {@code @Knot} function. */
     public Routine routine(String name) {
         Routine known = routines.get(name);
         if (known != null) {
@@ -109,14 +109,12 @@ public final class Program {
         }
         Symbol declared = Symbol.of(method);
         boolean knot = Classes.isKnot(method);
-        if (!method.flags().has(AccessFlag.STATIC)) {
-            throw new KnotworkException(
-                    knot
-                            ? Weaver.notStatic(declared)
-                            : declared.label() + " needs an object, so it cannot be sent to a cluster. Copy the"
+        boolean isStatic = method.flags().has(AccessFlag.STATIC);
+ if (!isStatic && !knot) {
+ throw new KnotworkException(declared.label() + " needs an object, so it cannot be sent to a cluster. Copy the"
                                     + " fields that it uses into local variables, and use those in a lambda.");
         }
-        return routines.computeIfAbsent(declared.toString(), _ -> new LoadedRoutine(this, declared, knot));
+        return routines.computeIfAbsent(declared.toString(), _ -> new LoadedRoutine(this, declared, knot, isStatic));
     }
 
     /** What it has found out about its functions so far. With large libraries that takes seconds for each. */

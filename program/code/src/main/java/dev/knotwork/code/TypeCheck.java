@@ -18,17 +18,13 @@ final class TypeCheck {
 
     TypeCheck(Bundle bundle) {
         this.classes = bundle.classes();
-        this.values = valueClassesOf(bundle);
+        this.values = ProgramValues.classesOf(bundle);
         this.loader = new BundleLoader(bundle) {
             @Override
             byte[] prepare(String name, byte[] bytes) {
                 return bytes;
             }
         };
-    }
-
-    static ValueClasses valueClassesOf(Bundle bundle) {
-        return new ValueClasses(bundle.classes(), bundle.classes().listedIn(StaticChecks.VOUCHED));
     }
 
     List<String> unsupportedIn(Symbol function) {

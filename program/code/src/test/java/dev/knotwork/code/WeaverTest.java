@@ -207,11 +207,26 @@ class WeaverTest {
     }
 
     @Test
-    void anInstanceMethodIsRefused() {
-        Program program = Sample.of("@Knot int f() { return 1; } static int test() { return new Model().f(); }")
-                .load(new Recorder());
-        assertThatThrownBy(() -> Sample.test(program.loader()))
-                .isInstanceOf(KnotworkException.class)
-                .hasMessageContaining("Model.f(), which is not static");
+    void anInstanceMethodIsAFunctionOfItsObject() throws Throwable {
+        assertThat(events("""
+                        record Bond(double rate) implements Function<Integer, Double> {
+                            @Knot public Double apply(Integer years) { return rate * years; }
+                        }
+                        static class Base { @Knot long size(long n) { return n; } }
+                        static class Twice extends Base { @Knot long size(long n) { return 2 * super.size(n); } }
+                        interface Face { @Knot default int one() { return 1; } }
+                        enum Side implements Face { BUY }
+                        static Object test() {
+                            Function<Integer, Double> bond = new Bond(2);
+                            return List.of(bond.apply(3), Side.BUY.one(),
+                                Knotwork.map(List.<Base>of(new Twice()), base -> base.size(4)),
+                                Knotwork.map(List.of(new Bond(5)), each -> each.apply(1)));
+                        }"""))
+                .containsExactly(
+                        "call Bond.apply(Integer)",
+                        "call Face.one()",
+                        "call Twice.size(long)",
+                        "call Base.size(long)",
+                        "tail Bond.apply(Integer)");
     }
 }

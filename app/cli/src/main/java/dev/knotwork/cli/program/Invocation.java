@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.knotwork.Knot;
 import dev.knotwork.KnotworkException;
+import dev.knotwork.values.call.Signature;
 import java.lang.reflect.Method;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ record Invocation(Method function, @Nullable Object[] arguments) {
         }
         List<Method> functions = Arrays.stream(
                         load(loader, plain.substring(0, dot)).getDeclaredMethods())
-                .filter(method -> method.isAnnotationPresent(Knot.class))
+                .filter(method -> method.isAnnotationPresent(Knot.class) && !method.isBridge())
                 .sorted(Comparator.comparing(Invocation::label))
                 .toList();
         String wanted = name.substring(dot + 1).replace(" ", "");
@@ -62,7 +63,7 @@ record Invocation(Method function, @Nullable Object[] arguments) {
     }
 
     private static Invocation read(Method function, List<String> json) {
-        Type[] types = function.getGenericParameterTypes();
+        Type[] types = Signature.argumentTypes(function).toArray(Type[]::new);
         if (types.length != json.size()) {
             throw new KnotworkException("takes " + types.length + " arguments, not " + json.size() + ".");
         }

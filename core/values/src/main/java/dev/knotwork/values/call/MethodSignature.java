@@ -31,11 +31,7 @@ final class MethodSignature implements Signature {
     MethodSignature(Values values, Method method) {
         this.values = values;
         this.method = method;
-        List<Type> types = new ArrayList<>(List.of(method.getGenericParameterTypes()));
-        if (!Modifier.isStatic(method.getModifiers())) {
-            types.addFirst(method.getDeclaringClass());
-        }
-        this.parameters = types.stream().map(Slot::of).toArray(Slot[]::new);
+        this.parameters = Signature.argumentTypes(method).stream().map(Slot::of).toArray(Slot[]::new);
         this.result = Slot.of(method.getGenericReturnType());
     }
 

@@ -2,6 +2,10 @@ package dev.knotwork.values.call;
 
 import dev.knotwork.values.form.Values;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +18,15 @@ import org.jspecify.annotations.Nullable;
 public interface Signature {
     static Signature of(Values values, Method method) {
         return new MethodSignature(values, method);
+    }
+
+    /** The declared types of a call's arguments. The object of an instance method comes first. */
+    static List<Type> argumentTypes(Method method) {
+        List<Type> types = new ArrayList<>(List.of(method.getGenericParameterTypes()));
+        if (!Modifier.isStatic(method.getModifiers())) {
+            types.addFirst(method.getDeclaringClass());
+        }
+        return types;
     }
 
     /** Encodes a caller's arguments. An array that holds only an {@link Arguments} stands for that. */

@@ -3,6 +3,7 @@ package dev.knotwork.code.weave;
 import static java.lang.classfile.ClassFile.ACC_PRIVATE;
 import static java.lang.classfile.ClassFile.ACC_STATIC;
 import static java.lang.classfile.ClassFile.ACC_SYNTHETIC;
+import static java.lang.constant.ConstantDescs.CD_Class;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
@@ -142,7 +143,7 @@ final class Deferring {
             return null;
         }
         if (Classes.isKnot(method)) {
-            return isStatic(method) ? method : null;
+            return isOverridable(method) || method.flags().has(AccessFlag.BRIDGE) ? null : method;
         }
         boolean copyable = isOwn(method)
                 && (isStatic(method) || method.flags().has(AccessFlag.PRIVATE))
@@ -247,13 +248,17 @@ final class Deferring {
 
     /** Stands for a call whose arguments are on the stack, and returns. The code that it cuts off is blanked. */
     private void defer(CodeBuilder code, MethodModel callee) {
-        MethodTypeDesc type = callee.methodTypeSymbol();
         if (Classes.isKnot(callee)) {
+            MethodTypeDesc type = Emit.passedTo(callee);
             List<TypeKind> kinds =
                     type.parameterList().stream().map(TypeKind::from).toList();
             List<Integer> slots = kinds.stream().map(code::allocateLocal).toList();
             for (int i = kinds.size() - 1; i >= 0; i--) {
                 code.storeLocal(kinds.get(i), slots.get(i));
+            }
+            if (!isStatic(callee)) {
+                // A null object must throw here, as it does in the call that this stands for.
+                code.aload(slots.getFirst()).invokevirtual(CD_Object, "getClass", MethodTypeDesc.of(CD_Class)).pop();
             }
             code.new_(Emit.TAIL_CALL).dup();
             Emit.routine(code, Symbol.of(callee));
@@ -297,6 +302,13 @@ final class Deferring {
 
     private static String bridgeName(int number) {
         return "lambda$deferring$" + number + "$";
+    }
+
+    private static boolean isOverridable(MethodModel method) {
+        return !isStatic(method)
+                && !method.flags().has(AccessFlag.PRIVATE)
+                && !method.flags().has(AccessFlag.FINAL)
+                && !method.parent().orElseThrow().flags().has(AccessFlag.FINAL);
     }
 
     private static boolean isStatic(MethodModel method) {

@@ -11,7 +11,9 @@ import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.TailCall;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.MethodModel;
 import java.lang.classfile.TypeKind;
+import java.lang.reflect.AccessFlag;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.DirectMethodHandleDesc;
@@ -38,6 +40,14 @@ public final class Emit {
     /** The type of an overload that keeps a method's name in stack traces. The added argument is always null. */
     static MethodTypeDesc marked(MethodTypeDesc type, ClassDesc mark) {
         return type.insertParameterTypes(type.parameterCount(), mark);
+    }
+
+    /** A function's type as the dispatcher sees it, with the object of an instance method as the first parameter. */
+    static MethodTypeDesc passedTo(MethodModel function) {
+        MethodTypeDesc type = function.methodTypeSymbol();
+        return function.flags().has(AccessFlag.STATIC)
+                ? type
+                : type.insertParameterTypes(0, function.parent().orElseThrow().thisClass().asSymbol());
     }
 
     static void count(CodeBuilder code, String hook, int change) {

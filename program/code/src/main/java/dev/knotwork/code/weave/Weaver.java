@@ -36,7 +36,6 @@ import java.util.function.Consumer;
  */
 public final class Weaver {
     private static final ClassDesc DISPATCHER = Emit.desc(Dispatcher.class);
-    private static final ClassDesc ERROR = Emit.desc(KnotworkException.class);
 
     private final Classes classes;
     private final ClassFile classFile;
@@ -61,16 +60,6 @@ public final class Weaver {
         return Emit.marked(function, Emit.HOOKS);
     }
 
-    public static String notStatic(Symbol method) {
-        return "@Knot is on " + method.label()
-                + ", which is not static. Make it static, and pass what it needs from its object as parameters.";
-    }
-
-    /** Reads and writes the program's classes, knowing their supertypes. */
-    public ClassFile classFile() {
-        return classFile;
-    }
-
     public byte[] weave(byte[] bytes) {
         ClassModel model = classFile.parse(bytes);
         Deferring deferring = new Deferring(classes, model);
@@ -79,7 +68,7 @@ public final class Weaver {
                 weave(out, method, new Interceptor(classes, deferring, method));
             } else if (element instanceof MethodModel method && Classes.isKnot(method)) {
                 throw new KnotworkException("@Knot is on " + Symbol.of(method).label()
-                        + ", which has no body. Put it on a static method that has one.");
+                        + ", which has no body. Put it on a method that has one.");
             } else {
                 out.with(element);
             }
@@ -92,28 +81,20 @@ public final class Weaver {
 
     private static void weave(ClassBuilder out, MethodModel method, Interceptor interceptor) {
         Symbol member = Symbol.of(method);
-        if (!Classes.isKnot(method)) {
+        // The compiler copies a method's annotations to the bridges that only call it.
+        if (!Classes.isKnot(method) || method.flags().has(AccessFlag.BRIDGE)) {
             if (interceptor.changesAnything()) {
                 out.transformMethod(method, MethodTransform.transformingCode(interceptor));
             } else {
                 out.with(method);
             }
-        } else if (method.flags().has(AccessFlag.STATIC)) {
-            replaceCode(out, method, code -> stub(code, member));
+        } else {
+            replaceCode(out, method, code -> stub(code, method));
             out.withMethod(
                     member.name(),
                     bodyType(member.type()),
-                    ACC_PRIVATE | ACC_STATIC | ACC_SYNTHETIC | (method.flags().flagsMask() & ACC_SYNCHRONIZED),
+                    ACC_PRIVATE | ACC_SYNTHETIC | (method.flags().flagsMask() & (ACC_STATIC | ACC_SYNCHRONIZED)),
                     body -> body.transformCode(method.code().orElseThrow(), interceptor));
-        } else {
-            replaceCode(
-                    out,
-                    method,
-                    code -> code.new_(ERROR)
-                            .dup()
-                            .loadConstant(notStatic(member))
-                            .invokespecial(ERROR, INIT_NAME, MethodTypeDesc.of(CD_void, CD_String))
-                            .athrow());
         }
     }
 
@@ -128,8 +109,9 @@ public final class Weaver {
         });
     }
 
-    private static void stub(CodeBuilder code, Symbol function) {
-        MethodTypeDesc type = function.type();
+    private static void stub(CodeBuilder code, MethodModel method) {
+        Symbol function = Symbol.of(method);
+        MethodTypeDesc type = Emit.passedTo(method);
         code.invokestatic(Emit.HOOKS, "dispatcher", MethodTypeDesc.of(DISPATCHER));
         Emit.routine(code, function);
         Emit.arguments(code, type, 0);

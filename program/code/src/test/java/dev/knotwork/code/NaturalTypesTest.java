@@ -1,0 +1,155 @@
+package dev.knotwork.code;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.values.call.Signature;
+import java.io.IOException;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Objects pass between two loads of one program, which share no classes and no static state, like two JVMs. */
+class NaturalTypesTest {
+    private static final Sample LIBRARY = Sample.compile("""
+            package org.other;
+            public class Model {
+                public static final class Index {
+                    private static final Map<String, Index> ALL = new ConcurrentHashMap<>();
+                    final Supplier<String> name;
+                    Index(String name) { this.name = () -> name; }
+                    public static Index of(String name) { return ALL.computeIfAbsent(name, Index::new); }
+                }
+                public static final class Indices { public static final Index OVERNIGHT = Index.of("ON"); }
+
+                public static final class Spline implements java.io.Serializable {
+                    private final double[] knots = {1, 2};
+                    private final transient DoubleUnaryOperator bound = x -> x * knots[1];
+                    public double at(double x) { return bound.applyAsDouble(x); }
+                    private Object readResolve() { return new Spline(); }
+                }
+
+                public static final class Curve implements java.io.Serializable {
+                    private double rate = 2;
+                    private Line line;
+                    private transient Map<Double, Double> memo = new HashMap<>();
+                    public void shift() { rate++; line = null; memo.clear(); }
+                    public double at(double x) {
+                        if (line == null) { line = new Line(rate); }
+                        return memo.computeIfAbsent(x, key -> key * line.slope);
+                    }
+                    private void readObject(java.io.ObjectInputStream in) throws Exception {
+                        in.defaultReadObject();
+                        memo = new HashMap<>();
+                    }
+                }
+                static final class Line { final double slope; Line(double slope) { this.slope = slope; } }
+
+                public static final class Tally {
+                    public static final class Count { public int n; }
+                    private Count count;
+                    private int[] bins;
+                    private Line first;
+                    public Count count() { if (count == null) { count = new Count(); } return count; }
+                    public int bin(int i) { if (bins == null) { bins = new int[2]; } return ++bins[i]; }
+                    public double first(double x) { if (first == null) { first = new Line(x); } return first.slope; }
+                }
+            }""");
+
+    private static final String OWN = """
+            static final class Side { final String name; Side(String name) { this.name = name; } }
+            static final class Sides {
+                static final Side BUY = new Side("%s");
+                static final Map<String, Side> NAMED = Map.of("a", new Side("x"), "b", new Side("y"));
+            }
+            static final class Feed {
+                static final Side LOADED = new Side("loaded");
+                static { System.setProperty("natural.feed", "loaded"); }
+            }
+            static final class Memo {
+                @Cache final Map<Integer, Integer> known = new ConcurrentHashMap<>();
+                @Cache double last = Double.NaN;
+                boolean fill() { boolean fresh = known.isEmpty() && last != last; known.put(1, 1); last = 1; return fresh; }
+            }
+            static <T> T also(T value, Consumer<T> use) { use.accept(value); return value; }
+            """;
+
+    private static Sample sample(String buy, String made, String type, String body) throws IOException {
+        return LIBRARY.linkedTo(OWN.formatted(buy)
+                + "static Object test() { return %s; } @Knot static Object f(Object o) { var x = (%s) o; return %s; }"
+                        .formatted(made, type, body)
+                        .replace("Lib.", "org.other.Model."));
+    }
+
+    private static Routine f(Program program) throws ClassNotFoundException {
+        return program.routine(Routine.nameOf(Sample.method(program.loader(), "f")));
+    }
+
+    private static byte[] encoded(Sample sample) throws Throwable {
+        Program sender = sample.load(new Recorder());
+        return f(sender)
+                .signature()
+                .pass(new Object[] {Sample.test(sender.loader())})
+                .bytes();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Lib.Index.of("ON")                         | Lib.Index  | x == Lib.Indices.OVERNIGHT
+            new Lib.Spline()                           | Lib.Spline | x.at(3) == 6
+            also(new Lib.Curve(), c -> c.shift())      | Lib.Curve  | x.at(3) == 9
+            also(new Lib.Tally(), t -> t.count().n++)  | Lib.Tally  | x.count().n == 1
+            also(new Lib.Tally(), t -> t.first(5))     | Lib.Tally  | x.first(6) == 5
+            Sides.BUY                                  | Side       | x == Sides.BUY
+            new Side("buy")                            | Side       | x != Sides.BUY
+            Sides.NAMED.get("b")                       | Side       | x == Sides.NAMED.get("b")
+            also(new Memo(), Memo::fill)               | Memo       | x.fill()
+            """)
+    void aCopyBehavesAsItsOriginal(String made, String type, String check) throws Throwable {
+        Sample sample = sample("buy", made, type, check);
+        Routine function = f(sample.load(new Recorder()));
+        var received = function.signature().receive(encoded(sample));
+        assertThat(function.runBody(received.values())).isEqualTo(true);
+        received.checkUnchanged();
+        assertThat(System.getProperty("natural.feed")).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            true  | Lib.Index.of("ON") | Lib.Indices.OVERNIGHT
+            true  | new Lib.Curve()    | also(new Lib.Curve(), c -> c.at(1))
+            false | new Lib.Curve()    | also(new Lib.Curve(), c -> c.shift())
+            false | new Lib.Tally()    | also(new Lib.Tally(), t -> t.bin(1))
+            """)
+    void aKeyDependsOnStateAlone(boolean same, String one, String other) throws Throwable {
+        assertThat(Arrays.equals(
+                        encoded(sample("buy", one, "Object", "x")), encoded(sample("buy", other, "Object", "x"))))
+                .isEqualTo(same);
+    }
+
+    @Test
+    void aConstantsContentIsInTheKey() throws Throwable {
+        byte[] before = encoded(sample("buy", "Sides.BUY", "Side", "x == Sides.BUY"));
+        Sample edited = sample("long", "Sides.BUY", "Side", "x == Sides.BUY");
+        assertThat(encoded(edited)).isNotEqualTo(before);
+        Signature elsewhere = f(edited.load(new Recorder())).signature();
+        assertThatThrownBy(() -> elsewhere.receive(before)).hasMessageContaining("has another value on this JVM");
+    }
+
+    @Test
+    void explainListsEveryUnsupportedTypeAtOnce() {
+        Sample sample = Sample.of("""
+                interface Product {}
+                static final class Option implements Product { DoubleUnaryOperator payoff; List<Random> draws; int[] days; }
+                record Book(Map<String, Product> products, java.nio.file.Path file) {}
+                @Knot static Stream<String> f(Book book, java.time.ZoneId zone, Number n, Object any) { return null; }""");
+        assertThat(Explanation.of(sample.bundle()).getFirst().unsupported())
+                .satisfiesExactlyInAnyOrder(
+                        line -> assertThat(line).contains("Option.payoff", "DoubleUnaryOperator"),
+                        line -> assertThat(line).contains("Option.draws", "Pass a seed"),
+                        line -> assertThat(line).contains("Book.file", "java.nio.file.Path"),
+                        line -> assertThat(line).contains("its result", "Stream"));
+    }
+}
