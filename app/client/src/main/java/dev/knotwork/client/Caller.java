@@ -160,7 +160,8 @@ public final class Caller {
         Bundle bundle = (before == null ? Bundle.ofClassPath(loader) : before.bundle).with(salts);
         bundle.publish(session.chunks());
         Shipped code = before == null
-                ? new Shipped(bundle, salts, ProgramValues.of(bundle, loader, session.chunks()), bundle.staticsIn(loader))
+                ? new Shipped(
+                        bundle, salts, ProgramValues.of(bundle, loader, session.chunks()), bundle.staticsIn(loader))
                 : new Shipped(bundle, salts, before.values, before.statics);
         shipped.put(loader, code);
         return code;

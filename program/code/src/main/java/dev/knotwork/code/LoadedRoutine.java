@@ -124,7 +124,9 @@ final class LoadedRoutine implements Routine {
             Class<?> owner = owner();
             MethodHandles.Lookup lookup = program.programLoader().lookupIn(owner);
             MethodType type = MethodType.fromMethodDescriptorString(method.descriptor(), program.loader());
-            MethodHandle handle = isStatic ? lookup.findStatic(owner, method.name(), type) : lookup.findVirtual(owner, method.name(), type);
+            MethodHandle handle = isStatic
+                    ? lookup.findStatic(owner, method.name(), type)
+                    : lookup.findVirtual(owner, method.name(), type);
             return MethodHandles.reflectAs(Method.class, handle);
         } catch (ReflectiveOperationException | LinkageError | TypeNotPresentException e) {
             throw unloadable(e);
@@ -169,7 +171,12 @@ final class LoadedRoutine implements Routine {
             code.aconst_null();
         }
         Opcode virtual = owner.isInterface() ? Opcode.INVOKEINTERFACE : Opcode.INVOKEVIRTUAL;
- code.invoke(isStatic ? Opcode.INVOKESTATIC : virtual, Emit.desc(owner), method.name(), knot ? Weaver.bodyType(type) : type, owner.isInterface());
+        code.invoke(
+                isStatic ? Opcode.INVOKESTATIC : virtual,
+                Emit.desc(owner),
+                method.name(),
+                knot ? Weaver.bodyType(type) : type,
+                owner.isInterface());
         Emit.box(code, type.returnType());
         code.areturn();
     }

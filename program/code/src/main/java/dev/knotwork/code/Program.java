@@ -8,7 +8,6 @@ import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.statics.StaticChecks;
-import dev.knotwork.code.weave.Weaver;
 import dev.knotwork.guard.runtime.StaticState;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
@@ -110,9 +109,10 @@ public final class Program {
         Symbol declared = Symbol.of(method);
         boolean knot = Classes.isKnot(method);
         boolean isStatic = method.flags().has(AccessFlag.STATIC);
- if (!isStatic && !knot) {
- throw new KnotworkException(declared.label() + " needs an object, so it cannot be sent to a cluster. Copy the"
-                                    + " fields that it uses into local variables, and use those in a lambda.");
+        if (!isStatic && !knot) {
+            throw new KnotworkException(
+                    declared.label() + " needs an object, so it cannot be sent to a cluster. Copy the"
+                            + " fields that it uses into local variables, and use those in a lambda.");
         }
         return routines.computeIfAbsent(declared.toString(), _ -> new LoadedRoutine(this, declared, knot, isStatic));
     }

@@ -4,7 +4,6 @@ import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.ValueClasses;
-import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.values.form.UnsupportedTypes;
 import java.lang.reflect.Method;
 import java.util.Arrays;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.knotwork.Knot;
-import dev.knotwork.KnotworkException;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.util.Arrays;
@@ -220,13 +219,14 @@ class WeaverTest {
                             Function<Integer, Double> bond = new Bond(2);
                             return List.of(bond.apply(3), Side.BUY.one(),
                                 Knotwork.map(List.<Base>of(new Twice()), base -> base.size(4)),
-                                Knotwork.map(List.of(new Bond(5)), each -> each.apply(1)));
+                                Knotwork.map(List.of(new Bond(5), new Bond(6)), each -> each.apply(1)));
                         }"""))
                 .containsExactly(
                         "call Bond.apply(Integer)",
                         "call Face.one()",
                         "call Twice.size(long)",
                         "call Base.size(long)",
+                        "tail Bond.apply(Integer)",
                         "tail Bond.apply(Integer)");
     }
 }

@@ -258,7 +258,9 @@ final class Deferring {
             }
             if (!isStatic(callee)) {
                 // A null object must throw here, as it does in the call that this stands for.
-                code.aload(slots.getFirst()).invokevirtual(CD_Object, "getClass", MethodTypeDesc.of(CD_Class)).pop();
+                code.aload(slots.getFirst())
+                        .invokevirtual(CD_Object, "getClass", MethodTypeDesc.of(CD_Class))
+                        .pop();
             }
             code.new_(Emit.TAIL_CALL).dup();
             Emit.routine(code, Symbol.of(callee));

@@ -13,13 +13,13 @@ import dev.knotwork.code.hooks.TailCall;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.TypeKind;
-import java.lang.reflect.AccessFlag;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.DynamicCallSiteDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.AccessFlag;
 
 /** Pieces of the bytecode that weaving adds. */
 public final class Emit {
@@ -47,7 +47,8 @@ public final class Emit {
         MethodTypeDesc type = function.methodTypeSymbol();
         return function.flags().has(AccessFlag.STATIC)
                 ? type
-                : type.insertParameterTypes(0, function.parent().orElseThrow().thisClass().asSymbol());
+                : type.insertParameterTypes(
+                        0, function.parent().orElseThrow().thisClass().asSymbol());
     }
 
     static void count(CodeBuilder code, String hook, int change) {

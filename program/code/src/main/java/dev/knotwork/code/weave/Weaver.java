@@ -5,9 +5,6 @@ import static java.lang.classfile.ClassFile.ACC_STATIC;
 import static java.lang.classfile.ClassFile.ACC_SYNCHRONIZED;
 import static java.lang.classfile.ClassFile.ACC_SYNTHETIC;
 import static java.lang.constant.ConstantDescs.CD_Object;
-import static java.lang.constant.ConstantDescs.CD_String;
-import static java.lang.constant.ConstantDescs.CD_void;
-import static java.lang.constant.ConstantDescs.INIT_NAME;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Header;
@@ -58,6 +55,11 @@ public final class Weaver {
     /** The type of the overload that holds a function's own code. */
     public static MethodTypeDesc bodyType(MethodTypeDesc function) {
         return Emit.marked(function, Emit.HOOKS);
+    }
+
+    /** Reads and writes the program's classes, knowing their supertypes. */
+    public ClassFile classFile() {
+        return classFile;
     }
 
     public byte[] weave(byte[] bytes) {
