@@ -1,6 +1,7 @@
 package dev.knotwork.values;
 
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,15 @@ public final class KeyCache<E extends Keyed> {
     public void clear() {
         for (int place = 0; place < tags.length; place++) {
             evict(place);
+        }
+    }
+
+    public void removeIf(Predicate<E> unwanted) {
+        for (int place = 0; place < tags.length; place++) {
+            E entry = tags[place] == 0 ? null : entries.getPlain(place);
+            if (entry != null && unwanted.test(entry)) {
+                evict(place);
+            }
         }
     }
 

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.jar.Manifest;
 import org.jspecify.annotations.Nullable;
 
@@ -25,18 +26,24 @@ import org.jspecify.annotations.Nullable;
  * <p>It does its own searching, through indexes and open jars that all programs share. It is a {@code URLClassLoader}
  * only because that is how class path scanners learn a loader's jars.
  */
-abstract class BundleLoader extends URLClassLoader {
+public abstract class BundleLoader extends URLClassLoader {
     static {
         registerAsParallelCapable();
         ProgramLoaders.install();
     }
 
     private final Bundle bundle;
+    private final AtomicLong definedBytes = new AtomicLong();
 
     BundleLoader(Bundle bundle) {
         super(new URL[0], getPlatformClassLoader()); // It has no name, which stack traces would print.
         this.bundle = bundle;
         clearAssertionStatus(); // Results must not depend on the flags of the worker that happens to compute them.
+    }
+
+    /** The size of the class files that it has loaded. They take about twice that outside the heap. */
+    public long definedBytes() {
+        return definedBytes.get();
     }
 
     /** The bytes to define for a class of the bundle. */
@@ -50,6 +57,7 @@ abstract class BundleLoader extends URLClassLoader {
             if (bytes != null) {
                 // If it is no class, the JVM says what is wrong with it.
                 byte[] prepared = bundle.classes().isBundled(internal) ? prepare(name, bytes) : bytes;
+                definedBytes.addAndGet(prepared.length);
                 URL location = locationOf(library);
                 definePackageOnce(Classes.packageOf(internal).replace('/', '.'), library, location);
                 return defineClass(name, prepared, 0, prepared.length, new CodeSource(location, (CodeSigner[]) null));

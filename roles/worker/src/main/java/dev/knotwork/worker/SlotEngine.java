@@ -88,6 +88,7 @@ final class SlotEngine implements Engine, RunLane.Owner {
             slots.unlistQuiet();
             chunks.expire(now);
             heap.look();
+            programs.tidy(lanes, now);
             unwanted.look();
             if (gcLoad.update(now, Heap.collectionNanos(), heap.oldShare())) {
                 Restart.after(new OutOfMemoryError("The worker spends most of its time collecting garbage."));

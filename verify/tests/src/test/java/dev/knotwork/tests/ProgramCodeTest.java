@@ -1,6 +1,7 @@
 package dev.knotwork.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.knotwork.Cluster;
 import dev.knotwork.Knot;
@@ -9,6 +10,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.AfterAll;
@@ -61,6 +63,35 @@ class ProgramCodeTest {
             Files.writeString(services.resolve("java.util.function.IntSupplier"), "Lookups$Fee");
         }
         assertThat(cluster.run(program)).isEqualTo(program.plainOutput()).contains("[5, 5, 1000, 5, 5, true");
+    }
+
+    /** Together the versions would fill the worker's old generation. */
+    @Test
+    void oldVersionsGoWithTheirThreads() throws Exception {
+        String source = Files.readString(Path.of("src/test/resources/programs/Lingerers.java"));
+        for (int edit = 1; edit <= 9; edit++) {
+            UserProgram version = UserProgram.ofSource("Lingerers", source.replace("EDIT = 0", "EDIT = " + edit));
+            assertThat(cluster.run(version).strip()).isEqualTo("" + edit);
+        }
+        // Two versions fit the budget for idle programs, and each has five threads.
+        await().untilAsserted(() ->
+                assertThat(threadsOfWorker()).filteredOn("lingerer"::equals).hasSizeBetween(5, 10));
+        assertThat(Path.of(cluster.node("worker-1").log())).content().doesNotContain("Starting again", "OutOfMemory");
+    }
+
+    private static List<String> threadsOfWorker() throws IOException {
+        List<String> names = new ArrayList<>();
+        try (var tasks = Files.newDirectoryStream(
+                Path.of("/proc/" + cluster.node("worker-1").pid() + "/task"))) {
+            for (Path task : tasks) {
+                try {
+                    names.add(Files.readString(task.resolve("comm")).strip());
+                } catch (IOException _) {
+                    // The thread has just ended.
+                }
+            }
+        }
+        return names;
     }
 
     @Test

@@ -24,8 +24,9 @@ import picocli.CommandLine.Option;
 @Command(
         name = "worker",
         header = "Runs one worker in the foreground.",
-        description = "A worker runs calls. It keeps no files and listens on no port, and waits for the cluster if"
-                + " that is down. Its name is the machine's and its process id, unless given.")
+        description =
+                "A worker runs calls. It keeps only a cache of jars, listens on no port, and waits for the cluster if"
+                        + " that is down. Its name is the machine's and its process id, unless given.")
 public final class WorkerCommand extends NodeCommand {
     @Option(names = "--slots", paramLabel = "K", description = "Calls to run at once. Default: the machine's cores.")
     int slots = Runtime.getRuntime().availableProcessors();

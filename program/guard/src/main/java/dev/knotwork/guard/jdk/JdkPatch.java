@@ -21,6 +21,7 @@ public interface JdkPatch {
                 new RoutesPatch(),
                 new EffectsPatch(),
                 new LoaderPatch(),
+                new ThreadPatch(),
                 new SourcePatch(),
                 new HashPatch(),
                 new CalendarPatch(),

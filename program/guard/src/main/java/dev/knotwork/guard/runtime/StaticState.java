@@ -147,6 +147,10 @@ public final class StaticState {
         return place == Place.MAIN && (scope == null || scope.kind() == Scope.Kind.INITIALIZER);
     }
 
+    synchronized List<Layout> initializedClasses() {
+        return List.copyOf(classes);
+    }
+
     synchronized void register(Layout layout) {
         classes.add(layout);
     }

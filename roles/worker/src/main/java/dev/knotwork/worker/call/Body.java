@@ -55,13 +55,16 @@ final class Body extends UserStrand {
         byte[] outcome = Outcome.ABANDONED.bytes;
         try {
             if (!frame.isClosed()) {
-                Function function = (Function) frame.callee();
+                Function callee = (Function) frame.callee();
+                Function function = callee.dispatcher.program.claim(callee, strand.lane);
                 Tally tally = function.tally(strand.lane.record);
                 tally.add(strand.slotIndex, Tally.Figure.EXECUTIONS, 1);
                 strand.tally = tally;
                 outcome = evaluate(strand, function, frame.arguments());
                 tally.add(strand.slotIndex, Tally.Figure.RESULT_BYTES, Envelope.length(outcome));
-                if (!Outcomes.isFailure(outcome)) {
+                if (function.dispatcher.program.isUnloaded()) {
+                    outcome = Outcome.ABANDONED.bytes;
+                } else if (!Outcomes.isFailure(outcome)) {
                     outcome = function.dispatcher.machine().stamps().apply(outcome);
                 }
             }

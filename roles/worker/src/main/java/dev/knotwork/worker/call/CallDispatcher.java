@@ -31,6 +31,7 @@ final class CallDispatcher implements Dispatcher {
     /** The program's, which its code sees as the context class loader. */
     volatile @Nullable ClassLoader loader;
 
+    final LoadedProgram program;
     final Reload reload = new Reload();
 
     private final KeyCache<Outcome> cache;
@@ -44,7 +45,8 @@ final class CallDispatcher implements Dispatcher {
         });
     }
 
-    CallDispatcher(KeyCache<Outcome> cache) {
+    CallDispatcher(KeyCache<Outcome> cache, LoadedProgram program) {
+        this.program = program;
         this.cache = cache;
     }
 

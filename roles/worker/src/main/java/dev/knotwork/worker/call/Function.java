@@ -54,6 +54,12 @@ final class Function implements Callee {
         this.cache = cache;
     }
 
+    /** Whether a cached outcome holds objects of a program that has been unloaded, and so keeps it in memory. */
+    static boolean isDecodedByUnloaded(Outcome outcome) {
+        return outcome.decoded instanceof Shared shared
+                && shared.owner().dispatcher.program.isUnloaded();
+    }
+
     static Function of(Routine routine) {
         return (Function) routine.attachment();
     }

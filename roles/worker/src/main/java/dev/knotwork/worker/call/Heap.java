@@ -18,6 +18,9 @@ public final class Heap implements HeldMemory.Gauge {
     static final long RESULT_CACHE_BYTES = MAX_BYTES / 12;
     static final long CHUNK_CACHE_BYTES = MAX_BYTES / 12;
 
+    /** For the static fields of programs that no open run uses, and as much again for their classes. */
+    static final long IDLE_PROGRAM_BYTES = MAX_BYTES / 6;
+
     /** One chain of calls may outgrow the budget, so on a small heap it is kept to about a quarter of that. */
     static final int MAX_DEPTH = (int) Math.min(50_000, MAX_BYTES / 12_000_000 * 1000);
 

@@ -1,7 +1,5 @@
 package dev.knotwork.worker.call;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.code.Program;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.Key;
@@ -13,35 +11,24 @@ import dev.knotwork.worker.core.Callee;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.slot.RunLane;
 import dev.knotwork.worker.slot.Strand;
-import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The programs that this worker has loaded. One that is dropped lives on while any of its calls does. */
+/**
+ * The programs that this worker has loaded. Those of open runs always stay. The rest are kept, most recently used first,
+ * for as long as their static fields and their classes each fit in {@link Heap#IDLE_PROGRAM_BYTES}.
+ */
 public final class Programs {
-    private static final int MOST_PROGRAMS = 128;
-
-    /** Lets many strands wait for one download without holding a lock of the cache. */
-    private final class Loading {
-        private volatile @Nullable Program program;
-
-        synchronized Program load(Key bundle) {
-            Program known = program;
-            if (known == null) {
-                CallDispatcher dispatcher = new CallDispatcher(results);
-                program = known = Program.load(bundle, chunks, dispatcher);
-                dispatcher.loader = known.loader();
-            }
-            byte[] findings = inherited.remove(bundle);
-            if (findings != null) {
-                known.adopt(findings);
-            }
-            return known;
-        }
-    }
+    private static final int MOST_IDLE = 100;
+    private static final long IDLE_NANOS = 30 * 60_000_000_000L;
 
     private final ChunkStore chunks;
+    private final Unloader unloader = new Unloader();
 
     /** Bytes are counted three times over, to allow for a decoded copy. */
     private final KeyCache<Outcome> results =
@@ -49,12 +36,11 @@ public final class Programs {
 
     private final Runnable release = results::clear;
 
-    private final Cache<Key, Loading> loaded = Caffeine.newBuilder()
-            .maximumSize(MOST_PROGRAMS)
-            .expireAfterAccess(Duration.ofMinutes(30))
-            .softValues()
-            .executor(Runnable::run)
-            .build();
+    /** What new calls use. */
+    private final Map<Key, LoadedProgram> current = new ConcurrentHashMap<>();
+
+    /** Those, and any that has been replaced but is still in use. */
+    private final Set<LoadedProgram> all = ConcurrentHashMap.newKeySet();
 
     /** In a child process, the findings that its parent has sent and no program has taken yet. */
     private final Map<Key, byte[]> inherited = new ConcurrentHashMap<>();
@@ -69,8 +55,8 @@ public final class Programs {
 
     /** See {@link Program#findings}. There are none for a program that is not loaded. Any thread may call it. */
     public byte[] findings(Key bundle) {
-        Loading loading = loaded.getIfPresent(bundle);
-        Program program = loading == null ? null : loading.program;
+        LoadedProgram loaded = current.get(bundle);
+        Program program = loaded == null ? null : loaded.program();
         return program == null ? new byte[0] : program.findings();
     }
 
@@ -82,7 +68,15 @@ public final class Programs {
     /** Makes the strand that starts a task or runs a granted call. */
     public Strand strandFor(RunLane lane, Attempt frame) {
         Task task = frame.task();
-        return task == null ? new Body(lane, frame) : new TaskStrand(lane, frame, task, this);
+        if (task == null) {
+            return new Body(lane, frame);
+        }
+        LoadedProgram loaded = claim(task.bundle(), lane);
+        if (loaded.dispatcher.reload.isDue(frame.runId())) {
+            current.remove(task.bundle(), loaded);
+            claim(task.bundle(), lane);
+        }
+        return new TaskStrand(lane, frame, task, this);
     }
 
     /** The cluster's content, behind this worker's cache. */
@@ -97,14 +91,89 @@ public final class Programs {
 
     /** Finds a task's function, and downloads its program first if need be. */
     Function functionOf(Task task) {
+        LoadedProgram loaded = find(task.bundle());
         Function function = last;
         if (function == null
-                || !function.bundle().equals(task.bundle())
+                || function.dispatcher != loaded.dispatcher
                 || !function.name().equals(task.routine())) {
-            Program program = loaded.get(task.bundle(), _ -> new Loading()).load(task.bundle());
-            function = Function.of(program.routine(task.routine()));
+            function = functionIn(loaded, task.routine());
             last = function;
         }
         return function;
+    }
+
+    /** The same function in a fresh copy of its program. A call that one run began can be left to another. */
+    Function again(Function unloaded, RunLane run) {
+        return functionIn(claim(unloaded.bundle(), run), unloaded.name());
+    }
+
+    private Function functionIn(LoadedProgram loaded, String routine) {
+        Program program = loaded.load(chunks);
+        byte[] findings = inherited.remove(loaded.bundle);
+        if (findings != null) {
+            program.adopt(findings);
+        }
+        return Function.of(program.routine(routine));
+    }
+
+    private LoadedProgram find(Key bundle) {
+        LoadedProgram loaded = current.get(bundle);
+        return loaded != null
+                ? loaded
+                : current.computeIfAbsent(bundle, _ -> {
+                    LoadedProgram made = new LoadedProgram(bundle, this, results);
+                    all.add(made);
+                    return made;
+                });
+    }
+
+    private LoadedProgram claim(Key bundle, RunLane run) {
+        LoadedProgram loaded = find(bundle);
+        while (!loaded.claim(run)) {
+            current.remove(bundle, loaded);
+            loaded = find(bundle);
+        }
+        return loaded;
+    }
+
+    /** Unloads the programs that are no longer worth their memory. The scheduler's thread calls it now and then. */
+    public void tidy(Set<RunLane> open, long now) {
+        List<LoadedProgram> idle = new ArrayList<>();
+        for (LoadedProgram loaded : all) {
+            if (!loaded.isIdle(open)) {
+                loaded.usedAt = now;
+                loaded.weighed = false;
+            } else {
+                idle.add(loaded);
+                if (!loaded.weighed) {
+                    loaded.usedAt = now;
+                    loaded.weighed = true;
+                    unloader.weigh(loaded);
+                }
+            }
+        }
+        idle.sort(Comparator.comparingLong(loaded -> now - loaded.usedAt));
+        long heapBytes = 0;
+        long classBytes = 0;
+        boolean any = false;
+        for (int i = 0; i < idle.size(); i++) {
+            LoadedProgram loaded = idle.get(i);
+            long bytes = Math.max(heapBytes + loaded.heapBytes, classBytes + loaded.classBytes());
+            // The latest stays whatever its size while nothing else runs, since it is likely to be run again.
+            boolean fits = bytes <= Heap.IDLE_PROGRAM_BYTES || (i == 0 && idle.size() == all.size());
+            if (fits && i < MOST_IDLE && now - loaded.usedAt < IDLE_NANOS && current.get(loaded.bundle) == loaded) {
+                heapBytes += loaded.heapBytes;
+                classBytes += loaded.classBytes();
+            } else if (loaded.tryUnload()) {
+                current.remove(loaded.bundle, loaded);
+                all.remove(loaded);
+                unloader.unload(loaded);
+                any = true;
+            }
+        }
+        if (any) {
+            last = null;
+            results.removeIf(Function::isDecodedByUnloaded);
+        }
     }
 }

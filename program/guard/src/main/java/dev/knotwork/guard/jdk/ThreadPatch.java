@@ -1,0 +1,47 @@
+package dev.knotwork.guard.jdk;
+
+import static java.lang.constant.ConstantDescs.CD_void;
+import static java.lang.constant.ConstantDescs.MTD_void;
+
+import dev.knotwork.guard.runtime.ProgramThreads;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeTransform;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Tells {@link ProgramThreads} when a thread starts or waits. */
+final class ThreadPatch implements JdkPatch {
+    private static final ClassDesc HOOKS = ClassDesc.of(ProgramThreads.Hooks.class.getName());
+    private static final MethodTypeDesc OF_THREAD = MethodTypeDesc.of(CD_void, ClassDesc.of(Thread.class.getName()));
+
+    @Override
+    public @Nullable ClassTransform transformOf(String className) {
+        Consumer<CodeBuilder> waiting = code -> code.invokestatic(HOOKS, "waiting", MTD_void);
+        return switch (className) {
+            case "java/lang/Thread", "java/lang/VirtualThread" ->
+                atStartOf("start", code -> code.aload(0).invokestatic(HOOKS, "starting", OF_THREAD));
+            case "java/lang/InterruptedException" -> atStartOf("<init>", waiting);
+            case "java/util/concurrent/locks/LockSupport" -> atStartOf("park", waiting);
+            default -> null;
+        };
+    }
+
+    private static ClassTransform atStartOf(String prefix, Consumer<CodeBuilder> hook) {
+        return ClassTransform.transformingMethodBodies(
+                method -> method.methodName().stringValue().matches(prefix + "(Nanos|Until)?"), new CodeTransform() {
+                    @Override
+                    public void atStart(CodeBuilder code) {
+                        hook.accept(code);
+                    }
+
+                    @Override
+                    public void accept(CodeBuilder code, CodeElement element) {
+                        code.with(element);
+                    }
+                });
+    }
+}
