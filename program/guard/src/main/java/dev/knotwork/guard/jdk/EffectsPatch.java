@@ -60,7 +60,7 @@ final class EffectsPatch implements JdkPatch {
 
     private static ClassTransform at(Consumer<CodeBuilder> hook, String... methods) {
         return Arrays.stream(methods)
-                .map(method -> RoutesPatch.atStart(method + "(", hook))
+                .map(method -> Hooks.atStart(method + "(", hook))
                 .reduce(ClassTransform::andThen)
                 .orElseThrow();
     }

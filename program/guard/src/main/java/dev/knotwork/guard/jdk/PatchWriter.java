@@ -3,27 +3,29 @@ package dev.knotwork.guard.jdk;
 import dev.knotwork.guard.weave.JdkWritingCalls;
 import dev.knotwork.guard.weave.WriteChecks;
 import java.io.BufferedOutputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassTransform;
+import java.lang.reflect.Method;
 import java.net.URI;
+import java.nio.ByteOrder;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import java.util.zip.CRC32;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
 
-/** Writes one jar of changed classes for each patched module. It must run on the plain JDK, whose classes it reads. */
+/** Writes the JDK's file of modules again, with the guard in it. It runs on the plain JDK, whose classes it reads. */
 final class PatchWriter {
+    /** The package of jlink that knows the file's format. This process must have it exported. */
+    static final String JLINK = "jdk.tools.jlink.internal";
+
     private static final String CLASS = ".class";
 
     /** The barrier's own foundations, whose objects are never marked, and the parts of the desktop that draw. */
@@ -33,34 +35,31 @@ final class PatchWriter {
             + "|(javax|sun|com/sun)/(swing|java/swing|awt|java2d|font|print|sound|media|imageio|accessibility)/");
 
     private final List<JdkPatch> patches = JdkPatch.all();
-    private final Map<String, byte[]> originals = new TreeMap<>();
+    private final Map<String, byte[]> originals = new HashMap<>();
     private final JdkWritingCalls calls = new JdkWritingCalls(originals::get);
 
     private PatchWriter() {}
 
-    /** Takes the folder to fill. */
-    public static void main(String[] arguments) throws IOException {
-        PatchWriter writer = new PatchWriter();
-        for (String module : JdkPatch.MODULES) {
-            Path root = FileSystems.getFileSystem(URI.create("jrt:/")).getPath("/modules", module);
-            SortedMap<String, byte[]> classes = Files.exists(root) ? classesIn(root) : new TreeMap<>();
-            if (module.equals("java.base")) {
-                PatchedJdk.ownClasses().forEach((name, bytes) -> {
-                    if (name.startsWith(PatchedJdk.RUNTIME)) {
-                        classes.put(name, bytes);
-                    }
-                });
+    /** Takes the file to write. */
+    public static void main(String[] arguments) throws IOException, ReflectiveOperationException {
+        NavigableMap<String, byte[]> files = filesIn(FileSystems.getFileSystem(URI.create("jrt:/")).getPath("/modules"));
+        PatchedJdk.ownFiles().forEach((path, bytes) -> {
+            if (path.startsWith("/" + PatchedJdk.RUNTIME)) {
+                files.put("/java.base" + path, bytes);
             }
-            writer.originals.putAll(classes);
-            SortedMap<String, byte[]> changed = new ConcurrentSkipListMap<>();
-            List.copyOf(classes.entrySet()).parallelStream().forEach(entry -> {
-                byte[] patched = writer.patch(entry.getKey(), entry.getValue());
-                if (patched != entry.getValue()) {
-                    changed.put(entry.getKey(), patched);
-                }
-            });
-            write(Path.of(arguments[0], module + ".jar"), changed);
-        }
+        });
+        PatchWriter writer = new PatchWriter();
+        List<Map.Entry<String, byte[]>> classes = files.entrySet().stream()
+                .filter(file -> JdkPatch.MODULES.contains(file.getKey().split("/", 3)[1]))
+                .filter(file -> file.getKey().endsWith(CLASS) && !file.getKey().endsWith("-info" + CLASS))
+                .toList();
+        classes.forEach(file -> writer.originals.put(className(file.getKey()), file.getValue()));
+        classes.parallelStream().forEach(file -> file.setValue(writer.patch(className(file.getKey()), file.getValue())));
+        write(Path.of(arguments[0]), files);
+    }
+
+    private static String className(String path) {
+        return path.substring(path.indexOf('/', 1) + 1, path.length() - CLASS.length());
     }
 
     private byte[] patch(String name, byte[] original) {
@@ -74,35 +73,35 @@ final class PatchWriter {
         return UNCHECKED.matcher(name).lookingAt() ? bytes : WriteChecks.weave(bytes, calls);
     }
 
-    /** The classes under a folder, by their internal names. */
-    static SortedMap<String, byte[]> classesIn(Path root) {
-        SortedMap<String, byte[]> classes = new TreeMap<>();
+    /** The files under a folder, by paths such as {@code /java.base/java/lang/Object.class}. */
+    static NavigableMap<String, byte[]> filesIn(Path root) throws IOException {
+        NavigableMap<String, byte[]> found = new TreeMap<>();
         try (Stream<Path> files = Files.walk(root)) {
-            for (Path file : files.toList()) {
-                String name = root.relativize(file).toString();
-                if (name.endsWith(CLASS) && !name.endsWith("-info.class")) {
-                    classes.put(name.substring(0, name.length() - CLASS.length()), Files.readAllBytes(file));
-                }
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                found.put("/" + root.relativize(file), Files.readAllBytes(file));
             }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
-        return classes;
+        return found;
     }
 
-    /** The entries are not compressed, so that a JVM starts sooner. */
-    private static void write(Path jar, SortedMap<String, byte[]> classes) throws IOException {
-        try (ZipOutputStream out = new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(jar)))) {
-            for (Map.Entry<String, byte[]> type : classes.entrySet()) {
-                CRC32 sum = new CRC32();
-                sum.update(type.getValue());
-                ZipEntry entry = new ZipEntry(type.getKey() + CLASS);
-                entry.setMethod(ZipEntry.STORED);
-                entry.setSize(type.getValue().length);
-                entry.setCrc(sum.getValue());
-                out.putNextEntry(entry);
-                out.write(type.getValue());
+    /** The file is an index, the contents in the same order, and a tree of the folders. */
+    private static void write(Path image, Map<String, byte[]> files) throws IOException, ReflectiveOperationException {
+        Class<?> indexType = Class.forName(JLINK + ".BasicImageWriter");
+        Class<?> treeType = Class.forName(JLINK + ".ImageResourcesTree");
+        Object index = indexType.getConstructor(ByteOrder.class).newInstance(ByteOrder.nativeOrder());
+        Method add = indexType.getMethod("addLocation", String.class, long.class, long.class, long.class);
+        long offset = 0;
+        for (Map.Entry<String, byte[]> file : files.entrySet()) {
+            add.invoke(index, file.getKey(), offset, 0L, (long) file.getValue().length);
+            offset += file.getValue().length;
+        }
+        Object tree = treeType.getConstructor(long.class, indexType, List.class).newInstance(offset, index, List.copyOf(files.keySet()));
+        try (DataOutputStream out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(image), 1 << 20))) {
+            out.write((byte[]) indexType.getMethod("getBytes").invoke(index));
+            for (byte[] contents : files.values()) {
+                out.write(contents);
             }
+            treeType.getMethod("addContent", DataOutputStream.class).invoke(tree, out);
         }
     }
 }

@@ -2,8 +2,10 @@ package dev.knotwork.guard.jdk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.knotwork.guard.runtime.Guard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URISyntaxException;
@@ -11,128 +13,201 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.ArrayList;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The JDK with the guard woven in, on which workers and {@code run} must start. It is built on first use, into a folder
- * that is named after this JDK and this module's code. The folder appears whole, by a rename, and never changes.
+ * The JDK with the guard woven in, on which workers and {@code run} must start.
+ *
+ * <p>It is a JDK's folder of its own, mostly of links to the real one, with a new file of modules. The simpler {@code
+ * --patch-module} turns off every cache of loaded classes, and so adds a second to each start. The folder is built on
+ * first use, under a lock, and is named after the real JDK and this module's code. It appears whole, by a rename.
  */
 public final class PatchedJdk {
     static final String RUNTIME = "dev/knotwork/guard/runtime/";
 
-    private static @Nullable List<String> launcher;
+    /** The link to the real JDK, which {@code bin/knotwork} reads too. */
+    private static final String ORIGINAL = "original";
+
+    /** The launcher and the JVM find their JDK from where they really are. The release says which one this was. */
+    private static final Set<String> COPIED = Set.of("bin/java", "lib/libjli.so", "lib/server/libjvm.so", "release");
+
+    private static final Set<String> ENTERED = Set.of("bin", "lib", "lib/server");
+    private static final String MODULES = "lib/modules";
+
+    /** A patched JDK that no process runs on is deleted once nobody has asked for it for this long. */
+    private static final Duration KEPT = Duration.ofHours(1);
+
+    private static @Nullable Path home;
 
     private PatchedJdk() {}
 
-    /** Prints {@link #launcher}, a word on each line. */
+    /** Prints the patched JDK's {@code java}. */
     public static void main(String[] arguments) {
-        launcher().forEach(System.out::println);
+        try {
+            System.out.println(launcher().getFirst());
+        } catch (UncheckedIOException e) {
+            System.err.println("knotwork: " + e.getMessage());
+            System.exit(1);
+        }
     }
 
     /** The words that take the place of {@code java} in a command. */
     public static synchronized List<String> launcher() {
-        if (launcher == null) {
+        if (home == null) {
             try {
-                SortedMap<String, byte[]> own = ownClasses();
-                Path folder = cache().resolve("jdk-" + digest(own));
-                if (!Files.exists(folder)) {
-                    build(folder);
-                }
-                List<String> words = new ArrayList<>(List.of(plainJava()));
-                JdkPatch.MODULES.forEach(
-                        module -> words.add("--patch-module=" + module + "=" + folder.resolve(module + ".jar")));
-                String readers = String.join(",", JdkPatch.MODULES.subList(1, JdkPatch.MODULES.size()));
-                own.keySet().stream()
-                        .filter(name -> name.startsWith(RUNTIME))
-                        .map(name -> name.substring(0, name.lastIndexOf('/')).replace('/', '.'))
-                        .distinct()
-                        .forEach(name -> words.add("--add-exports=java.base/" + name + "=ALL-UNNAMED," + readers));
-                launcher = List.copyOf(words);
+                home = Guard.isInstalled() ? ownHome() : find();
             } catch (IOException e) {
-                throw new UncheckedIOException(e);
+                String message = "Cannot prepare the JDK for running programs. KNOTWORK_CACHE may name another folder for it. " + e;
+                throw new UncheckedIOException(message, new IOException(message, e));
             }
         }
-        return launcher;
+        return List.of(javaIn(home));
     }
 
-    /** The JDK's own {@code java}. */
+    /** The real JDK's {@code java}. */
     public static String plainJava() {
-        return Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        return javaIn(Guard.isInstalled() ? ownHome().resolve(ORIGINAL) : ownHome());
     }
 
-    private static Path cache() throws IOException {
+    private static Path ownHome() {
+        return Path.of(System.getProperty("java.home"));
+    }
+
+    private static String javaIn(Path jdk) {
+        return jdk.resolve("bin/java").toString();
+    }
+
+    /** An installation's own comes first, since its user may have nowhere to write. */
+    private static Path find() throws IOException {
+        String name = "jdks/" + digest();
+        Path installed = source().resolveSibling(name);
+        if (Files.exists(installed)) {
+            return installed;
+        }
         String named = System.getenv("KNOTWORK_CACHE");
-        return Files.createDirectories(
-                named != null ? Path.of(named) : Path.of(System.getProperty("user.home"), ".cache", "knotwork"));
-    }
-
-    private static void build(Path folder) throws IOException {
-        try (FileChannel turn = FileChannel.open(Path.of(folder + ".lock"), CREATE, WRITE);
-                var _ = turn.lock()) {
-            if (Files.exists(folder)) {
-                return;
-            }
-            Path staging = Files.createTempDirectory(folder.getParent(), "staging");
-            Process writer = new ProcessBuilder(
-                            plainJava(),
-                            "-XX:+UseParallelGC",
-                            "-XX:TieredStopAtLevel=1",
-                            "-cp",
-                            System.getProperty("java.class.path"),
-                            PatchWriter.class.getName(),
-                            staging.toString())
-                    .redirectErrorStream(true)
-                    .start();
-            String output = new String(writer.getInputStream().readAllBytes(), UTF_8);
-            if (writer.onExit().join().exitValue() != 0) {
-                throw new IOException("Cannot patch the JDK into " + folder + ": " + output);
-            }
-            try (Stream<Path> files = Files.list(staging)) {
-                for (Path file : files.toList()) {
-                    try (FileChannel written = FileChannel.open(file, WRITE)) {
-                        written.force(true);
-                    }
+        Path folder = (named != null ? Path.of(named) : Path.of(System.getProperty("user.home"), ".cache", "knotwork"))
+                .toAbsolutePath()
+                .resolve(name);
+        Path all = Files.createDirectories(folder.resolve("..").normalize());
+        if (!Files.exists(folder)) {
+            try (FileChannel turn = FileChannel.open(all.resolve(".lock"), CREATE, WRITE);
+                    var _ = turn.lock()) {
+                if (!Files.exists(folder)) {
+                    Path staging = all.resolve(".staging");
+                    delete(staging);
+                    deleteUnused(all, staging);
+                    build(staging, folder);
                 }
             }
-            Files.move(staging, folder);
+        }
+        var _ = folder.toFile().setLastModified(System.currentTimeMillis());
+        return folder;
+    }
+
+    private static void build(Path staging, Path folder) throws IOException {
+        mirror(ownHome(), staging);
+        Files.createSymbolicLink(staging.resolve(ORIGINAL), ownHome());
+        run(plainJava(), "-XX:+UseParallelGC", "-XX:TieredStopAtLevel=1", "-Xmx768m", "--add-modules=jdk.jlink",
+                "--add-exports=jdk.jlink/" + PatchWriter.JLINK + "=ALL-UNNAMED",
+                "-cp", System.getProperty("java.class.path"), PatchWriter.class.getName(), staging.resolve(MODULES).toString());
+        run(javaIn(staging), "-Xshare:dump", "-XX:+UseCompactObjectHeaders", "-XX:+UseG1GC", "-Xmx128m");
+        try (Stream<Path> files = Files.walk(staging)) {
+            for (Path file : files.filter(file -> !Files.isSymbolicLink(file)).toList()) {
+                try (FileChannel written = FileChannel.open(file, READ)) {
+                    written.force(true);
+                }
+            }
+        }
+        Files.move(staging, folder);
+    }
+
+    private static void mirror(Path from, Path to) throws IOException {
+        Files.createDirectory(to);
+        try (Stream<Path> files = Files.list(from)) {
+            for (Path file : files.toList()) {
+                String name = ownHome().relativize(file).toString();
+                Path copy = to.resolve(file.getFileName());
+                if (ENTERED.contains(name)) {
+                    mirror(file, copy);
+                } else if (COPIED.contains(name)) {
+                    Files.copy(file, copy);
+                } else if (!name.equals(MODULES) && !name.endsWith(".jsa")) {
+                    Files.createSymbolicLink(copy, file);
+                }
+            }
         }
     }
 
-    private static String digest(SortedMap<String, byte[]> own) throws IOException {
+    private static void run(String... command) throws IOException {
+        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        if (process.onExit().join().exitValue() != 0) {
+            throw new IOException(output);
+        }
+    }
+
+    private static void deleteUnused(Path all, Path staging) throws IOException {
+        List<String> running = ProcessHandle.allProcesses()
+                .flatMap(process -> process.info().command().stream())
+                .toList();
+        FileTime oldest = FileTime.from(Instant.now().minus(KEPT));
+        try (Stream<Path> folders = Files.list(all)) {
+            for (Path folder : folders.filter(folder -> Files.isSymbolicLink(folder.resolve(ORIGINAL))).toList()) {
+                if (Files.getLastModifiedTime(folder).compareTo(oldest) < 0 && !running.contains(javaIn(folder.toRealPath()))) {
+                    delete(Files.move(folder, staging, StandardCopyOption.ATOMIC_MOVE));
+                }
+            }
+        }
+    }
+
+    /** It deletes links, and not what they lead to. */
+    private static void delete(Path folder) throws IOException {
+        if (Files.exists(folder, LinkOption.NOFOLLOW_LINKS)) {
+            try (Stream<Path> files = Files.walk(folder)) {
+                for (Path file : files.toList().reversed()) {
+                    Files.delete(file);
+                }
+            }
+        }
+    }
+
+    private static String digest() throws IOException {
         try {
             MessageDigest digest = MessageDigest.getInstance("SHA-256");
-            Path home = Path.of(System.getProperty("java.home"));
-            digest.update(
-                    (home + " " + Runtime.version() + " " + Files.size(home.resolve("lib/modules"))).getBytes(UTF_8));
-            own.values().forEach(digest::update);
+            digest.update((ownHome() + " " + Runtime.version() + " " + Files.size(ownHome().resolve(MODULES))).getBytes(UTF_8));
+            ownFiles().forEach((path, bytes) -> digest.update(path.endsWith(".class") ? bytes : new byte[0]));
             return HexFormat.of().formatHex(digest.digest(), 0, 10);
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException(e);
         }
     }
 
-    /** The classes of this module, which is a jar or a folder. */
-    static SortedMap<String, byte[]> ownClasses() throws IOException {
+    static Map<String, byte[]> ownFiles() throws IOException {
+        if (Files.isDirectory(source())) {
+            return PatchWriter.filesIn(source());
+        }
+        try (FileSystem jar = FileSystems.newFileSystem(source())) {
+            return PatchWriter.filesIn(jar.getPath("/"));
+        }
+    }
+
+    /** This module's jar or folder. */
+    private static Path source() throws IOException {
         try {
-            Path source = Path.of(PatchedJdk.class
-                    .getProtectionDomain()
-                    .getCodeSource()
-                    .getLocation()
-                    .toURI());
-            if (Files.isDirectory(source)) {
-                return PatchWriter.classesIn(source);
-            }
-            try (FileSystem jar = FileSystems.newFileSystem(source)) {
-                return PatchWriter.classesIn(jar.getPath("/"));
-            }
+            return Path.of(PatchedJdk.class.getProtectionDomain().getCodeSource().getLocation().toURI());
         } catch (URISyntaxException e) {
             throw new IOException(e);
         }

@@ -1,5 +1,7 @@
 package dev.knotwork.guard.jdk;
 
+import static dev.knotwork.guard.jdk.Hooks.atReturn;
+import static dev.knotwork.guard.jdk.Hooks.atStart;
 import static java.lang.constant.ConstantDescs.CD_Class;
 import static java.lang.constant.ConstantDescs.CD_MethodHandle;
 import static java.lang.constant.ConstantDescs.CD_Object;
@@ -10,15 +12,8 @@ import static java.lang.constant.ConstantDescs.CD_void;
 import dev.knotwork.guard.runtime.Barrier;
 import dev.knotwork.guard.runtime.Setters;
 import java.lang.classfile.ClassTransform;
-import java.lang.classfile.CodeBuilder;
-import java.lang.classfile.CodeElement;
-import java.lang.classfile.CodeTransform;
-import java.lang.classfile.MethodModel;
-import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Hooks the ways of writing that are not store instructions: thread-locals, and method handles that set. */
@@ -68,44 +63,5 @@ final class RoutesPatch implements JdkPatch {
                         code -> code.aload(0).invokestatic(BARRIER, "unseeded", MethodTypeDesc.of(CD_void, CD_Object)));
             default -> null;
         };
-    }
-
-    static ClassTransform atStart(String signature, Consumer<CodeBuilder> hook) {
-        return inMethod(signature, new CodeTransform() {
-            @Override
-            public void atStart(CodeBuilder code) {
-                hook.accept(code);
-            }
-
-            @Override
-            public void accept(CodeBuilder code, CodeElement element) {
-                code.with(element);
-            }
-        });
-    }
-
-    private static ClassTransform atReturn(String signature, Consumer<CodeBuilder> hook) {
-        return inMethod(signature, (code, element) -> {
-            if (element instanceof ReturnInstruction) {
-                hook.accept(code);
-            }
-            code.with(element);
-        });
-    }
-
-    /** Fails if this JDK has no such method, since a missing hook would let writes through. */
-    private static ClassTransform inMethod(String signature, CodeTransform transform) {
-        boolean[] found = {false};
-        Predicate<MethodModel> matches = method -> {
-            boolean match =
-                    (method.methodName().stringValue() + method.methodType().stringValue()).startsWith(signature);
-            found[0] |= match;
-            return match;
-        };
-        return ClassTransform.transformingMethodBodies(matches, transform).andThen(ClassTransform.endHandler(_ -> {
-            if (!found[0]) {
-                throw new IllegalStateException("This JDK has no method " + signature);
-            }
-        }));
     }
 }

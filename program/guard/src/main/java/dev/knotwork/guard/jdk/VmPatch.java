@@ -2,7 +2,10 @@ package dev.knotwork.guard.jdk;
 
 import static java.lang.classfile.ClassFile.ACC_PUBLIC;
 import static java.lang.classfile.ClassFile.ACC_SYNTHETIC;
+import static java.lang.constant.ConstantDescs.CD_Set;
+import static java.lang.constant.ConstantDescs.CD_String;
 
+import dev.knotwork.guard.runtime.BaseModule;
 import dev.knotwork.guard.runtime.Jit;
 import dev.knotwork.guard.runtime.Scope;
 import java.lang.classfile.Annotation;
@@ -14,6 +17,7 @@ import java.lang.classfile.attribute.RuntimeInvisibleAnnotationsAttribute;
 import java.lang.classfile.attribute.RuntimeVisibleAnnotationsAttribute;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.lang.module.ModuleDescriptor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +32,9 @@ final class VmPatch implements JdkPatch {
     public @Nullable ClassTransform transformOf(String className) {
         if (className.equals("java/lang/Thread")) {
             return ClassTransform.endHandler(out -> out.withField(FIELD, SCOPE, ACC_PUBLIC | ACC_SYNTHETIC));
+        }
+        if (className.equals("jdk/internal/module/Builder")) {
+            return addRuntimePackage(ClassDesc.ofInternalName(className));
         }
         if (className.equals(PatchedJdk.RUNTIME + "Vm")) {
             return (out, element) -> {
@@ -52,6 +59,19 @@ final class VmPatch implements JdkPatch {
                             element instanceof RuntimeInvisibleAnnotationsAttribute own ? hints(own) : element)));
         }
         return null;
+    }
+
+    private static ClassTransform addRuntimePackage(ClassDesc builder) {
+        ClassDesc hooks = ClassDesc.of(BaseModule.class.getName());
+        ClassDesc export = ClassDesc.of(ModuleDescriptor.Exports.class.getName());
+        return Hooks.atStart("packages(", code -> code.aload(0).getfield(builder, "name", CD_String).aload(1)
+                        .invokestatic(hooks, "packages", MethodTypeDesc.of(CD_Set, CD_String, CD_Set)).astore(1))
+                .andThen(Hooks.atStart("exports(", code -> code.aload(0).getfield(builder, "name", CD_String).aload(1)
+                        .invokestatic(CD_Set, "of", MethodTypeDesc.of(CD_Set), true)
+                        .loadConstant(BaseModule.class.getPackageName())
+                        .invokestatic(builder, "newExports", MethodTypeDesc.of(export, CD_Set, CD_String))
+                        .invokestatic(hooks, "exports", MethodTypeDesc.of(export.arrayType(), CD_String, export.arrayType(), export))
+                        .astore(1)));
     }
 
     private static RuntimeVisibleAnnotationsAttribute hints(RuntimeInvisibleAnnotationsAttribute annotations) {
