@@ -1,6 +1,7 @@
 package dev.knotwork.code.library;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.guard.jdk.CacheFolder;
 import dev.knotwork.values.Key;
 import java.io.File;
 import java.io.IOException;
@@ -13,7 +14,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -70,17 +70,7 @@ public final class CodeCache {
     private final Map<Key, Hold> holds = new HashMap<>();
 
     CodeCache(Path root) throws IOException {
-        if (root.getFileSystem().supportedFileAttributeViews().contains("posix")) {
-            Files.createDirectories(
-                    root, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        }
-        this.root = Files.createDirectories(root).toRealPath();
-        Path mine = Files.createTempDirectory(this.root, DRAFT);
-        boolean owned = Files.getOwner(mine).equals(Files.getOwner(this.root));
-        Files.delete(mine);
-        if (!owned) {
-            throw new IOException(root + " belongs to another user");
-        }
+        this.root = CacheFolder.open(root);
         locks = FileChannel.open(
                 this.root.resolve("lock"),
                 StandardOpenOption.CREATE,
@@ -88,18 +78,9 @@ public final class CodeCache {
                 StandardOpenOption.WRITE);
     }
 
-    /** {@code KNOTWORK_CACHE}, or else {@code ~/.cache/knotwork}, or a temporary folder for a user with no home. */
     public static synchronized CodeCache shared() {
         if (shared == null) {
-            String named = System.getenv("KNOTWORK_CACHE");
-            Path home = Path.of(System.getProperty("user.home"));
-            Path root = named != null
-                    ? Path.of(named)
-                    : Files.isWritable(home)
-                            ? home.resolve(".cache/knotwork")
-                            : Path.of(
-                                    System.getProperty("java.io.tmpdir"),
-                                    "knotwork-" + System.getProperty("user.name"));
+            Path root = CacheFolder.chosen();
             try {
                 shared = new CodeCache(root);
             } catch (IOException e) {

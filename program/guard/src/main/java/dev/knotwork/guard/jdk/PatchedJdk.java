@@ -97,11 +97,8 @@ public final class PatchedJdk {
         if (Files.exists(installed)) {
             return installed;
         }
-        String named = System.getenv("KNOTWORK_CACHE");
-        Path folder = (named != null ? Path.of(named) : Path.of(System.getProperty("user.home"), ".cache", "knotwork"))
-                .toAbsolutePath()
-                .resolve(name);
-        Path all = Files.createDirectories(folder.resolve("..").normalize());
+        Path folder = CacheFolder.open(CacheFolder.chosen()).resolve(name);
+Path all = Files.createDirectories(folder.resolveSibling(""));
         if (!Files.exists(folder)) {
             try (FileChannel turn = FileChannel.open(all.resolve(".lock"), CREATE, WRITE);
                     var _ = turn.lock()) {

@@ -40,7 +40,15 @@ public final class Barrier {
     @ForceInline
     public static void field(Object target, @Nullable Object value, String field, int kind, Class<?> writer) {
         if (Marks.of(target) != 0) {
-            Rules.field(target, value, field, kind, writer);
+            Rules.field(target, value, 0, field, kind, writer);
+        }
+    }
+
+    /** A store of a number, whose bits are given. */
+    @ForceInline
+    public static void number(Object target, long bits, String field, int kind, Class<?> writer) {
+        if (Marks.of(target) != 0) {
+            Rules.field(target, null, bits, field, kind, writer);
         }
     }
 

@@ -27,23 +27,38 @@ final class Layout {
         PROGRAM
     }
 
-    /** A field. If it is vouched for, anybody may write to it and to what it holds. */
+    /** A field, with the first letter of its descriptor. If it is vouched for, anybody may write to it and to what it holds. */
     record Slot(
             Layout owner,
             String name,
             String fullName,
             int modifiers,
-            boolean isReference,
-            long offset,
+            char type,
+long offset,
             boolean isVouched,
             boolean isCache) {
+        boolean isReference() {
+            return type == 'L' || type == '[';
+        }
+
+        /** Whether it already holds this reference, or the number with these bits. */
+        boolean holds(Object base, @Nullable Object value, long bits) {
+            return switch (type) {
+                case 'L', '[' -> Vm.getReference(base, offset) == value;
+                case 'J', 'D' -> Vm.getLong(base, offset) == bits;
+                case 'I', 'F' -> Vm.getInt(base, offset) == bits;
+                case 'Z', 'B' -> Vm.getByte(base, offset) == bits;
+                default -> false;
+            };
+        }
+
         boolean holdsCache(Object value) {
             return isCache || (owner.author == Author.LIBRARY && Trust.isCacheContainer(value));
         }
 
         @Nullable
         Object valueIn(Object base) {
-            return isReference ? Vm.getReference(base, offset) : null;
+            return isReference() ? Vm.getReference(base, offset) : null;
         }
     }
 
@@ -144,7 +159,7 @@ final class Layout {
             List<Slot> found = new ArrayList<>();
             for (Class<?> above = type; above != null; above = above.getSuperclass()) {
                 for (Slot field : of(above).declared()) {
-                    if (field.isReference && !field.isVouched && !Modifier.isStatic(field.modifiers)) {
+                    if (field.isReference() && !field.isVouched && !Modifier.isStatic(field.modifiers)) {
                         found.add(field);
                     }
                 }
@@ -206,7 +221,7 @@ final class Layout {
                     known.add(slot(
                             field.getName(),
                             field.getModifiers(),
-                            !field.getType().isPrimitive(),
+                            field.getType().descriptorString().charAt(0),
                             isAnnotated(field)));
                 }
             } catch (LinkageError typeOfAFieldIsMissing) {
@@ -242,7 +257,7 @@ final class Layout {
                 fields.add(slot(
                         field.fieldName().stringValue(),
                         field.flags().flagsMask(),
-                        !field.fieldTypeSymbol().isPrimitive(),
+                        field.fieldType().charAt(0),
                         isAnnotated));
             }
             return fields;
@@ -251,7 +266,7 @@ final class Layout {
         }
     }
 
-    private Slot slot(String name, int modifiers, boolean isReference, boolean isAnnotated) {
+    private Slot slot(String name, int modifiers, char descriptor, boolean isAnnotated) {
         boolean isLibrary = author == Author.LIBRARY;
         String fullName = type.getName() + "." + name;
         boolean isVouched = isAnnotated
@@ -262,9 +277,7 @@ final class Layout {
                 this,
                 name,
                 fullName,
-                modifiers,
-                isReference,
-                Vm.objectFieldOffset(type, name),
+                modifiers, descriptor, Vm.objectFieldOffset(type, name),
                 isVouched,
                 isLibrary && Trust.isCacheField(name));
     }

@@ -22,7 +22,7 @@ final class Rules {
     private Rules() {}
 
     @DontInline
-    static void field(Object target, @Nullable Object value, String name, int kind, Class<?> writerClass) {
+    static void field(Object target, @Nullable Object value, long bits, String name, int kind, Class<?> writerClass) {
         if (writerClass.getClassLoader() == null && (kind & Store.GETTER) != 0) {
             return;
         }
@@ -37,6 +37,10 @@ final class Rules {
         if (field != null && field.isVouched()) {
             return;
         }
+        // Libraries reset objects that they never use. For the program this is the first sign of a write that will matter.
+        if (author == Author.LIBRARY && state != 0 && field != null && field.holds(target, value, bits)) {
+            return;
+        }
         if ((kind & Store.CONSTANT) != 0 || (author != Author.PROGRAM && (kind & Store.GETTER) != 0)) {
             if (state != 0) {
                 admit(value, author == Author.PROGRAM ? Marks.SHARED : Marks.CACHED);
@@ -45,7 +49,7 @@ final class Rules {
             }
         } else if (state == 0) {
             Guard.beforeWrite(target);
-        } else if (author == Author.LIBRARY && ((kind & Store.LAZY) != 0 || (field != null && field.isCache()))) {
+        } else if (author == Author.LIBRARY && ((kind & Store.LAZY) != 0 || (field != null && (field.isCache() || notesKind(field, target, value, kind))))) {
             admit(value, Marks.CACHED);
         } else {
             judge(target, value, field, author == Author.JDK ? kind & Store.REFERENCE : kind);
@@ -72,10 +76,13 @@ final class Rules {
             return;
         }
         Writer writer = Writer.find();
+        if (writer.isJdkQuestion()) {
+            return;
+        }
         boolean isAllowed = Marks.state(target) == Marks.SHARED
                 ? ((kind & Store.LAZY) != 0 && writer.isLibrary()) || writer.isFillingCache(kind, isVolatile(field))
                 : writer.isLibrary() && !writer.isCommanded();
-        if (isAllowed || writer.isJdkAlone()) {
+        if (isAllowed || writer.isHousekeeping()) {
             Class<?> type = target.getClass();
             if (type.isArray() && type.componentType().isPrimitive()) {
                 Marks.exempt(target);
@@ -121,6 +128,7 @@ final class Rules {
                 ? null
                 : Writer.find();
         if (writer == null
+ || writer.isHousekeeping()
                 || (isLibrarys
                         && (((kind & Store.LAZY) != 0 && !writer.isCommanded())
                                 || writer.isFillingCache(
@@ -162,6 +170,11 @@ final class Rules {
         if (value != null && Marks.isMarkable(value, true) && !Initializer.allowsAnything(value)) {
             Marks.markAll(value, state);
         }
+    }
+
+    /** Filling an empty field with a constant of an enum. A different constant later on is refused. */
+    private static boolean notesKind(Slot field, Object target, @Nullable Object value, int kind) {
+        return value instanceof Enum && (kind & Store.SETTER) == 0 && field.valueIn(target) == null;
     }
 
     private static boolean isVolatile(@Nullable Slot field) {

@@ -52,7 +52,7 @@ public final class Setters {
 
     static void beforeField(Layout.Slot field, Object target, @Nullable Object value) {
         if (Marks.of(target) != 0) {
-            Rules.field(target, value, field.fullName(), 0, Setters.class);
+            Rules.field(target, value, 0, field.fullName(), 0, Setters.class);
         }
     }
 

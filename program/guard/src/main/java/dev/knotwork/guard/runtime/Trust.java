@@ -17,7 +17,9 @@ import java.security.Provider;
 import java.security.SecureRandom;
 import java.text.Collator;
 import java.text.Format;
+import java.util.Calendar;
 import java.util.Currency;
+import java.util.Date;
 import java.util.List;
 import java.util.Locale;
 import java.util.ResourceBundle;
@@ -28,6 +30,9 @@ import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.AbstractOwnableSynchronizer;
 import java.util.regex.Pattern;
 
@@ -131,6 +136,8 @@ final class Trust {
             "lazy",
             "lru");
 
+    private static final Set<String> NUMBER_WORDS = Set.of("next", "id", "sequence", "seed", "unique", "generate", "name", "number");
+
     private static final Set<String> POOL_WORDS = Set.of("pool", "pools", "recycler", "recyclers");
 
     /** A method whose name starts with one of these was called for the sake of the change. */
@@ -218,6 +225,23 @@ final class Trust {
     /** What is in a pool belongs to whoever has taken it out. */
     static boolean isHarmlessField(String fullName, String name) {
         return KNOWN_FIELDS.contains(fullName) || hasWord(words(name), POOL_WORDS);
+    }
+
+    /** Methods of the JDK that write to their object only to work out an answer, and leave it meaning the same. */
+    static boolean isQuestion(Class<?> type, String method) {
+        if ("java.xml".equals(type.getModule().getName()) && type.getName().contains("Factory")) {
+            return method.startsWith("new") || method.startsWith("create");
+        }
+        return (type == Date.class || Calendar.class.isAssignableFrom(type) || Collator.class.isAssignableFrom(type))
+                && (method.startsWith("get") || method.startsWith("compare") || method.startsWith("to") || method.equals("equals"));
+    }
+
+    static boolean isCounter(Class<?> type) {
+        return type == AtomicInteger.class || type == AtomicLong.class || type == LongAdder.class;
+    }
+
+    static boolean handsOutNumbers(String method) {
+        return hasWord(words(method), NUMBER_WORDS);
     }
 
     static boolean isCommand(String method) {

@@ -35,6 +35,14 @@ final class Vm {
         throw new UnsupportedOperationException();
     }
 
+    static long getLong(Object base, long offset) {
+        throw new UnsupportedOperationException();
+    }
+
+    static byte getByte(Object base, long offset) {
+        throw new UnsupportedOperationException();
+    }
+
     static boolean compareAndSetInt(Object base, long offset, int expected, int value) {
         throw new UnsupportedOperationException();
     }

@@ -71,7 +71,7 @@ final class Writer {
             }
             switch (layout.author) {
                 case JDK -> {
-                    if (library.isEmpty() && !frame.getClassName().startsWith("dev.knotwork.")) {
+                    if (library.isEmpty() && !isKnotwork && !frame.getClassName().startsWith("dev.knotwork.")) {
                         jdk.add(frame);
                     }
                 }
@@ -90,12 +90,16 @@ final class Writer {
     }
 
     boolean isLibrary() {
-        return !library.isEmpty() && !isKnotwork;
+        return !library.isEmpty();
     }
 
-    /** The JDK at work for itself, as in a cleaner's thread. */
-    boolean isJdkAlone() {
-        return library.isEmpty() && programLine == null && !isKnotwork;
+    /** The JDK or a library at work for itself, as in a cleaner's thread or a shutdown hook. */
+    boolean isHousekeeping() {
+        return programLine == null && (library.isEmpty() ? !isKnotwork : Scope.current() == null);
+    }
+
+    boolean isJdkQuestion() {
+        return !jdk.isEmpty() && Trust.isQuestion(jdk.getLast().getDeclaringClass(), jdk.getLast().getMethodName());
     }
 
     /** Whether the program asked a library for this very change, as with {@code register} or {@code nextId}. */
@@ -117,6 +121,9 @@ final class Writer {
         }
         StackFrame entry = jdk.isEmpty() ? null : jdk.getLast();
         Class<?> used = entry == null ? Object.class : entry.getDeclaringClass();
+        if (Trust.isCounter(used)) {
+            return isBookkeeping();
+        }
         boolean isContainer = Map.class.isAssignableFrom(used) || Collection.class.isAssignableFrom(used);
         if (isContainer
                 ? entry != null && TALLIES.contains(entry.getMethodName()) && !inCache
@@ -129,6 +136,12 @@ final class Writer {
                 || used.getName().startsWith("java.util.concurrent.")
                 || used == Hashtable.class
                 || holdsLock();
+    }
+
+    /** A counter of references, versions or hits lies deep in a library, and is not asked for a number to hand out. */
+    private boolean isBookkeeping() {
+        boolean constructs = library.getLast().getMethodName().equals("<init>");
+        return library.size() > (constructs ? 2 : 1) && !Trust.handsOutNumbers(library.getFirst().getMethodName());
     }
 
     /** The JVM knows who holds a monitor. For other locks, it has to do that the class has one. */

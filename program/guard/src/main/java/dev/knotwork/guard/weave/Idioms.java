@@ -7,6 +7,7 @@ import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.ASTORE;
 import static org.objectweb.asm.Opcodes.GOTO;
+import static org.objectweb.asm.Opcodes.ICONST_1;
 import static org.objectweb.asm.Opcodes.IFEQ;
 import static org.objectweb.asm.Opcodes.IFNONNULL;
 import static org.objectweb.asm.Opcodes.IFNULL;
@@ -132,7 +133,8 @@ final class Idioms {
                         | (isConstant(field) ? Store.CONSTANT : 0);
             }
             boolean fills = (tested & bit) != 0 || (value.parameters() == 0 && testedForNull.contains(field.name));
-            return kind | (isReference && fills && !steps ? Store.LAZY : 0);
+            boolean notesDone = field.desc.equals("Z") && flow.code[at - 1].getOpcode() == ICONST_1 && (tested & bit) != 0;
+            return kind | (((isReference && fills) || notesDone) && !steps ? Store.LAZY : 0);
         }
 
         private boolean storesNull(int at) {

@@ -134,14 +134,18 @@ final class MethodChecks {
     private void checkField(InsnList check, int at) {
         FieldInsnNode field = (FieldInsnNode) flow.code[at];
         int kind = idioms.ofField(at);
-        if ((kind & Store.REFERENCE) != 0) {
+        Type type = Type.getType(field.desc);
+        if (type.getSize() == 1) {
             add(check, DUP2);
-        } else if (Type.getType(field.desc).getSize() == 2) {
-            add(check, DUP2_X1, POP2, DUP_X2);
+            owner.checkField(check, field, kind);
         } else {
-            add(check, DUP2, POP);
+            int value = scratch(2);
+            check.add(new VarInsnNode(type.getOpcode(ISTORE), value));
+            add(check, DUP);
+            check.add(new VarInsnNode(type.getOpcode(ILOAD), value));
+            owner.checkField(check, field, kind);
+            check.add(new VarInsnNode(type.getOpcode(ILOAD), value));
         }
-        owner.checkField(check, field, kind);
     }
 
     private void checkElement(InsnList check, int at) {

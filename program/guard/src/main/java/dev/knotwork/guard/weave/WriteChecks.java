@@ -4,11 +4,12 @@ import static org.objectweb.asm.Opcodes.ACC_INTERFACE;
 import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
-import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.ATHROW;
 import static org.objectweb.asm.Opcodes.F_NEW;
+import static org.objectweb.asm.Opcodes.I2L;
 import static org.objectweb.asm.Opcodes.IFEQ;
+import static org.objectweb.asm.Opcodes.ILOAD;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 import static org.objectweb.asm.Opcodes.RETURN;
@@ -141,12 +142,12 @@ public final class WriteChecks {
     }
 
     /**
-     * Takes the object, and for a reference the value, off the stack. Each field's check is a small method of its own,
+     * Takes the object and the value off the stack. Each field's check is a small method of its own,
      * so that it has its own profile. While no object of that class is marked, the JIT then drops the read of the header,
      * which would stop it from keeping short-lived objects in registers.
      */
     void checkField(InsnList code, FieldInsnNode field, int kind) {
-        boolean isReference = (kind & Store.REFERENCE) != 0;
+        Type value = Type.getType((kind & Store.REFERENCE) != 0 ? OBJECT : field.desc);
         if ((type.access & ACC_INTERFACE) != 0) {
             callFieldHook(code, field, kind);
             return;
@@ -154,7 +155,7 @@ public final class WriteChecks {
         String key = nameOf(field).concat(Integer.toString(-kind - 1));
         MethodNode check = fieldChecks.get(key);
         if (check == null) {
-            String shape = isReference ? "(" + OBJECT + OBJECT + ")V" : "(" + OBJECT + ")V";
+            String shape = Type.getMethodDescriptor(Type.VOID_TYPE, Type.getType(OBJECT), value);
             String name = Barrier.FIELD_CHECK.concat(Integer.toString(fieldChecks.size()));
             check = new MethodNode(ACC_PRIVATE | ACC_STATIC | ACC_SYNTHETIC, name, shape, null, null);
             InsnList body = check.instructions;
@@ -163,15 +164,13 @@ public final class WriteChecks {
             body.add(barrier("isWatched", "(I)I"));
             body.add(new JumpInsnNode(IFEQ, done));
             body.add(new VarInsnNode(ALOAD, 0));
-            if (isReference) {
-                body.add(new VarInsnNode(ALOAD, 1));
-            }
+            body.add(new VarInsnNode(value.getOpcode(ILOAD), 1));
             callFieldHook(body, field, kind);
             body.add(done);
             addFrame(body, new Object[0]);
             body.add(new InsnNode(RETURN));
-            check.maxLocals = 2;
-            check.maxStack = 5;
+            check.maxLocals = 3;
+            check.maxStack = 6;
             if (!watchesStatics()) {
                 check.visitAnnotation("Ljdk/internal/vm/annotation/ForceInline;", true);
             }
@@ -182,11 +181,17 @@ public final class WriteChecks {
     }
 
     private void callFieldHook(InsnList code, FieldInsnNode field, int kind) {
-        if ((kind & Store.REFERENCE) == 0) {
-            code.add(new InsnNode(ACONST_NULL));
+        boolean isReference = (kind & Store.REFERENCE) != 0;
+        if (field.desc.equals("D")) {
+            code.add(new MethodInsnNode(INVOKESTATIC, "java/lang/Double", "doubleToRawLongBits", "(D)J"));
+        } else if (field.desc.equals("F")) {
+            code.add(new MethodInsnNode(INVOKESTATIC, "java/lang/Float", "floatToRawIntBits", "(F)I"));
+        }
+        if (!isReference && Type.getType(field.desc).getSize() == 1) {
+            code.add(new InsnNode(I2L));
         }
         loadSite(code, field, kind);
-        code.add(barrier("field", "(" + OBJECT + OBJECT + SITE + ")V"));
+        code.add(isReference ? barrier("field", "(" + OBJECT + OBJECT + SITE + ")V") : barrier("number", "(" + OBJECT + "J" + SITE + ")V"));
     }
 
     void loadSite(InsnList code, FieldInsnNode field, int kind) {
