@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
 /** Commands that start another JVM on this one's classes, with the flags that {@code bin/knotwork} would give it. */
 public final class Jvm {
     private static final String MAIN = "dev.knotwork.cli.Main";
+    private static final String CACHE = "-XX:AOTCache=";
 
     private Jvm() {}
 
@@ -51,7 +53,7 @@ public final class Jvm {
         List<String> command = new ArrayList<>(guarded ? PatchedJdk.launcher() : List.of(PatchedJdk.plainJava()));
         command.addAll(flags);
         for (String own : ManagementFactory.getRuntimeMXBean().getInputArguments()) {
-            if (own.startsWith("-XX:AOTCache=")) {
+            if (own.startsWith(CACHE)) {
                 command.addAll(flagsIn("cached"));
                 command.add(own);
             }
@@ -59,8 +61,15 @@ public final class Jvm {
         Stream.of(System.getenv().getOrDefault("KNOTWORK_JAVA_OPTS", "").split("\\s+"))
                 .filter(flag -> !flag.isEmpty())
                 .forEach(command::add);
+        command.replaceAll(word -> word.startsWith(CACHE) ? cacheFor(guarded, word) : word);
         command.addAll(List.of("-cp", classPath(), main));
         return command;
+    }
+
+    /** Each JDK has its own cache of loaded classes. Naming a missing one would turn off the JDK's default cache too. */
+    private static String cacheFor(boolean guarded, String flag) {
+        Path cache = Path.of(flag.substring(CACHE.length())).resolveSibling(guarded ? "guarded.aot" : "classes.aot");
+        return guarded && !Files.exists(cache) ? "-Xshare:auto" : CACHE + cache;
     }
 
     private static String classPath() {
