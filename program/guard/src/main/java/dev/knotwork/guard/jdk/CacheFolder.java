@@ -24,7 +24,8 @@ public final class CacheFolder {
     /** Makes the folder if need be, and returns its real path. Another user's is refused, since they could plant code. */
     public static Path open(Path folder) throws IOException {
         if (folder.getFileSystem().supportedFileAttributeViews().contains("posix")) {
-            Files.createDirectories(folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            Files.createDirectories(
+                    folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         }
         Path real = Files.createDirectories(folder).toRealPath();
         Path mine = Files.createTempFile(real, ".owner", "");

@@ -42,7 +42,8 @@ final class PatchWriter {
 
     /** Takes the file to write. */
     public static void main(String[] arguments) throws IOException, ReflectiveOperationException {
-        NavigableMap<String, byte[]> files = filesIn(FileSystems.getFileSystem(URI.create("jrt:/")).getPath("/modules"));
+        NavigableMap<String, byte[]> files =
+                filesIn(FileSystems.getFileSystem(URI.create("jrt:/")).getPath("/modules"));
         PatchedJdk.ownFiles().forEach((path, bytes) -> {
             if (path.startsWith("/" + PatchedJdk.RUNTIME)) {
                 files.put("/java.base" + path, bytes);
@@ -54,7 +55,8 @@ final class PatchWriter {
                 .filter(file -> file.getKey().endsWith(CLASS) && !file.getKey().endsWith("-info" + CLASS))
                 .toList();
         classes.forEach(file -> writer.originals.put(className(file.getKey()), file.getValue()));
-        classes.parallelStream().forEach(file -> file.setValue(writer.patch(className(file.getKey()), file.getValue())));
+        classes.parallelStream()
+                .forEach(file -> file.setValue(writer.patch(className(file.getKey()), file.getValue())));
         write(Path.of(arguments[0]), files);
     }
 
@@ -95,8 +97,10 @@ final class PatchWriter {
             add.invoke(index, file.getKey(), offset, 0L, (long) file.getValue().length);
             offset += file.getValue().length;
         }
-        Object tree = treeType.getConstructor(long.class, indexType, List.class).newInstance(offset, index, List.copyOf(files.keySet()));
-        try (DataOutputStream out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(image), 1 << 20))) {
+        Object tree = treeType.getConstructor(long.class, indexType, List.class)
+                .newInstance(offset, index, List.copyOf(files.keySet()));
+        try (DataOutputStream out =
+                new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(image), 1 << 20))) {
             out.write((byte[]) indexType.getMethod("getBytes").invoke(index));
             for (byte[] contents : files.values()) {
                 out.write(contents);

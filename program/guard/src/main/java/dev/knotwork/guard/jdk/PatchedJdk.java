@@ -70,7 +70,9 @@ public final class PatchedJdk {
             try {
                 home = Guard.isInstalled() ? ownHome() : find();
             } catch (IOException e) {
-                String message = "Cannot prepare the JDK for running programs. KNOTWORK_CACHE may name another folder for it. " + e;
+                String message =
+                        "Cannot prepare the JDK for running programs. KNOTWORK_CACHE may name another folder for it. "
+                                + e;
                 throw new UncheckedIOException(message, new IOException(message, e));
             }
         }
@@ -98,7 +100,7 @@ public final class PatchedJdk {
             return installed;
         }
         Path folder = CacheFolder.open(CacheFolder.chosen()).resolve(name);
-Path all = Files.createDirectories(folder.resolveSibling(""));
+        Path all = Files.createDirectories(folder.resolveSibling(""));
         if (!Files.exists(folder)) {
             try (FileChannel turn = FileChannel.open(all.resolve(".lock"), CREATE, WRITE);
                     var _ = turn.lock()) {
@@ -117,9 +119,17 @@ Path all = Files.createDirectories(folder.resolveSibling(""));
     private static void build(Path staging, Path folder) throws IOException {
         mirror(ownHome(), staging);
         Files.createSymbolicLink(staging.resolve(ORIGINAL), ownHome());
-        run(plainJava(), "-XX:+UseParallelGC", "-XX:TieredStopAtLevel=1", "-Xmx768m", "--add-modules=jdk.jlink",
+        run(
+                plainJava(),
+                "-XX:+UseParallelGC",
+                "-XX:TieredStopAtLevel=1",
+                "-Xmx768m",
+                "--add-modules=jdk.jlink",
                 "--add-exports=jdk.jlink/" + PatchWriter.JLINK + "=ALL-UNNAMED",
-                "-cp", System.getProperty("java.class.path"), PatchWriter.class.getName(), staging.resolve(MODULES).toString());
+                "-cp",
+                System.getProperty("java.class.path"),
+                PatchWriter.class.getName(),
+                staging.resolve(MODULES).toString());
         run(javaIn(staging), "-Xshare:dump", "-XX:+UseCompactObjectHeaders", "-XX:+UseG1GC", "-Xmx128m");
         try (Stream<Path> files = Files.walk(staging)) {
             for (Path file : files.filter(file -> !Files.isSymbolicLink(file)).toList()) {
@@ -162,8 +172,10 @@ Path all = Files.createDirectories(folder.resolveSibling(""));
                 .toList();
         FileTime oldest = FileTime.from(Instant.now().minus(KEPT));
         try (Stream<Path> folders = Files.list(all)) {
-            for (Path folder : folders.filter(folder -> Files.isSymbolicLink(folder.resolve(ORIGINAL))).toList()) {
-                if (Files.getLastModifiedTime(folder).compareTo(oldest) < 0 && !running.contains(javaIn(folder.toRealPath()))) {
+            for (Path folder : folders.filter(folder -> Files.isSymbolicLink(folder.resolve(ORIGINAL)))
+                    .toList()) {
+                if (Files.getLastModifiedTime(folder).compareTo(oldest) < 0
+                        && !running.contains(javaIn(folder.toRealPath()))) {
                     delete(Files.move(folder, staging, StandardCopyOption.ATOMIC_MOVE));
                 }
             }
@@ -184,7 +196,9 @@ Path all = Files.createDirectories(folder.resolveSibling(""));
     private static String digest() throws IOException {
         try {
             MessageDigest digest = MessageDigest.getInstance("SHA-256");
-            digest.update((ownHome() + " " + Runtime.version() + " " + Files.size(ownHome().resolve(MODULES))).getBytes(UTF_8));
+            digest.update((ownHome() + " " + Runtime.version() + " "
+                            + Files.size(ownHome().resolve(MODULES)))
+                    .getBytes(UTF_8));
             ownFiles().forEach((path, bytes) -> digest.update(path.endsWith(".class") ? bytes : new byte[0]));
             return HexFormat.of().formatHex(digest.digest(), 0, 10);
         } catch (NoSuchAlgorithmException e) {
@@ -204,7 +218,11 @@ Path all = Files.createDirectories(folder.resolveSibling(""));
     /** This module's jar or folder. */
     private static Path source() throws IOException {
         try {
-            return Path.of(PatchedJdk.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+            return Path.of(PatchedJdk.class
+                    .getProtectionDomain()
+                    .getCodeSource()
+                    .getLocation()
+                    .toURI());
         } catch (URISyntaxException e) {
             throw new IOException(e);
         }

@@ -64,14 +64,26 @@ final class VmPatch implements JdkPatch {
     private static ClassTransform addRuntimePackage(ClassDesc builder) {
         ClassDesc hooks = ClassDesc.of(BaseModule.class.getName());
         ClassDesc export = ClassDesc.of(ModuleDescriptor.Exports.class.getName());
-        return Hooks.atStart("packages(", code -> code.aload(0).getfield(builder, "name", CD_String).aload(1)
-                        .invokestatic(hooks, "packages", MethodTypeDesc.of(CD_Set, CD_String, CD_Set)).astore(1))
-                .andThen(Hooks.atStart("exports(", code -> code.aload(0).getfield(builder, "name", CD_String).aload(1)
-                        .invokestatic(CD_Set, "of", MethodTypeDesc.of(CD_Set), true)
-                        .loadConstant(BaseModule.class.getPackageName())
-                        .invokestatic(builder, "newExports", MethodTypeDesc.of(export, CD_Set, CD_String))
-                        .invokestatic(hooks, "exports", MethodTypeDesc.of(export.arrayType(), CD_String, export.arrayType(), export))
-                        .astore(1)));
+        return Hooks.atStart(
+                        "packages(",
+                        code -> code.aload(0)
+                                .getfield(builder, "name", CD_String)
+                                .aload(1)
+                                .invokestatic(hooks, "packages", MethodTypeDesc.of(CD_Set, CD_String, CD_Set))
+                                .astore(1))
+                .andThen(Hooks.atStart(
+                        "exports(",
+                        code -> code.aload(0)
+                                .getfield(builder, "name", CD_String)
+                                .aload(1)
+                                .invokestatic(CD_Set, "of", MethodTypeDesc.of(CD_Set), true)
+                                .loadConstant(BaseModule.class.getPackageName())
+                                .invokestatic(builder, "newExports", MethodTypeDesc.of(export, CD_Set, CD_String))
+                                .invokestatic(
+                                        hooks,
+                                        "exports",
+                                        MethodTypeDesc.of(export.arrayType(), CD_String, export.arrayType(), export))
+                                .astore(1)));
     }
 
     private static RuntimeVisibleAnnotationsAttribute hints(RuntimeInvisibleAnnotationsAttribute annotations) {

@@ -34,7 +34,7 @@ final class Layout {
             String fullName,
             int modifiers,
             char type,
-long offset,
+            long offset,
             boolean isVouched,
             boolean isCache) {
         boolean isReference() {
@@ -277,7 +277,9 @@ long offset,
                 this,
                 name,
                 fullName,
-                modifiers, descriptor, Vm.objectFieldOffset(type, name),
+                modifiers,
+                descriptor,
+                Vm.objectFieldOffset(type, name),
                 isVouched,
                 isLibrary && Trust.isCacheField(name));
     }

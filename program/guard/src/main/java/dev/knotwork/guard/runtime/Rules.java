@@ -37,7 +37,8 @@ final class Rules {
         if (field != null && field.isVouched()) {
             return;
         }
-        // Libraries reset objects that they never use. For the program this is the first sign of a write that will matter.
+        // Libraries reset objects that they never use. For the program this is the first sign of a write that will
+        // matter.
         if (author == Author.LIBRARY && state != 0 && field != null && field.holds(target, value, bits)) {
             return;
         }
@@ -49,7 +50,9 @@ final class Rules {
             }
         } else if (state == 0) {
             Guard.beforeWrite(target);
-        } else if (author == Author.LIBRARY && ((kind & Store.LAZY) != 0 || (field != null && (field.isCache() || notesKind(field, target, value, kind))))) {
+        } else if (author == Author.LIBRARY
+                && ((kind & Store.LAZY) != 0
+                        || (field != null && (field.isCache() || notesKind(field, target, value, kind))))) {
             admit(value, Marks.CACHED);
         } else {
             judge(target, value, field, author == Author.JDK ? kind & Store.REFERENCE : kind);
@@ -127,10 +130,12 @@ final class Rules {
         Writer writer = isLibrarys && (field.isCache() || field.owner().isCache) && (kind & Store.SETTER) == 0
                 ? null
                 : Writer.find();
+        boolean fills = (kind & Store.LAZY) != 0
+                || ((kind & Store.SETTER) == 0 && value != null && field.valueIn(field.owner().type) == null);
         if (writer == null
- || writer.isHousekeeping()
+                || writer.isHousekeeping()
                 || (isLibrarys
-                        && (((kind & Store.LAZY) != 0 && !writer.isCommanded())
+                        && ((fills && !writer.isCommanded())
                                 || writer.isFillingCache(
                                         kind | (field.isReference() ? Store.REFERENCE : 0), isVolatile(field))))) {
             program.register(field.owner());

@@ -136,7 +136,8 @@ final class Trust {
             "lazy",
             "lru");
 
-    private static final Set<String> NUMBER_WORDS = Set.of("next", "id", "sequence", "seed", "unique", "generate", "name", "number");
+    private static final Set<String> NUMBER_WORDS =
+            Set.of("next", "id", "sequence", "seed", "unique", "generate", "name", "number");
 
     private static final Set<String> POOL_WORDS = Set.of("pool", "pools", "recycler", "recyclers");
 
@@ -233,7 +234,10 @@ final class Trust {
             return method.startsWith("new") || method.startsWith("create");
         }
         return (type == Date.class || Calendar.class.isAssignableFrom(type) || Collator.class.isAssignableFrom(type))
-                && (method.startsWith("get") || method.startsWith("compare") || method.startsWith("to") || method.equals("equals"));
+                && (method.startsWith("get")
+                        || method.startsWith("compare")
+                        || method.startsWith("to")
+                        || method.equals("equals"));
     }
 
     static boolean isCounter(Class<?> type) {

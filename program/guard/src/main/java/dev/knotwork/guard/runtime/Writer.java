@@ -71,7 +71,9 @@ final class Writer {
             }
             switch (layout.author) {
                 case JDK -> {
-                    if (library.isEmpty() && !isKnotwork && !frame.getClassName().startsWith("dev.knotwork.")) {
+                    if (library.isEmpty()
+                            && !isKnotwork
+                            && !frame.getClassName().startsWith("dev.knotwork.")) {
                         jdk.add(frame);
                     }
                 }
@@ -99,7 +101,9 @@ final class Writer {
     }
 
     boolean isJdkQuestion() {
-        return !jdk.isEmpty() && Trust.isQuestion(jdk.getLast().getDeclaringClass(), jdk.getLast().getMethodName());
+        return !jdk.isEmpty()
+                && Trust.isQuestion(
+                        jdk.getLast().getDeclaringClass(), jdk.getLast().getMethodName());
     }
 
     /** Whether the program asked a library for this very change, as with {@code register} or {@code nextId}. */
@@ -141,7 +145,8 @@ final class Writer {
     /** A counter of references, versions or hits lies deep in a library, and is not asked for a number to hand out. */
     private boolean isBookkeeping() {
         boolean constructs = library.getLast().getMethodName().equals("<init>");
-        return library.size() > (constructs ? 2 : 1) && !Trust.handsOutNumbers(library.getFirst().getMethodName());
+        return library.size() > (constructs ? 2 : 1)
+                && !Trust.handsOutNumbers(library.getFirst().getMethodName());
     }
 
     /** The JVM knows who holds a monitor. For other locks, it has to do that the class has one. */

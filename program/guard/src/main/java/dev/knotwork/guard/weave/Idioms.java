@@ -133,7 +133,8 @@ final class Idioms {
                         | (isConstant(field) ? Store.CONSTANT : 0);
             }
             boolean fills = (tested & bit) != 0 || (value.parameters() == 0 && testedForNull.contains(field.name));
-            boolean notesDone = field.desc.equals("Z") && flow.code[at - 1].getOpcode() == ICONST_1 && (tested & bit) != 0;
+            boolean notesDone =
+                    field.desc.equals("Z") && flow.code[at - 1].getOpcode() == ICONST_1 && (tested & bit) != 0;
             return kind | (((isReference && fills) || notesDone) && !steps ? Store.LAZY : 0);
         }
 

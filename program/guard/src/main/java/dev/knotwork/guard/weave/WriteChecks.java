@@ -191,7 +191,10 @@ public final class WriteChecks {
             code.add(new InsnNode(I2L));
         }
         loadSite(code, field, kind);
-        code.add(isReference ? barrier("field", "(" + OBJECT + OBJECT + SITE + ")V") : barrier("number", "(" + OBJECT + "J" + SITE + ")V"));
+        code.add(
+                isReference
+                        ? barrier("field", "(" + OBJECT + OBJECT + SITE + ")V")
+                        : barrier("number", "(" + OBJECT + "J" + SITE + ")V"));
     }
 
     void loadSite(InsnList code, FieldInsnNode field, int kind) {
