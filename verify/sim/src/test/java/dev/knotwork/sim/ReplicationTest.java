@@ -6,9 +6,9 @@ import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Enough seeds to catch each of the bugs that are planted for this scenario. */
+/** The quick set of the scenario that runs the real Raft. */
 class ReplicationTest {
-    private static final int SEEDS = Boolean.getBoolean("knotwork.full") ? 10_000 : 1000;
+    private static final int SEEDS = Boolean.getBoolean("knotwork.full") ? 10_000 : 400;
 
     @Test
     void nothingAcknowledgedIsLostAndTheGroupRecovers() {

@@ -8,6 +8,7 @@ import dev.knotwork.replication.raft.Raft;
 import dev.knotwork.sim.net.Clock;
 import dev.knotwork.sim.net.Violation;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -28,8 +29,9 @@ public final class ReplicationChaos {
     private final Consumer<String> trace;
 
     private enum Fault {
-        CUT_ONE_WAY,
-        CUT_OFF_FROM_SOME,
+        PARTITION,
+ CUT_ONE_WAY,
+ CUT_OFF_FROM_SOME,
         STALL,
         FREEZE,
         CLOCK_RATE,
@@ -60,7 +62,8 @@ public final class ReplicationChaos {
         List<Fault> mix = IntStream.range(0, 8)
                 .mapToObj(_ -> clock.pick(List.of(Fault.values())))
                 .toList();
-        long longestGap = clock.spread(500 * MILLIS, 5 * SECONDS);
+        int burstsInARow = (int) clock.spread(2, 30);
+ long longestGap = clock.spread(200 * MILLIS, 5 * SECONDS);
         for (int i = 0; i < BURSTS; i++) {
             // Faults come in bursts, and often strike one member together, as they do when a machine fails.
             SimMember member = target();
@@ -69,9 +72,15 @@ public final class ReplicationChaos {
                 member = clock.oneIn(2) ? member : target();
             } while (!clock.oneIn(2));
             clock.pass(clock.spread(MILLIS, longestGap));
+            if (clock.oneIn(burstsInARow)) {
+                // Without a respite the group would seldom have a leader, and so little to lose.
+                heal();
+                passUntil(progress());
+            }
         }
-        heal();
-        group.counts.put("ms to recover", (int) (awaitProgress("the last fault") / MILLIS));
+ heal();
+ rightClocks();
+ group.counts.put("ms to recover", (int) (awaitProgress("the last fault") / MILLIS));
         for (int i = 0; i < members.size() / 2; i++) {
             SimMember victim = target();
             victim.crash();
@@ -86,7 +95,8 @@ public final class ReplicationChaos {
         long until = clock.now() + clock.spread(100 * MILLIS, 8 * SECONDS);
         trace.accept(fault + ", seat " + member.seat + ", until " + until / MILLIS + " ms");
         switch (fault) {
-            case CUT_ONE_WAY -> group.cutUntil[member.seat][clock.pick(members).seat] = until;
+            case PARTITION -> partition(member, clock.pick(members), until);
+ case CUT_ONE_WAY -> group.cutUntil[member.seat][clock.pick(members).seat] = until;
             case CUT_OFF_FROM_SOME -> {
                 for (SimMember other : members) {
                     int directions = clock.random.nextInt(4);
@@ -103,12 +113,12 @@ public final class ReplicationChaos {
                         .filter(each -> each == member || clock.oneIn(4))
                         .forEach(each -> each.stalledUntil = until);
             case FREEZE -> member.frozenUntil = until;
-            case CLOCK_RATE -> member.setClockRate(clock.spread(10, 2000));
+            case CLOCK_RATE -> spoilClock(member);
             case CRASH -> {
                 member.crash();
                 member.downUntil = until;
             }
-            case EMPTY_DISK, OLD_COPY, CUT_LOG -> loseData(member, fault);
+            case EMPTY_DISK, OLD_COPY, CUT_LOG -> loseData(clock.oneIn(2) ? member : bestHolder(), fault, until);
             case OLD_IMAGES -> restoreImages();
             case BACKUP -> members.forEach(each -> each.backup = each.lost ? each.backup : each.disk.copy());
             case HAND_OVER -> {
@@ -118,14 +128,42 @@ public final class ReplicationChaos {
         }
     }
 
-    private void loseData(SimMember member, Fault how) {
+    /** Parts two members, or one, from the rest. */
+    private void partition(SimMember one, SimMember another, long until) {
+        for (SimMember inside : List.of(one, another)) {
+            for (SimMember outside : members) {
+                if (outside != one && outside != another) {
+                    group.cutBothWays(inside, outside, until);
+                }
+            }
+        }
+    }
+
+    private void spoilClock(SimMember member) {
+        member.setClockRate(clock.spread(10, 2000));
+    }
+
+    /** One of the two members with the best logs, whose disks matter most. */
+    private SimMember bestHolder() {
+        return clock.pick(members.stream()
+                .sorted(Comparator.comparing((SimMember member) -> member.disk.last()).reversed())
+                .limit(2)
+                .toList());
+    }
+
+    private void loseData(SimMember member, Fault how, long until) {
         if (!mayLose(member)) {
             return;
         }
         member.crash();
         member.lost = true;
-        member.downUntil = clock.now() + clock.spread(MILLIS, 2 * SECONDS);
+        member.downUntil = clock.now() + clock.spread(MILLIS, SECONDS);
         group.count("disks lost");
+        if (clock.oneIn(2)) {
+            // It comes back on another machine, with other links and another clock.
+            members.forEach(other -> group.cutBothWays(member, other, clock.oneIn(4) ? until : 0));
+            spoilClock(member);
+        }
         switch (how) {
             case EMPTY_DISK -> member.disk = new SimDisk(HardState.blank(members.size()));
             case OLD_COPY -> member.disk = member.backup.copy();
@@ -153,7 +191,8 @@ public final class ReplicationChaos {
             }
         }
         heal();
-        await(
+ rightClocks();
+ await(
                 "restoring images",
                 () -> members.stream()
                         .allMatch(member -> !member.rolledBack
@@ -171,32 +210,42 @@ public final class ReplicationChaos {
     private void heal() {
         for (SimMember member : members) {
             member.downUntil = 0;
-            member.setClockRate(100);
+            
             member.stalledUntil = 0;
             member.frozenUntil = 0;
             Arrays.fill(group.cutUntil[member.seat], 0);
         }
     }
 
-    /** Waits until every member that is not gone for good has applied new entries, and returns how long that took. */
-    private long awaitProgress(String after) {
-        long goal = group.oracle.committed() + 3L;
-        return await(
-                after,
-                () -> members.stream()
-                        .filter(member -> member.downUntil != Long.MAX_VALUE)
-                        .allMatch(member -> member.raft()
-                                .filter(raft -> raft.isCaughtUp()
-                                        && raft.progress(member.seat).applied() >= goal)
-                                .isPresent()));
+    private void rightClocks() {
+        members.forEach(member -> member.setClockRate(100));
     }
 
+    private long awaitProgress(String after) {
+        return await(after, progress());
+    }
+
+    /** Holds once every member that is not gone for good has applied entries that come after this call. */
+    private BooleanSupplier progress() {
+        long goal = group.oracle.committed() + 3L;
+        return () -> members.stream()
+                .filter(member -> member.downUntil != Long.MAX_VALUE)
+                .allMatch(member -> member.raft()
+                        .filter(raft -> raft.isCaughtUp() && raft.progress(member.seat).applied() >= goal)
+                        .isPresent());
+    }
+
+    /** Returns how long it took. */
     private long await(String after, BooleanSupplier done) {
         long start = clock.now();
-        while (!done.getAsBoolean()) {
-            Violation.unless(clock.now() - start < RECOVERY_NANOS, () -> "The group is stuck after " + after);
+        passUntil(done);
+        Violation.unless(done.getAsBoolean(), () -> "The group is stuck after " + after);
+        return clock.now() - start;
+    }
+
+    private void passUntil(BooleanSupplier done) {
+        for (long end = clock.now() + RECOVERY_NANOS; !done.getAsBoolean() && clock.now() < end; ) {
             clock.pass(2 * MILLIS);
         }
-        return clock.now() - start;
     }
 }

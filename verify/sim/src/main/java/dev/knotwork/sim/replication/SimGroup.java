@@ -50,6 +50,11 @@ final class SimGroup {
                 .findFirst();
     }
 
+    void cutBothWays(SimMember one, SimMember another, long until) {
+        cutUntil[one.seat][another.seat] = until;
+        cutUntil[another.seat][one.seat] = until;
+    }
+
     /** A cut drops some messages and holds up others, which may then come out of order, or to a later life. */
     void send(int from, int to, Envelope envelope) {
         long held = Math.max(0, cutUntil[from][to] - clock.now());
