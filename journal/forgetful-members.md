@@ -1,5 +1,7 @@
 # Members that come back with less than they had
 
+The floor, the 2-second rule and Ratis have since changed: see [own-raft](own-raft.md).
+
 ## The problem
 
 Raft assumes that a disk keeps what was synced. If two of five return empty or rolled back, they and one lagging member are a majority

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Queries that await the control leader's reply. Each is repeated until it gets one. */
 final class Questions {
@@ -18,6 +19,10 @@ final class Questions {
         final CompletableFuture<String> reply;
         final long since;
         long sentAt;
+
+        /** Why the cluster last turned it down, which says more than that it went unanswered. */
+        @Nullable
+        String refusal;
 
         Question(NodeMessage.Query query, CompletableFuture<String> reply, long since) {
             this.query = query;
@@ -43,6 +48,7 @@ final class Questions {
     void replied(NodeMessage.Reply reply) {
         Question question = open.get(reply.id());
         if (question != null && !reply.ok() && question.query.verb().equals(SaltLease.QUERY)) {
+            question.refusal = reply.text();
             return; // A call waits for this one, so it waits out an election as the call would.
         }
         open.remove(reply.id());
@@ -69,7 +75,8 @@ final class Questions {
         for (Question question : List.copyOf(open.values())) {
             if (question.since <= time) {
                 open.remove(question.query.id());
-                question.reply.completeExceptionally(new KnotworkException(why));
+                question.reply.completeExceptionally(
+                        new KnotworkException(question.refusal != null ? question.refusal : why));
             }
         }
     }

@@ -5,6 +5,7 @@ import dev.knotwork.replication.raft.Entry;
 import dev.knotwork.replication.raft.Message;
 import dev.knotwork.replication.raft.Message.Accepted;
 import dev.knotwork.replication.raft.Message.Append;
+import dev.knotwork.replication.raft.Message.Deposed;
 import dev.knotwork.replication.raft.Message.Envelope;
 import dev.knotwork.replication.raft.Message.Rejected;
 import dev.knotwork.replication.raft.Message.Report;
@@ -39,6 +40,7 @@ public final class Codec {
         switch (envelope.message()) {
             case Survey _ -> out.writeByte('S');
             case StandNow _ -> out.writeByte('N');
+            case Deposed _ -> out.writeByte('D');
             case Report report -> {
                 out.writeByte('R');
                 out.writeByte(report.standing().ordinal());
@@ -94,6 +96,7 @@ public final class Codec {
         Message message = switch (in.readByte()) {
             case 'S' -> new Survey();
             case 'N' -> new StandNow();
+            case 'D' -> new Deposed();
             case 'R' -> new Report(readStanding(in), readPosition(in), readPosition(in));
             case 'Q' -> new VoteRequest(in.readBoolean(), readPosition(in));
             case 'V' -> new Vote(in.readBoolean(), in.readBoolean());

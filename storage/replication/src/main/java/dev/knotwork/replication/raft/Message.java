@@ -35,6 +35,12 @@ public sealed interface Message {
     /** The follower does not have the entry before those sent. The logs may agree up to the hint. */
     record Rejected(long previous, long hint) implements Message {}
 
+    /**
+     * Answers an append of an earlier term, and says nothing but the term on its envelope. A {@link Rejected} would
+     * mislead a sender that has been elected again meanwhile.
+     */
+    record Deposed() implements Message {}
+
     /** The leader has stepped down in favour of the receiver. */
     record StandNow() implements Message {}
 }

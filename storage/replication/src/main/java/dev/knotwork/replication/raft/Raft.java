@@ -22,7 +22,7 @@ public final class Raft {
     private final Local local;
     private final Admission admission;
     private final RandomGenerator random;
-    private final int turn;
+    private final int preferred;
     private final BitSet votes = new BitSet();
     private Campaign campaign = Campaign.NONE;
     private @Nullable Leader leading;
@@ -62,7 +62,7 @@ public final class Raft {
         local = new Local(
                 options.seat(), host, stored.state(), Log.of(checkpoint, stored.entries()), checkpoint.index());
         random = options.random();
-        turn = Math.floorMod(options.seat() - options.preferred(), local.members);
+        preferred = options.preferred();
         admission = new Admission(local, random, options.patienceMillis(), this::restarted);
         standInTurn();
     }
@@ -95,6 +95,10 @@ public final class Raft {
         if (message instanceof VoteRequest request && request.trial()) {
             boolean granted = envelope.term() >= term() && !hearsLeader() && supports(request.last());
             local.send(from, new Vote(true, granted));
+            if (granted && campaign == Campaign.TRIAL && turn(from) < turn(local.seat)) {
+                // If both won their trials, they could split the vote.
+                campaign = Campaign.NONE;
+            }
             return;
         }
         if (envelope.term() > term()) {
@@ -105,9 +109,8 @@ public final class Raft {
             count(from, vote.granted() && campaign == Campaign.TRIAL);
         } else if (envelope.term() == term()) {
             receiveInTerm(from, message);
-        } else if (message instanceof Message.Append append) {
-            // The envelope tells a deposed leader of the new term.
-            local.send(from, new Message.Rejected(append.previous().index(), local.log.lastIndex()));
+        } else if (message instanceof Message.Append) {
+            local.send(from, new Message.Deposed());
         }
     }
 
@@ -348,7 +351,11 @@ public final class Raft {
                         : random.nextInt(Timing.ELECTION_MIN_MILLIS, Timing.ELECTION_MAX_MILLIS));
     }
 
+    private int turn(int seat) {
+        return Math.floorMod(seat - preferred, local.members);
+    }
+
     private void standInTurn() {
-        standAt = local.now() + (long) (1 + turn + (resting ? local.members : 0)) * Timing.TURN_MILLIS;
+        standAt = local.now() + (long) (1 + turn(local.seat) + (resting ? local.members : 0)) * Timing.TURN_MILLIS;
     }
 }

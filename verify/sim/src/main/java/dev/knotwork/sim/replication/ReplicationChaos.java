@@ -30,8 +30,8 @@ public final class ReplicationChaos {
 
     private enum Fault {
         PARTITION,
- CUT_ONE_WAY,
- CUT_OFF_FROM_SOME,
+        CUT_ONE_WAY,
+        CUT_OFF_FROM_SOME,
         STALL,
         FREEZE,
         CLOCK_RATE,
@@ -63,7 +63,7 @@ public final class ReplicationChaos {
                 .mapToObj(_ -> clock.pick(List.of(Fault.values())))
                 .toList();
         int burstsInARow = (int) clock.spread(2, 30);
- long longestGap = clock.spread(200 * MILLIS, 5 * SECONDS);
+        long longestGap = clock.spread(200 * MILLIS, 5 * SECONDS);
         for (int i = 0; i < BURSTS; i++) {
             // Faults come in bursts, and often strike one member together, as they do when a machine fails.
             SimMember member = target();
@@ -78,9 +78,9 @@ public final class ReplicationChaos {
                 passUntil(progress());
             }
         }
- heal();
- rightClocks();
- group.counts.put("ms to recover", (int) (awaitProgress("the last fault") / MILLIS));
+        heal();
+        rightClocks();
+        group.counts.put("ms to recover", (int) (awaitProgress("the last fault") / MILLIS));
         for (int i = 0; i < members.size() / 2; i++) {
             SimMember victim = target();
             victim.crash();
@@ -96,7 +96,7 @@ public final class ReplicationChaos {
         trace.accept(fault + ", seat " + member.seat + ", until " + until / MILLIS + " ms");
         switch (fault) {
             case PARTITION -> partition(member, clock.pick(members), until);
- case CUT_ONE_WAY -> group.cutUntil[member.seat][clock.pick(members).seat] = until;
+            case CUT_ONE_WAY -> group.cutUntil[member.seat][clock.pick(members).seat] = until;
             case CUT_OFF_FROM_SOME -> {
                 for (SimMember other : members) {
                     int directions = clock.random.nextInt(4);
@@ -146,7 +146,8 @@ public final class ReplicationChaos {
     /** One of the two members with the best logs, whose disks matter most. */
     private SimMember bestHolder() {
         return clock.pick(members.stream()
-                .sorted(Comparator.comparing((SimMember member) -> member.disk.last()).reversed())
+                .sorted(Comparator.comparing((SimMember member) -> member.disk.last())
+                        .reversed())
                 .limit(2)
                 .toList());
     }
@@ -191,8 +192,8 @@ public final class ReplicationChaos {
             }
         }
         heal();
- rightClocks();
- await(
+        rightClocks();
+        await(
                 "restoring images",
                 () -> members.stream()
                         .allMatch(member -> !member.rolledBack
@@ -210,7 +211,7 @@ public final class ReplicationChaos {
     private void heal() {
         for (SimMember member : members) {
             member.downUntil = 0;
-            
+
             member.stalledUntil = 0;
             member.frozenUntil = 0;
             Arrays.fill(group.cutUntil[member.seat], 0);
@@ -231,7 +232,8 @@ public final class ReplicationChaos {
         return () -> members.stream()
                 .filter(member -> member.downUntil != Long.MAX_VALUE)
                 .allMatch(member -> member.raft()
-                        .filter(raft -> raft.isCaughtUp() && raft.progress(member.seat).applied() >= goal)
+                        .filter(raft ->
+                                raft.isCaughtUp() && raft.progress(member.seat).applied() >= goal)
                         .isPresent());
     }
 
