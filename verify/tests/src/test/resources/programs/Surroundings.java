@@ -34,6 +34,7 @@ public class Surroundings {
                     }
                     case "main-hashes" -> hashes();
                     case "declared" -> declared(dir);
+                    case "large" -> IntStream.range(0, 40).map(i -> large(256 * 1024 - 3 * i).length).sum() + "";
                     case "parent" -> parent(dir);
                     default -> probe(dir, name);
                 };
@@ -68,6 +69,12 @@ public class Surroundings {
                 throw new UncheckedIOException(e);
             }
         }).toString();
+    }
+
+    /** With its stamp, the result is longer than a chunk. */
+    @Knot
+    static byte[] large(int length) {
+        return new byte[length - ZoneId.systemDefault().getId().length()];
     }
 
     /** Reads nothing itself. */
@@ -105,6 +112,7 @@ public class Surroundings {
             case "stopwatch" -> System.nanoTime() - System.nanoTime() <= 0 && System.currentTimeMillis() > 0
                     && ProcessHandle.current().pid() > 0 && UUID.randomUUID() != null;
             case "log" -> {
+                Files.createDirectories(Path.of(dir));
                 java.util.logging.Logger.getLogger("desk").info("priced");
                 try (Writer log = new FileWriter(dir + "/log", true)) {
                     yield log.append("priced\n") != null;
@@ -117,6 +125,8 @@ public class Surroundings {
             case "channel" -> FileChannel.open(rate).size();
             case "random-access" -> new RandomAccessFile(rate.toFile(), "rw").readLine();
             case "size" -> rate.toFile().length();
+            case "working-folder" -> Path.of("rate").toAbsolutePath();
+            case "attributes" -> Files.getAttribute(rate, "size");
             case "folder" -> List.of(new File(dir).list());
             case "file-in-pool" -> CompletableFuture.supplyAsync(() -> unchecked(() -> Files.readString(rate)))
                     .exceptionally(hidden -> "fallback").join();
@@ -138,6 +148,7 @@ public class Surroundings {
             case "set-output" -> done(() -> System.setOut(new PrintStream(OutputStream.nullOutputStream())));
             case "register" -> Registered.PROVIDER + " " + Collections.list(java.sql.DriverManager.getDrivers()).size();
             case "registered" -> Security.getProvider("Desk") + " " + java.sql.DriverManager.drivers().count();
+            case "native" -> Linked.LOADED;
             case "initializer" -> Unpacked.TABLE;
             case "swallowed" -> CompletableFuture.completedFuture(dir).thenApply(Surroundings::deep)
                     .exceptionally(hidden -> "fallback").join();
@@ -188,6 +199,10 @@ public class Surroundings {
             }
             return "sound";
         }
+    }
+
+    static class Linked {
+        static final String LOADED = done(() -> System.load("FOLDER/libvendor.so"));
     }
 
     static class Registered {

@@ -2,6 +2,7 @@ package dev.knotwork.code;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.branch.Branching;
+import dev.knotwork.code.classfile.CodeAnnotations;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.hooks.Routine;
@@ -131,7 +132,7 @@ final class ProgramLoader extends BundleLoader implements Hooks.Host, GuardedLoa
 
     /** The steps that depend only on the bundle's classes. */
     private byte[] weave(String name, byte[] bytes) {
-        byte[] woven = weaver.weave(bytes);
+        byte[] woven = weaver.weave(CodeAnnotations.hide(bytes));
         if (!bundle.classes().authored().contains(name.replace('.', '/'))) {
             woven = ByNameCheck.weave(name, woven);
         }

@@ -58,6 +58,9 @@ record Asker(
         while (frames.hasNext()) {
             StackFrame frame = frames.next();
             Class<?> type = frame.getDeclaringClass();
+            if (type.getNestHost() == Settings.class) {
+                continue; // The program is looking into one of the views that it was given.
+            }
             Machine machine = Machine.of(type.getClassLoader());
             if (machine != null) {
                 return in(machine, jdk, frame, frames);

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,12 @@ final class FileAccess {
 
     /** {@code RandomAccessFile.O_RDONLY}. */
     private static final int READ_ONLY = 1;
+
+    /** With more of the JDK's frames than this, it measures a file for an end of its own, such as making a folder. */
+    private static final int MEASURE_FRAMES = 2;
+
+    private static final Pattern FILE_CLASSES = Pattern.compile("(java|sun)\\.n?io\\..*|java\\.util\\.Scanner");
+    private static final Pattern MAKES_ABSOLUTE = Pattern.compile("(to|get)(Absolute|Canonical|Real|Uri|URI).*");
 
     static final Path JDK = Path.of(System.getProperty("java.home"));
 
@@ -90,16 +97,23 @@ final class FileAccess {
         return machine.outside(asker, (source == Source.LIST_FOLDER ? "lists the folder " : "reads the file ") + path);
     }
 
+    /** The JDK may use the worker's folder to write a file, but the authors' code may not learn its name. */
+    Object checkWorkingFolder(Asker asker, @Nullable Object file) {
+        boolean told = asker.own()
+                && !(file instanceof File given && given.isAbsolute())
+                && MAKES_ABSOLUTE.matcher(asker.jdk().getLast().getMethodName()).matches();
+        return told ? machine.differing(asker, "the working folder") : PROCEED;
+    }
+
     private boolean mayRead(Asker asker, Source source, Path path) {
         if (OPEN_TO_ALL.stream().anyMatch(path::startsWith)
                 || path.startsWith(CodeCache.shared().root())
                 || isJustMade(path)) {
             return true;
         }
-        boolean ownCall =
-                asker.own() && asker.isDirect(name -> name.matches("(java|sun)\\.n?io\\..*|java\\.util\\.Scanner"));
+        boolean ownCall = asker.own() && asker.isDirect(FILE_CLASSES.asMatchPredicate());
         if (source == Source.MEASURE_FILE) {
-            return !ownCall;
+            return !ownCall || asker.jdk().size() > MEASURE_FRAMES;
         }
         // A library may look for a file of settings that is not there, or for native code that it once unpacked.
         return !ownCall

@@ -78,6 +78,7 @@ public final class Machine {
             case VARIABLES -> settings.variables(asker);
             case READ_FILE, WRITE_FILE, OPEN_FILE, CREATE_FILE, LIST_FOLDER, MEASURE_FILE ->
                 first == null ? PROCEED : files.check(asker, source, first, second);
+            case WORKING_FOLDER -> files.checkWorkingFolder(asker, first);
             case NETWORK -> outside(asker, "uses the network");
             case HOST_NAME -> asker.inInitializer() && !asker.own() ? PROCEED : outside(asker, "reads the host's name");
             case PROCESS -> outside(asker, "starts a process");

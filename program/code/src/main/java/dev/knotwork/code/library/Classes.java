@@ -1,5 +1,6 @@
 package dev.knotwork.code.library;
 
+import dev.knotwork.code.classfile.CodeAnnotations;
 import dev.knotwork.code.classfile.Header;
 import dev.knotwork.code.classfile.Symbol;
 import java.io.IOException;
@@ -166,7 +167,8 @@ public final class Classes {
     public byte @Nullable [] bytes(String name) {
         Part part = partOf(name);
         if (part != null) {
-            return part.library.read(name + Library.CLASS);
+            byte[] bytes = part.library.read(name + Library.CLASS);
+            return bytes == null ? null : CodeAnnotations.hide(bytes);
         }
         try (InputStream in = outside(name.replace('/', '.')).getResourceAsStream(name + Library.CLASS)) {
             return in == null ? null : in.readAllBytes();

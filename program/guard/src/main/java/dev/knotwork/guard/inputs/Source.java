@@ -56,7 +56,10 @@ public enum Source {
             "java/io/UnixFileSystem.getLength(",
             "java/io/UnixFileSystem.getLastModifiedTime(",
             "java/nio/file/Files.size",
-            "java/nio/file/Files.getLastModifiedTime"),
+            "java/nio/file/Files.getLastModifiedTime",
+            "java/nio/file/Files.readAttributes"),
+
+    WORKING_FOLDER("java/io/UnixFileSystem.resolve(Ljava/io/File;)", "sun/nio/fs/UnixFileSystem.defaultDirectory"),
 
     NETWORK(
             "sun/nio/ch/Net.connect(",
