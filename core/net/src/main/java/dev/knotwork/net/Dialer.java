@@ -3,6 +3,7 @@ package dev.knotwork.net;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Wire;
 import dev.knotwork.protocol.WireWriter;
@@ -22,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 /** Opens one link from the calling end: the host's name, TCP, TLS, the Hello, and the answer to it. */
 final class Dialer extends ChannelInboundHandlerAdapter {
     private static final long RESOLVE_NANOS = 2_000_000_000L;
-
-    /** The kernel answers for even the busiest node. This allows for one lost packet, which is sent again after 1 s. */
-    private static final long CONNECT_NANOS = 1_300_000_000L;
 
     /** For a host that took the connection and says nothing. A busy node answers at once, so it is frozen. */
     private static final long FIRST_WORD_NANOS = 3_000_000_000L;
@@ -101,7 +99,7 @@ final class Dialer extends ChannelInboundHandlerAdapter {
         link.attach(socket);
         Sockets.configure(socket);
         socket.pipeline().addLast(Sockets.tls(loop.tls(), true), this);
-        deadline = loop.attentive() + CONNECT_NANOS;
+        deadline = loop.attentive() + FailureTimes.CONNECT_NANOS;
         socket.connect(resolved).addListener(done -> {
             if (!done.isSuccess()) {
                 failed(done.cause());

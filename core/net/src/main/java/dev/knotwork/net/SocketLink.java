@@ -3,6 +3,7 @@ package dev.knotwork.net;
 import static java.lang.System.Logger.Level.ERROR;
 import static java.lang.System.Logger.Level.WARNING;
 
+import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
@@ -26,11 +27,6 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
 
     /** Room for a full frame and the largest job several times over, yet little enough for any hub to decode. */
     static final int MAX_CLIENT_FRAME = 4 << 20;
-
-    /** Half a second, less half of the time between sweeps. */
-    private static final long HEARTBEAT_NANOS = 450_000_000;
-
-    private static final long SILENCE_NANOS = 4_000_000_000L;
 
     /** Longer than anyone waits, and short enough to add to a time. */
     private static final long FOREVER = Long.MAX_VALUE / 4;
@@ -211,11 +207,11 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
         if (!open) {
             return;
         }
-        if (quietNanos() >= SILENCE_NANOS) {
+        if (quietNanos() >= FailureTimes.SILENCE_NANOS) {
             abort(peer + " has been silent for 4 seconds");
             return;
         }
-        if (now - lastWrite >= HEARTBEAT_NANOS) {
+        if (now - lastWrite >= FailureTimes.HEARTBEAT_NANOS) {
             beat(now);
         }
         incoming.trim();

@@ -1,6 +1,5 @@
 package dev.knotwork.protocol;
 
-import dev.knotwork.protocol.relay.Silences;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -33,7 +32,7 @@ public final class Uplink {
 
     private boolean open;
     private long nextRound;
-    private long waryUntil;
+    private final RecentLoss loss = new RecentLoss();
     private long epoch;
     private boolean bound;
 
@@ -71,8 +70,8 @@ public final class Uplink {
     }
 
     public void closed() {
-        if (open && link != null && Silences.isQuiet(link)) {
-            waryUntil = loop.now() + Silences.WARY_NANOS;
+        if (open && link != null && FailureTimes.isQuiet(link)) {
+            loss.note(loop.now());
         }
         open = false;
         link = null;
@@ -103,7 +102,7 @@ public final class Uplink {
             }
             case NodeMessage.Epoch hubs when !bound -> epoch = hubs.number();
             case NodeMessage.Census census when census.round() == NodeMessage.Census.LAST -> epoch = census.epoch();
-            case NodeMessage.Alarm _ -> waryUntil = loop.now() + Silences.WARY_NANOS;
+            case NodeMessage.Alarm _ -> loss.note(loop.now());
             case NodeMessage.Pace pace -> from.pace(pace.nanos());
             default -> {}
         }
@@ -112,7 +111,7 @@ public final class Uplink {
     /** Connects if there is no link, or gives up a quiet one. Returns when to call it again. */
     public long tick(long now) {
         if (link != null) {
-            if (open && Silences.isQuiet(link) && known.size() > 1) {
+            if (open && FailureTimes.isQuiet(link) && known.size() > 1) {
                 leaveQuiet(link, now);
             }
             return Long.MAX_VALUE;
@@ -135,7 +134,7 @@ public final class Uplink {
     private void leaveQuiet(Link quiet, long now) {
         if (hello.role() == Hello.Role.CLIENT) {
             quiet.close();
-        } else if (now < waryUntil) {
+        } else if (loss.isRecent(now)) {
             quiet.send(new NodeMessage.Leaving(), 0);
             quiet.close();
         }

@@ -1,10 +1,10 @@
 package dev.knotwork.hub;
 
+import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.NodeMessage.Alarm;
-import dev.knotwork.protocol.relay.Silences;
 
-/** Tells the leaders when a hub loses a worker or a coordinator to silence, so that the whole cluster is wary. */
+/** Tells the leaders when a hub loses a worker or a coordinator to silence, so that the whole cluster knows of it. */
 final class Alarms {
     /** A cut closes many links together, and one alarm does for them all. */
     private static final long GAP_NANOS = 1_000_000_000;
@@ -22,9 +22,9 @@ final class Alarms {
 
     /** A link that was open has closed. */
     void closed(Link link, long now) {
-        if (Silences.isQuiet(link) && now >= next) {
+        if (FailureTimes.isQuiet(link) && now >= next) {
             next = now + GAP_NANOS;
-            workers.beWary();
+            workers.noteLoss();
             control.send(new Alarm(), 0);
             shards.tellAll(new Alarm());
         }

@@ -1,6 +1,7 @@
 package dev.knotwork.hub;
 
 import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Hello.Role;
 import dev.knotwork.protocol.KeyMessage;
@@ -37,7 +38,6 @@ import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.relay.Patience;
 import dev.knotwork.protocol.relay.Polls;
-import dev.knotwork.protocol.relay.Silences;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
 import java.util.List;
@@ -210,12 +210,12 @@ public final class Hub implements Endpoint {
 
     /** Its workers are idle for want of a shard, which other hubs may have, so it must not draw work to them. */
     private boolean isBlocked() {
-        return shardSilence >= Silences.LATE_NANOS;
+        return shardSilence >= FailureTimes.LATE_NANOS;
     }
 
     private void heardShards(long silence) {
         boolean wasBlocked = isBlocked();
-        boolean quiet = silence >= Silences.QUIET_NANOS && shardSilence < Silences.QUIET_NANOS;
+        boolean quiet = silence >= FailureTimes.QUIET_NANOS && shardSilence < FailureTimes.QUIET_NANOS;
         shardSilence = silence;
         if (isBlocked() != wasBlocked) {
             relays.reconsider();
@@ -231,7 +231,7 @@ public final class Hub implements Endpoint {
     }
 
     private void quiet(Link worker, Loss loss) {
-        if (workers.isWary()) {
+        if (workers.hasRecentLoss()) {
             claims.revoke(worker, loss);
         }
         relays.recall(worker, loss);
@@ -309,7 +309,7 @@ public final class Hub implements Endpoint {
             case Answer answer -> clients.route(answer.run(), answer);
             case WorkMessage work -> relays.fromControl(work);
             case RunMessage run -> clients.route(run.run(), run);
-            case Alarm unused -> workers.beWary();
+            case Alarm unused -> workers.noteLoss();
             case Census round -> census.begin(round, loop.now());
             case Epoch settled -> endCensus(gate.settle(settled.number()));
             case Reply reply -> clients.reply(reply);

@@ -1,5 +1,8 @@
 package dev.knotwork.hub;
 
+import static dev.knotwork.protocol.FailureTimes.ELECTION_NANOS;
+import static dev.knotwork.protocol.FailureTimes.STRANDED_NANOS;
+
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.NodeMessage.Directory;
@@ -10,14 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends those below a hub to other hubs, in turn, when this one cannot or should not serve them. */
 final class Referrals {
-    /**
-     * After this long without a leader it may be the hub that is cut off, so those below it try another. If it hears no
-     * majority, the time runs from the leader's last word, so they move before the leader gives up their claims.
-     */
-    private static final long STRANDED_NANOS = 3_000_000_000L;
-
-    /** While it hears a majority, a silent leader is more likely frozen, and an election can take this long. */
-    private static final long ELECTION_NANOS = 5_000_000_000L;
 
     private final HubConfig config;
     private final Upstream control;

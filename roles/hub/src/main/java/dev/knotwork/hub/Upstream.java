@@ -1,13 +1,13 @@
 package dev.knotwork.hub;
 
 import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Leading;
 import dev.knotwork.protocol.relay.CoordinatorDialer;
-import dev.knotwork.protocol.relay.Silences;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -97,8 +97,8 @@ final class Upstream {
 
     boolean hears(Address coordinator) {
         return open.stream()
-                .anyMatch(
-                        link -> coordinator.equals(dialer.addressOf(link)) && link.quietNanos() < Silences.LATE_NANOS);
+                .anyMatch(link ->
+                        coordinator.equals(dialer.addressOf(link)) && link.quietNanos() < FailureTimes.LATE_NANOS);
     }
 
     /** Returns whether the link had opened. */

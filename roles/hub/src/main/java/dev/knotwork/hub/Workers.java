@@ -1,6 +1,7 @@
 package dev.knotwork.hub;
 
 import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Message;
@@ -11,7 +12,7 @@ import dev.knotwork.protocol.NodeMessage.Pace;
 import dev.knotwork.protocol.NodeMessage.Report;
 import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.protocol.relay.Owners;
-import dev.knotwork.protocol.relay.Silences;
+import dev.knotwork.protocol.relay.PeerLiveness;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,7 +35,7 @@ final class Workers {
 
     private final SequencedMap<Link, Member> members = new LinkedHashMap<>();
     private final Map<String, Long> movedAt = new HashMap<>();
-    private final Silences silences;
+    private final PeerLiveness peers;
     private long pace;
     private int lives;
 
@@ -60,7 +61,7 @@ final class Workers {
      * @param onQuiet is told of a worker whose calls should be dealt again, unless the cluster has no other
      */
     Workers(Runnable onChange, BiConsumer<Link, Loss> onQuiet) {
-        silences = new Silences(onChange, link -> {
+        peers = new PeerLiveness(onChange, link -> {
             if (haveStandIns()) {
                 onQuiet.accept(link, lossOf(link));
             }
@@ -73,8 +74,11 @@ final class Workers {
     }
 
     void opened(Link link, long now) {
-        silences.opened(link);
+        peers.opened(link);
         members.put(link, new Member(now));
+        if (peers.hasRecentLoss()) {
+            link.send(new Alarm(), 0);
+        }
         if (!repace() && pace > 0) {
             link.send(new Pace(pace), 0);
         }
@@ -82,7 +86,7 @@ final class Workers {
 
     Loss closed(Link link) {
         Loss loss = lossOf(link);
-        silences.closed(link);
+        peers.closed(link);
         members.remove(link);
         repace();
         return loss;
@@ -94,23 +98,21 @@ final class Workers {
     }
 
     boolean isLate(Link link) {
-        return silences.isLate(link);
+        return peers.isLate(link);
     }
 
-    void beWary() {
-        if (!silences.isWary()) {
-            tellAll(new Alarm());
-        }
-        silences.beWary();
+    void noteLoss() {
+        tellAll(new Alarm());
+        peers.noteLoss();
     }
 
-    boolean isWary() {
-        return silences.isWary();
+    boolean hasRecentLoss() {
+        return peers.hasRecentLoss();
     }
 
     /** Returns when to call it again. */
     long tick(long now) {
-        return silences.tick(now);
+        return peers.tick(now);
     }
 
     void reported(Link link, Report report) {
@@ -210,7 +212,7 @@ final class Workers {
      * loss. A worker that falls silent was most likely frozen or cut off, so one such loss is never enough.
      */
     private Loss lossOf(Link link) {
-        return isStaying(link) ? new Loss(Math.max(lives, Silences.isQuiet(link) ? 2 : 1)) : Loss.NO_DEATH;
+        return isStaying(link) ? new Loss(Math.max(lives, FailureTimes.isQuiet(link) ? 2 : 1)) : Loss.NO_DEATH;
     }
 
     private boolean repace() {

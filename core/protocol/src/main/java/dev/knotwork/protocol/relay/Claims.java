@@ -2,6 +2,7 @@ package dev.knotwork.protocol.relay;
 
 import static dev.knotwork.protocol.relay.Patience.sendDown;
 
+import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.KeyMessage.Claim;
 import dev.knotwork.protocol.KeyMessage.Commit;
@@ -31,8 +32,6 @@ import org.jspecify.annotations.Nullable;
  * share. They differ in where values come from, and in who may grant.
  */
 public abstract class Claims<P extends Pending> {
-    /** How long a holder has to repeat its claims, after it changes hub or its shard changes leader. */
-    public static final long HEARING_NANOS = 1_000_000_000;
 
     /** With this much waiting for its disk, a shard cuts off a hub that sends more, which must then repeat itself. */
     public static final long SHARD_FULL_BYTES = 96 << 20;
@@ -93,7 +92,7 @@ public abstract class Claims<P extends Pending> {
     /**
      * Forgets a link that closed.
      *
-     * @param loss after a death, what the link held is granted at once. Otherwise it is reserved for a hearing.
+     * @param loss after a death, what the link held is granted at once. Otherwise it is reserved for a moment.
      */
     public final void closed(Link link, Loss loss, long now) {
         boolean died = loss.isDeath();
@@ -116,7 +115,7 @@ public abstract class Claims<P extends Pending> {
         touched.forEach(pending -> settle(pending, 0));
         reconsider();
         if (!reserved.isEmpty()) {
-            reservations.add(new Reservation<>(now + HEARING_NANOS, reserved));
+            reservations.add(new Reservation<>(now + FailureTimes.RECLAIM_NANOS, reserved));
         }
     }
 

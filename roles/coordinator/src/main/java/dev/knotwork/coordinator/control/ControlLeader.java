@@ -2,6 +2,7 @@ package dev.knotwork.coordinator.control;
 
 import dev.knotwork.coordinator.member.Appends;
 import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
@@ -20,7 +21,6 @@ import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.protocol.WorkMessage.Stalled;
 import dev.knotwork.protocol.WorkMessage.Tasks;
 import dev.knotwork.protocol.relay.Polls;
-import dev.knotwork.protocol.relay.Silences;
 import dev.knotwork.replication.Group;
 import java.util.List;
 import java.util.stream.Stream;
@@ -116,7 +116,7 @@ final class ControlLeader implements Endpoint {
     @Override
     public void closed(Link link, String reason) {
         fleet.closed(link, reason);
-        if (Silences.isQuiet(link)) {
+        if (FailureTimes.isQuiet(link)) {
             fleet.tellAll(new Alarm());
         }
         runs.closed(link);

@@ -15,7 +15,7 @@ import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.OpenRun;
 import dev.knotwork.protocol.WorkMessage.Runs;
-import dev.knotwork.protocol.relay.Silences;
+import dev.knotwork.protocol.relay.PeerLiveness;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Envelope;
 import java.util.ArrayList;
@@ -44,8 +44,8 @@ final class RunBook {
     private final long memoryBytes;
     private final Backlog backlog = new Backlog();
     private final Admission admission;
-    private final Silences silences =
-            new Silences(() -> eachDealer(Dealer::reconsider), hub -> eachDealer(dealer -> dealer.recall(hub)));
+    private final PeerLiveness peers =
+            new PeerLiveness(() -> eachDealer(Dealer::reconsider), hub -> eachDealer(dealer -> dealer.recall(hub)));
     private final Map<Long, Run> open = new LinkedHashMap<>();
     private final SequencedMap<Long, Run> ended = new LinkedHashMap<>();
 
@@ -108,14 +108,14 @@ final class RunBook {
     }
 
     void opened(Link hub) {
-        silences.opened(hub);
+        peers.opened(hub);
         if (announced != null) {
             hub.send(announced, 0);
         }
     }
 
     void closed(Link hub) {
-        silences.closed(hub);
+        peers.closed(hub);
         all().forEach(run -> run.clientHubs.remove(hub));
         eachDealer(dealer -> dealer.closed(hub));
     }
@@ -172,7 +172,7 @@ final class RunBook {
         if (announced == null) {
             announce(now);
         }
-        long next = silences.tick(now);
+        long next = peers.tick(now);
         for (Run run : List.copyOf(open.values())) {
             boolean stopped = run.tick(now);
             boolean over = run.idleNanos(now) >= LINGER_NANOS;
@@ -295,7 +295,7 @@ final class RunBook {
 
     private void reopen(Run run) {
         if (run.dealer == null) {
-            run.dealer = new Dealer(run.id, run::awaits, silences::isLate, fleet::slotsOf);
+            run.dealer = new Dealer(run.id, run::awaits, peers::isLate, fleet::slotsOf);
             ended.remove(run.id);
             open.put(run.id, run);
             announced = null;

@@ -1,6 +1,6 @@
 package dev.knotwork.coordinator.shard;
 
-import static dev.knotwork.protocol.relay.Claims.HEARING_NANOS;
+import static dev.knotwork.protocol.FailureTimes.RECLAIM_NANOS;
 
 import dev.knotwork.protocol.Link;
 import java.util.HashSet;
@@ -17,8 +17,8 @@ final class ReclaimGracePeriod {
 
     /** @param hubsChangedAt when a hub's link to this member last opened or closed */
     ReclaimGracePeriod(long now, long hubsChangedAt) {
-        latestEnd = now + HEARING_NANOS;
-        earliestEnd = Math.min(latestEnd, hubsChangedAt + HEARING_NANOS);
+        latestEnd = now + RECLAIM_NANOS;
+        earliestEnd = Math.min(latestEnd, hubsChangedAt + RECLAIM_NANOS);
     }
 
     void greeted(Link hub) {

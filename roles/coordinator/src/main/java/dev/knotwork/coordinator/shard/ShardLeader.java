@@ -5,6 +5,7 @@ import static dev.knotwork.protocol.relay.Patience.sendDown;
 import dev.knotwork.coordinator.member.Appends;
 import dev.knotwork.protocol.Chunks;
 import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.KeyMessage.Commit;
 import dev.knotwork.protocol.KeyMessage.Release;
@@ -19,8 +20,8 @@ import dev.knotwork.protocol.NodeMessage.Alarm;
 import dev.knotwork.protocol.NodeMessage.Repeated;
 import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.relay.Claims;
+import dev.knotwork.protocol.relay.PeerLiveness;
 import dev.knotwork.protocol.relay.Pending;
-import dev.knotwork.protocol.relay.Silences;
 import dev.knotwork.replication.Group;
 import dev.knotwork.store.forget.Marks;
 import dev.knotwork.values.Key;
@@ -45,7 +46,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     private final Linger linger;
     private final Committer committer;
     private final ReclaimGracePeriod hearing;
-    private final Silences silences = new Silences(this::reconsider, this::quiet);
+    private final PeerLiveness peers = new PeerLiveness(this::reconsider, this::quiet);
 
     /** Keys that have claimants, and wait for the hearing to end or for the disk to catch up. */
     private final Set<Pending> ungranted = new LinkedHashSet<>();
@@ -82,7 +83,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     @Override
     public void opened(Link link) {
         hearing.greeted(link);
-        silences.opened(link);
+        peers.opened(link);
     }
 
     @Override
@@ -101,7 +102,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
             }
             case Watch watch -> watch(link, watch);
             case KeyMessage key -> received(link, key);
-            case Alarm unused -> silences.beWary();
+            case Alarm unused -> peers.noteLoss();
             case Repeated unused -> hearing.heard(link);
             default -> {}
         }
@@ -128,16 +129,16 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     public void closed(Link link, String reason) {
         orphans = true;
         hearing.lost(link);
-        if (Silences.isQuiet(link)) {
-            silences.beWary();
+        if (FailureTimes.isQuiet(link)) {
+            peers.noteLoss();
         }
-        silences.closed(link);
+        peers.closed(link);
         closed(link, Loss.NO_DEATH, loop.now());
     }
 
     @Override
     public long tick(long now) {
-        long next = Math.min(silences.tick(now), Math.min(super.tick(now), committer.tick(now)));
+        long next = Math.min(peers.tick(now), Math.min(super.tick(now), committer.tick(now)));
         orphans = orphans && committer.bytes() > 0;
         heard = heard || now >= hearing.end();
         if (mayGrant() && !ungranted.isEmpty()) {
@@ -165,7 +166,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
 
     @Override
     protected boolean isLate(Link hub) {
-        return silences.isLate(hub);
+        return peers.isLate(hub);
     }
 
     @Override
@@ -200,7 +201,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     }
 
     private void quiet(Link hub) {
-        if (silences.isWary()) {
+        if (peers.hasRecentLoss()) {
             revoke(hub, Loss.NO_DEATH);
         }
     }

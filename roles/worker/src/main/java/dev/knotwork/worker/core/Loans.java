@@ -1,5 +1,6 @@
 package dev.knotwork.worker.core;
 
+import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Task;
@@ -10,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls that a worker has given to others. It watches their keys, and claims those that no thief ends in time. */
 final class Loans {
-    /** Long enough for a thief to have claimed a lent call. Claiming it too is harmless, only wasteful. */
-    private static final long LOAN_NANOS = 1_500_000_000;
 
     private static final long IDLE_LOAN_NANOS = 60_000_000;
 
@@ -63,7 +62,7 @@ final class Loans {
         for (Call call; (call = loans.peek()) != null; loans.remove()) {
             if (call.state == State.LENT) {
                 boolean early = idleSlots-- > 0 && !call.run.isSurging();
-                if (outbox.now < call.lentAt + (early ? IDLE_LOAN_NANOS : LOAN_NANOS)) {
+                if (outbox.now < call.lentAt + (early ? IDLE_LOAN_NANOS : FailureTimes.LOAN_NANOS)) {
                     return;
                 }
                 call.become(State.WAITING, call.run);

@@ -3,6 +3,7 @@ package dev.knotwork.sim.net;
 import static dev.knotwork.sim.net.Clock.MILLIS;
 import static dev.knotwork.sim.net.Clock.SECONDS;
 
+import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
@@ -17,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 /** One end of a link. Messages go through the real encoding, in frames that keep to the rules of {@link Link}. */
 public final class SimLink implements Link {
     private static final int FULL_FRAME = 256 * 1024;
-    private static final long HEARTBEAT_NANOS = 450 * MILLIS;
-    private static final long SILENCE_NANOS = 4 * SECONDS;
     private static final long CONNECT_NANOS = 1300 * MILLIS;
     private static final long FIRST_WORD_NANOS = 3 * SECONDS;
     private static final long NEVER = Long.MAX_VALUE;
@@ -194,9 +193,9 @@ public final class SimLink implements Link {
     }
 
     void sweep() {
-        if (quietNanos() >= (open ? SILENCE_NANOS : dialLimit)) {
+        if (quietNanos() >= (open ? FailureTimes.SILENCE_NANOS : dialLimit)) {
             abort("silence");
-        } else if (open && loop.now() - lastWrite >= HEARTBEAT_NANOS) {
+        } else if (open && loop.now() - lastWrite >= FailureTimes.HEARTBEAT_NANOS) {
             loop.spendOnFrame();
             transmit(other -> other.loop.spendOnFrame());
         }
