@@ -264,6 +264,7 @@
       <modules>
         <module>examples/portfolio</module>
         <module>examples/portfolio-client</module>
+        <module>examples/swaps</module>
         <module>knotwork-dist</module>
       </modules>
       <build>
