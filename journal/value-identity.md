@@ -12,6 +12,9 @@ they add, so `groupingBy` can leave 13 entries in 16 buckets, which `put` cannot
 with `computeIfAbsent`. Identity hashes and tree buckets cannot be reproduced, so the order is checked and a linked
 subclass stands in.
 
+The load factor was at first taken to be the default, which gave later entries another order. It is now read by posing
+as a serial stream, the one way that needs no `Unsafe`. [views.md](views.md) and [natural-types.md](natural-types.md) continue this entry.
+
 **Aliasing.** The design says that identity plays no part, and also that results behave as they would locally. These
 conflict for an array held twice. Behaviour won: mutable objects are remembered, immutable ones are not. That alone lets
 80 levels of `Node(x, x)` unfold into 2^80 nodes. Merging equal subtrees would keep keys free of identity, at the price

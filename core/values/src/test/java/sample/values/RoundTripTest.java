@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -21,6 +22,8 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
 
 class RoundTripTest {
     private final Trip trip = new Trip();
@@ -33,6 +36,14 @@ class RoundTripTest {
         assertThat(Observer.observe(trip.there.decodeOutcome(trip.here.encodeResult(value))))
                 .isEqualTo(original);
         assertThat(trip.there.describeArguments(trip.encode(value))).hasSizeLessThan(500);
+    }
+
+    /** Each line is a seed, and the bytes that the first release wrote for its sample. There is one for each class. */
+    @ParameterizedTest
+    @CsvFileSource(resources = "/released-values.txt", delimiter = ' ')
+    void valuesOfTheFirstFormatAreStillRead(long seed, String hex) {
+        assertThat(Observer.observe(trip.there.decodeArguments(HexFormat.of().parseHex(hex))[0]))
+                .isEqualTo(Observer.observe(new Samples(seed).any(1)));
     }
 
     @Property(tries = 500, seed = "2")

@@ -22,6 +22,7 @@ class NaturalTypesTest {
                     Index(String name) { this.name = () -> name; }
                     public static Index of(String name) { return ALL.computeIfAbsent(name, Index::new); }
                 }
+                public interface Priced {}
                 public static final class Indices { public static final Index OVERNIGHT = Index.of("ON"); }
 
                 public static final class Spline implements java.io.Serializable {
@@ -139,12 +140,12 @@ class NaturalTypesTest {
     }
 
     @Test
-    void explainListsEveryUnsupportedTypeAtOnce() {
-        Sample sample = Sample.of("""
+    void explainListsEveryUnsupportedTypeAtOnce() throws IOException {
+        Sample sample = LIBRARY.linkedTo("""
                 interface Product {}
                 static final class Option implements Product { DoubleUnaryOperator payoff; List<Random> draws; int[] days; }
                 record Book(Map<String, Product> products, java.nio.file.Path file) {}
-                @Knot static Stream<String> f(Book book, java.time.ZoneId zone, Number n, Object any) { return null; }""");
+                @Knot static Stream<String> f(Book book, java.time.ZoneId zone, Number n, org.other.Model.Priced any) { return null; }""");
         assertThat(Explanation.of(sample.bundle()).getFirst().unsupported())
                 .satisfiesExactlyInAnyOrder(
                         line -> assertThat(line).contains("Option.payoff", "DoubleUnaryOperator"),

@@ -35,7 +35,7 @@ final class SerialHooks {
 
     /** The class's {@code readResolve} or {@code writeReplace}, which it may inherit. */
     static @Nullable Method inherited(Class<?> type, String name) {
-        for (Class<?> owner = type; !Member.isJdk(owner); owner = owner.getSuperclass()) {
+        for (Class<?> owner = type; owner != null && !Member.isJdk(owner); owner = owner.getSuperclass()) {
             Method method = declared(owner, name);
             if (method != null) {
                 return owner == type || !Modifier.isPrivate(method.getModifiers()) ? method : null;
