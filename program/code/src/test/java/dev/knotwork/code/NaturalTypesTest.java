@@ -139,6 +139,23 @@ class NaturalTypesTest {
         assertThatThrownBy(() -> elsewhere.receive(before)).hasMessageContaining("has another value on this JVM");
     }
 
+    /** No code of the function makes these objects, or names their class. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            static int f(Fee fee) { return fee.due(); }                      | class Flat implements Fee { public int due() { return %d; } }
+            static int f(Held held) { return held.fee.due(); }               | class Flat implements Fee { public int due() { return %d; } }
+            static int f(Object any) { return any.hashCode(); }              | class Flat { public int hashCode() { return %d; } }
+            static int f(TreeSet<Long> set) { return set.headSet(1L).size(); } | class Flat implements Comparator<Long> { public int compare(Long a, Long b) { return %d; } }
+            static int f(Flat flat) { return flat.n; }                       | class Flat implements java.io.Serializable { int n; Object readResolve() { n = %d; return this; } }
+            int f() { return due(); } int due() { return 0; }                | class Flat extends Model { int due() { return %d; } }
+            """)
+    void theCodeThatAnArgumentBringsIsInTheIdentity(String function, String brought) throws Exception {
+        String model =
+                "interface Fee { int due(); } static class Held { Fee fee; } @Knot " + function + " static " + brought;
+        assertThat(Sample.of(model.formatted(1)).routine("f").identity())
+                .isNotEqualTo(Sample.of(model.formatted(2)).routine("f").identity());
+    }
+
     @Test
     void explainListsEveryUnsupportedTypeAtOnce() throws IOException {
         Sample sample = LIBRARY.linkedTo("""
