@@ -141,6 +141,6 @@ public final class Chunks implements ChunkStore {
     private void forget(Key key) {
         transfers.remove(key);
         gate.end(key);
-        uplink.send(new KeyMessage.Release(key, Suspicion.NONE), 0);
+        uplink.send(new KeyMessage.Release(key, CrashCount.NONE), 0);
     }
 }

@@ -30,9 +30,9 @@ public sealed interface KeyMessage extends Message {
     /**
      * Up: I neither hold nor want this any more. If I held it, another claimant is granted it.
      *
-     * @param suspicion from the losses of its holders so far. It outlasts the claim by some minutes.
+     * @param crashes from the losses of its holders so far. It outlasts the claim by some minutes.
      */
-    record Release(Key key, Suspicion suspicion) implements KeyMessage {}
+    record Release(Key key, CrashCount crashes) implements KeyMessage {}
 
     /** Up, from the holder: it failed by circumstance. The other waiters are told Failed, and nothing is saved. */
     record Fail(Key key, byte[] failure) implements KeyMessage {}
@@ -41,7 +41,7 @@ public sealed interface KeyMessage extends Message {
     record Saved(Key key, byte[] value) implements KeyMessage {}
 
     /** Down: compute it. This can also follow a Wait, when the holder is lost. */
-    record Granted(Key key, Suspicion suspicion) implements KeyMessage {}
+    record Granted(Key key, CrashCount crashes) implements KeyMessage {}
 
     /** Down: it is not saved yet, and it is not yours. */
     record Wait(Key key) implements KeyMessage {}

@@ -10,9 +10,10 @@ public sealed interface NodeMessage extends Message {
      * Down, from a hub to each new worker or client and again on every change, and from the control leader to hubs.
      *
      * @param hubs the hubs that workers should use: the separate ones if there are any, or else the coordinators
-     * @param lives how many workers the cluster can afford to lose to one call, which is none if it has only one
+     * @param maxCrashes how many workers the cluster can afford to lose to one call, which is none if it has only one
      */
-    record Directory(List<Address> coordinators, List<Address> hubs, int shards, int lives) implements NodeMessage {}
+    record Directory(List<Address> coordinators, List<Address> hubs, int shards, int maxCrashes)
+            implements NodeMessage {}
 
     /**
      * Down, from a hub to a worker or a client: go to this hub. From the control leader to a hub: send one worker

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param routine the name of a function, or of a client's lambda, in the bundle
  * @param depth how many calls are above it
- * @param suspicion from the workers that were lost with a top-level call. A client's lambda has no key to bear it.
+ * @param crashes from the workers that were lost with a top-level call. A client's lambda has no key to bear it.
  * @param lost it was with a worker or a hub that has gone, so it goes before all new work in every queue
  */
 public record Task(
@@ -21,15 +21,15 @@ public record Task(
         byte[] arguments,
         int depth,
         @Nullable Ticket ticket,
-        Suspicion suspicion,
+        CrashCount crashes,
         boolean lost) {
 
     public Task(Key bundle, String routine, byte[] arguments, int depth, @Nullable Ticket ticket) {
-        this(bundle, routine, arguments, depth, ticket, Suspicion.NONE, false);
+        this(bundle, routine, arguments, depth, ticket, CrashCount.NONE, false);
     }
 
     /** The same task after the loss of its worker. */
     public Task after(Loss loss) {
-        return new Task(bundle, routine, arguments, depth, ticket, suspicion.plus(loss), true);
+        return new Task(bundle, routine, arguments, depth, ticket, crashes.plus(loss), true);
     }
 }

@@ -13,8 +13,8 @@ final class TaskCodec {
     private static final int SAME_JOB = 1;
     private static final int NEW_JOB = 2;
 
-    /** Comes before a ticket's tag, with the task's suspicion, if it has any. */
-    private static final int SUSPECT = 3;
+    /** Comes before a ticket's tag, with the task's crash count, if it has any. */
+    private static final int CRASHES = 3;
 
     /** Comes first, for a task that was lost. */
     private static final int LOST = 4;
@@ -43,9 +43,9 @@ final class TaskCodec {
             if (task.lost()) {
                 out.tag(LOST);
             }
-            if (task.suspicion() != Suspicion.NONE) {
-                out.tag(SUSPECT);
-                out.number(task.suspicion().ordinal());
+            if (task.crashes() != CrashCount.NONE) {
+                out.tag(CRASHES);
+                out.number(task.crashes().ordinal());
             }
             job = writeTicket(task.ticket(), job, out);
         }
@@ -95,16 +95,16 @@ final class TaskCodec {
             if (lost) {
                 form = in.below(LOST);
             }
-            Suspicion suspicion = Suspicion.NONE;
-            if (form == SUSPECT) {
-                suspicion = Suspicion.read(in);
-                form = in.below(SUSPECT);
+            CrashCount crashes = CrashCount.NONE;
+            if (form == CRASHES) {
+                crashes = CrashCount.read(in);
+                form = in.below(CRASHES);
             }
             if (form == NEW_JOB) {
                 job = in.number();
             }
             Ticket ticket = form == NO_TICKET ? null : new Ticket(job, in.integer());
-            tasks.add(new Task(origin.bundle(), origin.routine(), arguments, depth, ticket, suspicion, lost));
+            tasks.add(new Task(origin.bundle(), origin.routine(), arguments, depth, ticket, crashes, lost));
         }
         return tasks;
     }

@@ -108,7 +108,7 @@ public final class Wire {
             case Commit commit -> keyAndBytes(COMMIT, commit.key(), commit.value(), out);
             case Granted granted -> {
                 out.tagAndKey(GRANTED, granted.key());
-                out.number(granted.suspicion().ordinal());
+                out.number(granted.crashes().ordinal());
             }
             case Wait wait -> out.tagAndKey(WAIT, wait.key());
             default -> writeRarer(message, out);
@@ -129,7 +129,7 @@ public final class Wire {
             case Hold hold -> out.tagAndKey(HOLD, hold.key());
             case Release release -> {
                 out.tagAndKey(RELEASE, release.key());
-                out.number(release.suspicion().ordinal());
+                out.number(release.crashes().ordinal());
             }
             case Fail fail -> keyAndBytes(FAIL, fail.key(), fail.failure(), out);
             case Failed failed -> keyAndBytes(FAILED, failed.key(), failed.failure(), out);
@@ -155,10 +155,10 @@ public final class Wire {
             case WATCH -> new Watch(in.key());
             case HOLD -> new Hold(in.key());
             case COMMIT -> new Commit(in.key(), in.bytes());
-            case RELEASE -> new Release(in.key(), Suspicion.read(in));
+            case RELEASE -> new Release(in.key(), CrashCount.read(in));
             case FAIL -> new Fail(in.key(), in.bytes());
             case SAVED -> new Saved(in.key(), in.bytes());
-            case GRANTED -> new Granted(in.key(), Suspicion.read(in));
+            case GRANTED -> new Granted(in.key(), CrashCount.read(in));
             case WAIT -> new Wait(in.key());
             case FAILED -> new Failed(in.key(), in.bytes());
             case ANSWER -> new Answer(in.fixed(), new Ticket(in.number(), in.integer()), in.bytes());

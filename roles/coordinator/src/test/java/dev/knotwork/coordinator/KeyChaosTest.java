@@ -3,6 +3,7 @@ package dev.knotwork.coordinator;
 import static dev.knotwork.coordinator.Network.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.KeyMessage;
@@ -21,7 +22,6 @@ import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Poll;
 import dev.knotwork.protocol.NodeMessage.Polled;
 import dev.knotwork.protocol.Status;
-import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.values.Key;
 import java.io.IOException;
 import java.util.HashMap;
@@ -60,7 +60,7 @@ class KeyChaosTest extends Scenario {
             if (last == null || last instanceof Watch) {
                 tell(random.nextInt(4) == 0 ? new Watch(key) : new Claim(key));
             } else if (!(last instanceof Commit) && random.nextInt(3) == 0) {
-                tell(new Release(key, random.nextBoolean() ? Suspicion.STRONG : Suspicion.NONE));
+                tell(new Release(key, random.nextBoolean() ? CrashCount.OVER_LIMIT : CrashCount.NONE));
             }
         }
 
@@ -91,10 +91,10 @@ class KeyChaosTest extends Scenario {
                     seen.computeIfAbsent(saved.key(), unused -> new HashSet<>()).add(saved.value()[0]);
                     said.remove(saved.key());
                 }
-                case Granted granted when last == null -> tell(new Release(granted.key(), Suspicion.NONE));
+                case Granted granted when last == null -> tell(new Release(granted.key(), CrashCount.NONE));
                 case Granted granted when last instanceof Claim || last instanceof Watch -> compute(granted.key());
                 case Failed failed
-                when last instanceof Claim || last instanceof Watch -> tell(new Release(failed.key(), Suspicion.NONE));
+                when last instanceof Claim || last instanceof Watch -> tell(new Release(failed.key(), CrashCount.NONE));
                 default -> {}
             }
         }

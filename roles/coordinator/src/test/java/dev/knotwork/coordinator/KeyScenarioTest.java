@@ -3,6 +3,7 @@ package dev.knotwork.coordinator;
 import static dev.knotwork.coordinator.Network.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.KeyMessage.Claim;
 import dev.knotwork.protocol.KeyMessage.Commit;
@@ -19,7 +20,6 @@ import dev.knotwork.protocol.NodeMessage.Leading;
 import dev.knotwork.protocol.NodeMessage.Move;
 import dev.knotwork.protocol.RunMessage.Accepted;
 import dev.knotwork.protocol.Status;
-import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Demand;
@@ -51,7 +51,7 @@ class KeyScenarioTest extends Scenario {
         stranger = worker(1);
         neighbour = worker(0);
         say(holder, new Claim(KEY));
-        assertThat(holder.take(KeyMessage.class)).containsExactly(new Granted(KEY, Suspicion.NONE));
+        assertThat(holder.take(KeyMessage.class)).containsExactly(new Granted(KEY, CrashCount.NONE));
     }
 
     @Test
@@ -142,7 +142,7 @@ class KeyScenarioTest extends Scenario {
     void aCallThatPassesBetweenThievesIsNotHot() throws IOException {
         for (Probe thief : List.of(neighbour, stranger, holder, neighbour)) {
             say(thief, new Claim(key(2)));
-            say(thief, new Release(key(2), Suspicion.NONE), new Watch(key(2)));
+            say(thief, new Release(key(2), CrashCount.NONE), new Watch(key(2)));
         }
         assertThat(query(Status.class, "status").hotKeys()).isEmpty();
     }
@@ -201,7 +201,7 @@ class KeyScenarioTest extends Scenario {
         say(neighbour, new Claim(KEY));
         holder.link.close();
         network.run(5);
-        assertThat(neighbour.take(Granted.class)).containsExactly(new Granted(KEY, Suspicion.STRONG));
+        assertThat(neighbour.take(Granted.class)).containsExactly(new Granted(KEY, CrashCount.OVER_LIMIT));
         assertThat(stranger.take(Granted.class)).isEmpty();
     }
 
@@ -213,10 +213,10 @@ class KeyScenarioTest extends Scenario {
         say(stranger, new Claim(KEY));
         holder.link.close();
         network.run(5);
-        assertThat(neighbour.take(Granted.class)).containsExactly(new Granted(KEY, Suspicion.ONCE));
+        assertThat(neighbour.take(Granted.class)).containsExactly(new Granted(KEY, CrashCount.ONCE));
         neighbour.link.close();
         network.run(5);
-        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(KEY, Suspicion.STRONG));
+        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(KEY, CrashCount.OVER_LIMIT));
     }
 
     @Test
@@ -225,7 +225,7 @@ class KeyScenarioTest extends Scenario {
         say(stranger, new Claim(KEY));
         holder.link.close();
         network.run(5);
-        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(KEY, Suspicion.STRONG));
+        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(KEY, CrashCount.OVER_LIMIT));
         say(stranger, new Commit(KEY, ONE));
         assertThat(neighbour.take(KeyMessage.class)).hasExactlyElementsOfTypes(Wait.class, Saved.class);
     }
@@ -235,11 +235,11 @@ class KeyScenarioTest extends Scenario {
         holder.link.close();
         network.run(60_000);
         say(stranger, new Claim(KEY));
-        say(stranger, new Release(KEY, Suspicion.NONE));
+        say(stranger, new Release(KEY, CrashCount.NONE));
         network.run(600_000);
         say(stranger, new Claim(KEY));
         assertThat(stranger.take(Granted.class))
-                .containsExactly(new Granted(KEY, Suspicion.STRONG), new Granted(KEY, Suspicion.NONE));
+                .containsExactly(new Granted(KEY, CrashCount.OVER_LIMIT), new Granted(KEY, CrashCount.NONE));
     }
 
     @Test
@@ -247,7 +247,7 @@ class KeyScenarioTest extends Scenario {
         say(holder, new Watch(key(2)));
         say(neighbour, new Claim(key(2)));
         assertThat(holder.take(KeyMessage.class)).containsExactly(new Wait(key(2)));
-        assertThat(neighbour.take(KeyMessage.class)).containsExactly(new Granted(key(2), Suspicion.NONE));
+        assertThat(neighbour.take(KeyMessage.class)).containsExactly(new Granted(key(2), CrashCount.NONE));
     }
 
     @Test
@@ -259,7 +259,7 @@ class KeyScenarioTest extends Scenario {
         assertThat(stranger.take(KeyMessage.class)).hasExactlyElementsOfTypes(Wait.class, Failed.class);
         assertThat(holder.take(KeyMessage.class)).isEmpty();
         say(stranger, new Claim(KEY));
-        assertThat(stranger.take(KeyMessage.class)).containsExactly(new Granted(KEY, Suspicion.NONE));
+        assertThat(stranger.take(KeyMessage.class)).containsExactly(new Granted(KEY, CrashCount.NONE));
     }
 
     @Test
@@ -269,7 +269,7 @@ class KeyScenarioTest extends Scenario {
         network.after(MILLI / 4, () -> stranger.send(new Hold(KEY)));
         network.run(15);
         say(neighbour, new Claim(KEY));
-        assertThat(neighbour.take(KeyMessage.class)).containsExactly(new Granted(KEY, Suspicion.NONE));
+        assertThat(neighbour.take(KeyMessage.class)).containsExactly(new Granted(KEY, CrashCount.NONE));
     }
 
     @Test
@@ -284,7 +284,7 @@ class KeyScenarioTest extends Scenario {
         say(stranger, new Claim(KEY));
         elect(1);
         say(stranger, new Claim(key(2)));
-        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(key(2), Suspicion.NONE));
+        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(key(2), CrashCount.NONE));
         network.run(2000);
         assertThat(stranger.take(Granted.class)).isEmpty();
         say(holder, new Commit(KEY, ONE));
@@ -303,7 +303,7 @@ class KeyScenarioTest extends Scenario {
         Probe moved = worker(1);
         say(moved, new KeyMessage.Hold(KEY));
         network.run(2000);
-        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(key(2), Suspicion.NONE));
+        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(key(2), CrashCount.NONE));
         say(moved, new Commit(KEY, ONE));
         assertThat(values(stranger)).containsExactly(1);
     }
@@ -326,7 +326,7 @@ class KeyScenarioTest extends Scenario {
         say(worker(1), new Hold(KEY));
         assertThat(stranger.take(Granted.class)).isEmpty();
         network.run(1000);
-        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(key(2), Suspicion.NONE));
+        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(key(2), CrashCount.NONE));
     }
 
     @Test
@@ -341,7 +341,7 @@ class KeyScenarioTest extends Scenario {
         say(worker(1), new Hold(key(2)));
         assertThat(neighbour.take(Granted.class)).isEmpty();
         network.run(1500);
-        assertThat(neighbour.take(Granted.class)).containsExactly(new Granted(key(3), Suspicion.NONE));
+        assertThat(neighbour.take(Granted.class)).containsExactly(new Granted(key(3), CrashCount.NONE));
     }
 
     @Test
@@ -375,7 +375,7 @@ class KeyScenarioTest extends Scenario {
         say(neighbour, new Claim(key(2)));
         assertThat(neighbour.take(KeyMessage.class)).containsExactly(new Wait(key(2)));
         network.run(2000);
-        assertThat(neighbour.take(KeyMessage.class)).containsExactly(new Granted(key(2), Suspicion.NONE));
+        assertThat(neighbour.take(KeyMessage.class)).containsExactly(new Granted(key(2), CrashCount.NONE));
         assertThat(values(holder)).hasSize(100);
     }
 
@@ -398,10 +398,10 @@ class KeyScenarioTest extends Scenario {
             say(client, message);
             assertThat(client.closed).as("after %s", message).isTrue();
         }
-        say(honest, new Release(KEY, Suspicion.STRONG));
-        say(holder, new Release(KEY, Suspicion.NONE));
+        say(honest, new Release(KEY, CrashCount.OVER_LIMIT));
+        say(holder, new Release(KEY, CrashCount.NONE));
         say(stranger, new Claim(KEY));
-        assertThat(stranger.take(KeyMessage.class)).containsExactly(new Granted(KEY, Suspicion.NONE));
+        assertThat(stranger.take(KeyMessage.class)).containsExactly(new Granted(KEY, CrashCount.NONE));
         assertThat(store().get(KEY)).isNull();
     }
 

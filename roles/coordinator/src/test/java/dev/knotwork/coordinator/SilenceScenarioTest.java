@@ -2,12 +2,12 @@ package dev.knotwork.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.KeyMessage.Claim;
 import dev.knotwork.protocol.KeyMessage.Commit;
 import dev.knotwork.protocol.KeyMessage.Granted;
 import dev.knotwork.protocol.KeyMessage.Saved;
 import dev.knotwork.protocol.NodeMessage.Move;
-import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.WorkMessage.Answer;
@@ -47,7 +47,7 @@ class SilenceScenarioTest extends Scenario {
         first.link.close();
         network.run(5);
         assertThat(neighbour.take(Granted.class)).isEmpty();
-        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(KEY, Suspicion.ONCE));
+        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(KEY, CrashCount.ONCE));
     }
 
     @Test
@@ -82,7 +82,7 @@ class SilenceScenarioTest extends Scenario {
         loseInSilence(first);
         network.nodeOf(neighbour.link).mute();
         network.run(UNTIL_QUIET);
-        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(KEY, Suspicion.ONCE));
+        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(KEY, CrashCount.ONCE));
         say(stranger, new Commit(KEY, new byte[] {1}));
         say(neighbour, new Commit(KEY, new byte[] {2}));
         assertThat(neighbour.take(Saved.class)).isNotEmpty().allMatch(saved -> saved.value()[0] == 1);
@@ -94,7 +94,7 @@ class SilenceScenarioTest extends Scenario {
         loseInSilence(first);
         hubs.get(1).mute();
         network.run(UNTIL_QUIET);
-        assertThat(neighbour.take(Granted.class)).containsExactly(new Granted(KEY, Suspicion.NONE));
+        assertThat(neighbour.take(Granted.class)).containsExactly(new Granted(KEY, CrashCount.NONE));
     }
 
     @Test
@@ -107,7 +107,7 @@ class SilenceScenarioTest extends Scenario {
         assertThat(neighbour.take(Granted.class)).isEmpty();
         first.link.close();
         network.run(200);
-        assertThat(neighbour.take(Granted.class)).containsExactly(new Granted(KEY, Suspicion.ONCE));
+        assertThat(neighbour.take(Granted.class)).containsExactly(new Granted(KEY, CrashCount.ONCE));
     }
 
     @Test
@@ -139,7 +139,7 @@ class SilenceScenarioTest extends Scenario {
         network.nodeOf(first.link).mute();
         network.run(UNTIL_QUIET);
         assertThat(neighbour.takeTasks()).isEmpty();
-        assertThat(stranger.takeTasks()).extracting(Task::suspicion).containsExactly(Suspicion.ONCE);
+        assertThat(stranger.takeTasks()).extracting(Task::crashes).containsExactly(CrashCount.ONCE);
         List.of(first, stranger).forEach(worker -> say(worker, new Answer(RUN, new Ticket(0, 0), new byte[1])));
         assertThat(client.take(Answer.class)).hasSize(1);
     }
@@ -149,7 +149,7 @@ class SilenceScenarioTest extends Scenario {
         dealToFirst();
         hubs.get(0).mute();
         network.run(UNTIL_QUIET);
-        assertThat(stranger.takeTasks()).extracting(Task::suspicion).containsExactly(Suspicion.NONE);
+        assertThat(stranger.takeTasks()).extracting(Task::crashes).containsExactly(CrashCount.NONE);
     }
 
     @Test
@@ -184,7 +184,7 @@ class SilenceScenarioTest extends Scenario {
         network.run(UNTIL_QUIET);
         shards.getFirst().unmute();
         network.run(200);
-        assertThat(stranger.takeTasks()).extracting(Task::suspicion).containsExactly(Suspicion.NONE);
+        assertThat(stranger.takeTasks()).extracting(Task::crashes).containsExactly(CrashCount.NONE);
     }
 
     @Test
@@ -213,17 +213,17 @@ class SilenceScenarioTest extends Scenario {
                 IntStream.range(0, 10).mapToObj(i -> worker(i % 2)).toList();
         network.run(500);
         holders.forEach(worker -> say(worker, new Claim(KEY)));
-        List<Suspicion> grants = new ArrayList<>();
+        List<CrashCount> grants = new ArrayList<>();
         for (int round = 0; round < 5; round++) {
             for (Probe worker : holders) {
                 for (Granted granted : worker.take(Granted.class)) {
-                    grants.add(granted.suspicion());
+                    grants.add(granted.crashes());
                     worker.link.close();
                 }
             }
             network.run(200);
         }
-        assertThat(grants).containsExactly(Suspicion.values());
+        assertThat(grants).containsExactly(CrashCount.values());
     }
 
     private void loseInSilence(Probe worker) {

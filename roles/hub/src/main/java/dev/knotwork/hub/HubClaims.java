@@ -2,6 +2,7 @@ package dev.knotwork.hub;
 
 import static dev.knotwork.protocol.relay.Patience.sendDown;
 
+import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.KeyMessage.Claim;
 import dev.knotwork.protocol.KeyMessage.Commit;
@@ -14,7 +15,6 @@ import dev.knotwork.protocol.KeyMessage.Saved;
 import dev.knotwork.protocol.KeyMessage.Wait;
 import dev.knotwork.protocol.KeyMessage.Watch;
 import dev.knotwork.protocol.Link;
-import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.relay.Claims;
 import dev.knotwork.protocol.relay.Patience;
 import dev.knotwork.protocol.relay.Pending;
@@ -113,11 +113,11 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         }
         Merged merged = get(message.key());
         switch (message) {
-            case Granted granted when merged == null -> sendUp(new Release(granted.key(), granted.suspicion()), 0);
+            case Granted granted when merged == null -> sendUp(new Release(granted.key(), granted.crashes()), 0);
             case Granted granted
             when merged != null -> {
                 merged.granted = true;
-                merged.suspicion = merged.suspicion.max(granted.suspicion());
+                merged.crashes = merged.crashes.max(granted.crashes());
                 settle(merged, 0);
                 answerAsker(merged);
             }
@@ -125,7 +125,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
             case Failed failed
             when merged != null -> {
                 if (deliver(merged, failed)) {
-                    sendUp(new Release(failed.key(), Suspicion.NONE), 0);
+                    sendUp(new Release(failed.key(), CrashCount.NONE), 0);
                 }
             }
             default -> {}
@@ -244,7 +244,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     private void request(Merged merged, long patience) {
         Stance wanted = merged.waiters() == 0 ? Stance.NONE : claimant(merged) == null ? Stance.WATCH : Stance.CLAIM;
         if (merged.granted || merged.told.isAbove(wanted)) {
-            sendUp(new Release(merged.key(), merged.suspicion), patience);
+            sendUp(new Release(merged.key(), merged.crashes), patience);
             merged.told = Stance.NONE;
             merged.granted = false;
         }

@@ -37,7 +37,7 @@ final class Workers {
     private final Map<String, Long> movedAt = new HashMap<>();
     private final PeerLiveness peers;
     private long pace;
-    private int lives;
+    private int maxCrashes;
 
     private static final class Member {
         final long since;
@@ -69,7 +69,7 @@ final class Workers {
     }
 
     void learn(Directory directory) {
-        lives = directory.lives();
+        maxCrashes = directory.maxCrashes();
         tellAll(directory);
     }
 
@@ -94,7 +94,7 @@ final class Workers {
 
     /** Whether the cluster has another worker to deal a call to. */
     boolean haveStandIns() {
-        return lives > 0;
+        return maxCrashes > 0;
     }
 
     boolean isLate(Link link) {
@@ -212,7 +212,7 @@ final class Workers {
      * loss. A worker that falls silent was most likely frozen or cut off, so one such loss is never enough.
      */
     private Loss lossOf(Link link) {
-        return isStaying(link) ? new Loss(Math.max(lives, FailureTimes.isQuiet(link) ? 2 : 1)) : Loss.NO_DEATH;
+        return isStaying(link) ? new Loss(Math.max(maxCrashes, FailureTimes.isQuiet(link) ? 2 : 1)) : Loss.NO_DEATH;
     }
 
     private boolean repace() {

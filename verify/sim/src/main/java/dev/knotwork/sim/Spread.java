@@ -3,10 +3,10 @@ package dev.knotwork.sim;
 import static dev.knotwork.sim.net.Clock.MILLIS;
 import static dev.knotwork.sim.net.Clock.SECONDS;
 
+import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.RunMessage;
-import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.sim.cluster.Client;
@@ -131,7 +131,7 @@ final class Spread implements Network.Tap {
             case WorkMessage.Answer answer
             when link.node.name.startsWith("client") -> mark(answered, Sum.idOf(answer.outcome()));
             case KeyMessage.Granted granted
-            when granted.suspicion() == Suspicion.STRONG && link.node.name.startsWith("worker") ->
+            when granted.crashes() == CrashCount.OVER_LIMIT && link.node.name.startsWith("worker") ->
                 withSuspects.add(link.node.machine);
             default -> {}
         }

@@ -3,9 +3,9 @@ package dev.knotwork.sim;
 import static dev.knotwork.sim.net.Clock.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Message;
-import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.sim.program.Program;
@@ -23,7 +23,7 @@ class WorkerHazardTest {
     private static final String WORKER = "worker-0";
 
     private static Message granted(long id, boolean suspect) {
-        return new KeyMessage.Granted(Program.keyOf(id), suspect ? Suspicion.STRONG : Suspicion.NONE);
+        return new KeyMessage.Granted(Program.keyOf(id), suspect ? CrashCount.OVER_LIMIT : CrashCount.NONE);
     }
 
     private static List<Task> given(List<Message> messages) {
@@ -59,7 +59,7 @@ class WorkerHazardTest {
         hub.tell(WORKER, Puppet.task(0));
 
         assertThat(hub.tell(WORKER, new KeyMessage.Failed(Program.keyOf(0), Sum.FLAKE)))
-                .contains(new KeyMessage.Release(Program.keyOf(0), Suspicion.NONE));
+                .contains(new KeyMessage.Release(Program.keyOf(0), CrashCount.NONE));
     }
 
     @Test

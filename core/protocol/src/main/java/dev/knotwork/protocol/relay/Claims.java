@@ -2,6 +2,7 @@ package dev.knotwork.protocol.relay;
 
 import static dev.knotwork.protocol.relay.Patience.sendDown;
 
+import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.KeyMessage.Claim;
@@ -16,7 +17,6 @@ import dev.knotwork.protocol.KeyMessage.Watch;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.NodeMessage.Heat;
-import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyTable;
 import java.util.ArrayDeque;
@@ -83,7 +83,7 @@ public abstract class Claims<P extends Pending> {
             case Commit commit -> commit(from, commit);
             case Watch watch -> ask(from, watch.key(), Stance.WATCH);
             case Hold hold -> hold(from, hold.key());
-            case Release release -> release(from, release.key(), release.suspicion());
+            case Release release -> release(from, release.key(), release.crashes());
             case Fail fail -> fail(from, fail);
             default -> {}
         }
@@ -105,7 +105,7 @@ public abstract class Claims<P extends Pending> {
             }
             touched.add(pending);
             if (held && pending.isVacant()) {
-                pending.suspicion = pending.suspicion.plus(loss);
+                pending.crashes = pending.crashes.plus(loss);
                 pending.reserved = !died;
                 if (!died) {
                     reserved.add(pending);
@@ -126,7 +126,7 @@ public abstract class Claims<P extends Pending> {
                 .toList();
         for (P pending : held) {
             pending.holder = null;
-            pending.suspicion = pending.suspicion.plus(loss);
+            pending.crashes = pending.crashes.plus(loss);
             settle(pending, 0);
         }
     }
@@ -200,7 +200,7 @@ public abstract class Claims<P extends Pending> {
         Link claimant = claimant(pending);
         if (claimant != null) {
             pending.holder = claimant;
-            sendDown(claimant, new Granted(pending.key(), pending.suspicion));
+            sendDown(claimant, new Granted(pending.key(), pending.crashes));
         }
         return claimant != null;
     }
@@ -236,7 +236,7 @@ public abstract class Claims<P extends Pending> {
             hot.count(key, pending.claimants() > 1 ? pending.requests : 0);
         }
         if (pending.holder == from && stance == Stance.CLAIM && pending.commit == null) {
-            sendDown(from, new Granted(key, pending.suspicion));
+            sendDown(from, new Granted(key, pending.crashes));
         } else {
             asked(pending, from);
         }
@@ -259,11 +259,11 @@ public abstract class Claims<P extends Pending> {
         }
     }
 
-    private void release(Link from, Key key, Suspicion suspicion) {
+    private void release(Link from, Key key, CrashCount crashes) {
         P pending = get(key);
         if (pending != null) {
             if (pending.holder == from) {
-                pending.suspicion = pending.suspicion.max(suspicion);
+                pending.crashes = pending.crashes.max(crashes);
             }
             pending.remove(from);
             settle(pending, Patience.upFrom(from));

@@ -1,8 +1,8 @@
 package dev.knotwork.protocol.relay;
 
+import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.KeyMessage.Commit;
 import dev.knotwork.protocol.Link;
-import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyTable;
 import java.util.Arrays;
@@ -21,7 +21,7 @@ public class Pending extends KeyTable.Entry {
     public @Nullable Commit commit;
 
     /** It rises when a holder dies, since this call may be why. */
-    public Suspicion suspicion = Suspicion.NONE;
+    public CrashCount crashes = CrashCount.NONE;
 
     /** Its holder left, and has a moment to turn up on another link before anyone else is granted it. */
     boolean reserved;

@@ -37,7 +37,7 @@ public final class Outcomes {
         TOO_DEEP,
 
         /** The call was found to kill its JVM. */
-        GUILTY;
+        CRASHED;
 
         /** A new exception that makes this kind of outcome, also as the cause of another. */
         public KnotworkException exception(String message) {

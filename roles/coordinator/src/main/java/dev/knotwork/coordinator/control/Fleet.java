@@ -1,6 +1,7 @@
 package dev.knotwork.coordinator.control;
 
 import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage;
@@ -9,7 +10,6 @@ import dev.knotwork.protocol.NodeMessage.HubReport;
 import dev.knotwork.protocol.NodeMessage.Move;
 import dev.knotwork.protocol.NodeMessage.Report;
 import dev.knotwork.protocol.Status;
-import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.protocol.relay.Owners;
 import java.util.ArrayList;
@@ -163,9 +163,9 @@ final class Fleet {
                         .mapToInt(report -> report.hub().workers())
                         .sum()
                 / 2;
-        int lives = Math.min(half, Suspicion.MOST_LIVES);
+        int maxCrashes = Math.min(half, CrashCount.HIGHEST_LIMIT);
         Directory directory = new Directory(
-                plain.coordinators(), separate.isEmpty() ? plain.hubs() : separate, plain.shards(), lives);
+                plain.coordinators(), separate.isEmpty() ? plain.hubs() : separate, plain.shards(), maxCrashes);
         if (!directory.equals(announced)) {
             announced = directory;
             tellAll(directory);

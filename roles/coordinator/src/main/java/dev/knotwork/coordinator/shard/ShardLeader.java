@@ -4,6 +4,7 @@ import static dev.knotwork.protocol.relay.Patience.sendDown;
 
 import dev.knotwork.coordinator.member.Appends;
 import dev.knotwork.protocol.Chunks;
+import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.KeyMessage;
@@ -18,7 +19,6 @@ import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Alarm;
 import dev.knotwork.protocol.NodeMessage.Repeated;
-import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.protocol.relay.Claims;
 import dev.knotwork.protocol.relay.PeerLiveness;
 import dev.knotwork.protocol.relay.Pending;
@@ -38,8 +38,10 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     /** With this much waiting for the disk, no more is granted, which slows the workers to the disk's speed. */
     private static final long SLOW_BYTES = 16 << 20;
 
-    private static final long SUSPECT_NANOS = 300_000_000_000L;
-    private static final int MAX_SUSPECTS = 200_000;
+    /** How long, and for how many keys, a crash count outlasts its claim. */
+    private static final long COUNT_NANOS = 300_000_000_000L;
+
+    private static final int MAX_COUNTS = 200_000;
 
     private final Loop loop;
     private final Results results;
@@ -51,10 +53,10 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     /** Keys that have claimants, and wait for the hearing to end or for the disk to catch up. */
     private final Set<Pending> ungranted = new LinkedHashSet<>();
 
-    private record Mark(Suspicion suspicion, long until) {}
+    private record Mark(CrashCount crashes, long until) {}
 
     /** Those that run out soonest come first. */
-    private final SequencedMap<Key, Mark> suspects = new LinkedHashMap<>();
+    private final SequencedMap<Key, Mark> counts = new LinkedHashMap<>();
 
     private boolean heard;
     private boolean orphans;
@@ -96,8 +98,8 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
         switch (message) {
             case Commit unused when committer.bytes() > SHARD_FULL_BYTES -> link.close();
             case Release release
-            when release.suspicion() != Suspicion.NONE -> {
-                markSuspect(release.key(), release.suspicion());
+            when release.crashes() != CrashCount.NONE -> {
+                remember(release.key(), release.crashes());
                 received(link, release);
             }
             case Watch watch -> watch(link, watch);
@@ -146,8 +148,8 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
             ungranted.clear();
             waiting.forEach(pending -> settle(pending, 0));
         }
-        while (!suspects.isEmpty() && suspects.firstEntry().getValue().until() <= now) {
-            suspects.pollFirstEntry();
+        while (!counts.isEmpty() && counts.firstEntry().getValue().until() <= now) {
+            counts.pollFirstEntry();
         }
         return heard ? next : Math.min(next, hearing.end());
     }
@@ -155,7 +157,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     @Override
     protected Pending create(Key key) {
         Pending pending = new Pending(key);
-        pending.suspicion = suspicionOf(key);
+        pending.crashes = crashesOf(key);
         return pending;
     }
 
@@ -215,20 +217,20 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
         return heard && committer.bytes() < SLOW_BYTES;
     }
 
-    private Suspicion suspicionOf(Key key) {
-        Mark mark = suspects.get(key);
-        return mark == null ? Suspicion.NONE : mark.suspicion();
+    private CrashCount crashesOf(Key key) {
+        Mark mark = counts.get(key);
+        return mark == null ? CrashCount.NONE : mark.crashes();
     }
 
-    private void markSuspect(Key key, Suspicion told) {
-        Suspicion suspicion = suspicionOf(key).max(told);
-        suspects.putLast(key, new Mark(suspicion, loop.now() + SUSPECT_NANOS));
-        if (suspects.size() > MAX_SUSPECTS) {
-            suspects.pollFirstEntry();
+    private void remember(Key key, CrashCount told) {
+        CrashCount crashes = crashesOf(key).max(told);
+        counts.putLast(key, new Mark(crashes, loop.now() + COUNT_NANOS));
+        if (counts.size() > MAX_COUNTS) {
+            counts.pollFirstEntry();
         }
         Pending pending = get(key);
         if (pending != null) {
-            pending.suspicion = suspicion;
+            pending.crashes = crashes;
         }
     }
 }

@@ -1,7 +1,7 @@
 package dev.knotwork.worker.call;
 
 import dev.knotwork.KnotworkException;
-import dev.knotwork.protocol.Suspicion;
+import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.Attempt;
@@ -34,7 +34,7 @@ final class TaskStrand extends UserStrand {
                 return;
             }
             if (!function.routine.isKnot()) {
-                boolean mayCrash = task.suspicion() == Suspicion.STRONG || lane.isolation.covers(function);
+                boolean mayCrash = task.crashes() == CrashCount.OVER_LIMIT || lane.isolation.covers(function);
                 if (mayCrash && !frame.isAllowedInWorker()) {
                     post(_ -> lane.isolation.run(frame));
                 } else if (isAdmitted(function)) {

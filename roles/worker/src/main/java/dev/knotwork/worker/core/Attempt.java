@@ -1,6 +1,6 @@
 package dev.knotwork.worker.core;
 
-import dev.knotwork.protocol.Suspicion;
+import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Seal;
@@ -86,7 +86,7 @@ public sealed class Attempt permits ChildAttempt {
         // A grant that follows a wait, or that bears a loss, was another worker's before.
         lost = call == null
                 ? Objects.requireNonNull(task).lost()
-                : call.state == Call.State.WAITING || call.suspicion != Suspicion.NONE;
+                : call.state == Call.State.WAITING || call.crashes != CrashCount.NONE;
         callee = call == null ? null : call.callee;
         arguments = call == null ? Objects.requireNonNull(task).arguments() : call.arguments;
     }

@@ -1,6 +1,6 @@
 package dev.knotwork.worker.core;
 
-import dev.knotwork.protocol.Suspicion;
+import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.values.KeyTable;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,7 @@ final class Call extends KeyTable.Entry {
     Run run;
 
     State state = State.GONE;
-    Suspicion suspicion = Suspicion.NONE;
+    CrashCount crashes = CrashCount.NONE;
 
     long lentAt;
 

@@ -1,8 +1,8 @@
 package dev.knotwork.worker.core;
 
 import dev.knotwork.protocol.CommitGate;
+import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.KeyMessage;
-import dev.knotwork.protocol.Suspicion;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyTable;
 import dev.knotwork.values.call.Outcomes;
@@ -144,7 +144,7 @@ final class Calls {
             }
             case KeyMessage.Granted granted
             when !ours -> {
-                call.suspicion = granted.suspicion();
+                call.crashes = granted.crashes();
                 start(call);
             }
             case KeyMessage.Wait _ when asked -> call.become(State.WAITING, call.run);
@@ -162,9 +162,9 @@ final class Calls {
             }
         }
         if (isolation.covers(call.callee)) {
-            call.suspicion = Suspicion.STRONG;
+            call.crashes = CrashCount.OVER_LIMIT;
         }
-        if (call.suspicion == Suspicion.STRONG) {
+        if (call.crashes == CrashCount.OVER_LIMIT) {
             isolation.run(hold(call, chosen.frame.run, chosen.frame.depth + 1));
         } else {
             start(call, chosen);
@@ -227,7 +227,7 @@ final class Calls {
                     outbox.send(commit, call.run);
                 }
             } else if (frame.needsRetryAlone()) {
-                call.suspicion = Suspicion.STRONG;
+                call.crashes = CrashCount.OVER_LIMIT;
                 isolation.run(hold(call, frame.run, frame.depth).retrying());
             } else if (!abandoned) {
                 fail(call, outcome);
@@ -279,7 +279,7 @@ final class Calls {
     }
 
     private void release(Call call, Outcome outcome) {
-        outbox.send(new KeyMessage.Release(call.key(), Suspicion.NONE), call.run);
+        outbox.send(new KeyMessage.Release(call.key(), CrashCount.NONE), call.run);
         end(call, outcome);
     }
 
@@ -298,7 +298,7 @@ final class Calls {
         table.remove(call);
         call.become(State.GONE, call.run);
         boolean tooDeep = call.waiters != null && outcome.isTooDeep();
-        boolean hopeless = tooDeep || (call.waiters != null && outcome.isGuilty());
+        boolean hopeless = tooDeep || (call.waiters != null && outcome.isCrash());
         for (Request request; (request = call.waiters) != null; ) {
             detach(call, request, outcome);
             if (tooDeep) {

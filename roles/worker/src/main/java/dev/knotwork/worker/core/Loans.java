@@ -40,7 +40,7 @@ final class Loans {
         Call call = Objects.requireNonNull(frame.call);
         frame.run.use(-Attempt.BYTES);
         call.frame = null;
-        outbox.send(new KeyMessage.Release(call.key(), call.suspicion), call.run);
+        outbox.send(new KeyMessage.Release(call.key(), call.crashes), call.run);
         Task task = lend(call, frame.depth - 1);
         return frame.lost ? task.after(Loss.NO_DEATH) : task;
     }

@@ -51,7 +51,7 @@ public final class Outcome extends Keyed {
         return Outcomes.Failure.TOO_DEEP.is(bytes);
     }
 
-    boolean isGuilty() {
-        return Outcomes.Failure.GUILTY.is(bytes);
+    boolean isCrash() {
+        return Outcomes.Failure.CRASHED.is(bytes);
     }
 }

@@ -80,7 +80,7 @@ final class Postponed {
         run.use(-Attempt.BYTES);
         call.frame = null;
         call.become(State.POSTPONED, run);
-        outbox.send(new KeyMessage.Release(call.key(), call.suspicion), run);
+        outbox.send(new KeyMessage.Release(call.key(), call.crashes), run);
         (attempt.isNested() ? nested : others).add(call);
     }
 

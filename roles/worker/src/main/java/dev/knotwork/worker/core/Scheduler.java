@@ -145,7 +145,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
         switch (message) {
             case KeyMessage about -> {
                 if (!calls.received(about) && !engine.received(about) && about instanceof KeyMessage.Granted granted) {
-                    outbox.send(new KeyMessage.Release(granted.key(), granted.suspicion()), 0);
+                    outbox.send(new KeyMessage.Release(granted.key(), granted.crashes()), 0);
                 }
             }
             case WorkMessage.Tasks tasks -> ifOpen(tasks.run(), trader -> trader.take(tasks.tasks()));

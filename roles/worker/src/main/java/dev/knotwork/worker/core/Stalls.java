@@ -1,6 +1,6 @@
 package dev.knotwork.worker.core;
 
-import dev.knotwork.protocol.Suspicion;
+import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.values.call.Outcomes;
 import java.util.ArrayDeque;
@@ -107,7 +107,7 @@ final class Stalls {
             if (call == null || call.state == Call.State.COMMITTING || request.nested != null) {
                 continue;
             }
-            boolean nearby = call.frame != null && call.frame.requests == null && call.suspicion != Suspicion.STRONG;
+            boolean nearby = call.frame != null && call.frame.requests == null && call.crashes != CrashCount.OVER_LIMIT;
             // Where workers have just had to free each other's locks once, they will have to again.
             boolean again = call.frame == null && outbox.now < rescuingUntil;
             if (anyBlocked && outbox.now >= holder.since() + (nearby || again ? LOCK_NANOS : LONG_LOCK_NANOS)) {

@@ -179,7 +179,7 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
         forSolo.remove(culprit);
         finished(
                 culprit,
-                Outcomes.Failure.GUILTY.outcome("A call of " + culprit.label() + " " + harm
+                Outcomes.Failure.CRASHED.outcome("A call of " + culprit.label() + " " + harm
                         + ", even when it was run alone in a process of its own."));
         functions.crashed(culprit.function, now);
         forSolo.addAll(takeWaiting(other -> other.function == culprit.function));

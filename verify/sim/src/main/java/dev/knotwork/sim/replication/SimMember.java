@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A seat of the group through all its lives, doing for its {@link Raft} what a coordinator's threads do. */
+/** A seat of the group through all its maxCrashes, doing for its {@link Raft} what a coordinator's threads do. */
 final class SimMember {
     final int seat;
     SimDisk disk;
