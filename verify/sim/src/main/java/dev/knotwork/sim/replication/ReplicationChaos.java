@@ -7,13 +7,13 @@ import dev.knotwork.replication.raft.HardState;
 import dev.knotwork.replication.raft.Raft;
 import dev.knotwork.sim.net.Clock;
 import dev.knotwork.sim.net.Violation;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /**
  * Overlapping faults on one Raft group, within what the product promises to survive: any number of stops, cuts, stalls and
@@ -59,23 +59,27 @@ public final class ReplicationChaos {
     private Map<String, Integer> play() {
         awaitProgress("forming the group");
         // Each seed has its own mix and pace, which reaches corners that an even mix of all does not.
-        List<Fault> mix = IntStream.range(0, 8)
-                .mapToObj(_ -> clock.pick(List.of(Fault.values())))
-                .toList();
-        int burstsInARow = (int) clock.spread(2, 30);
+        List<Fault> mix = new ArrayList<>();
+        for (int kinds = clock.random.nextInt(1, 8); kinds > 0; kinds--) {
+            mix.add(clock.pick(List.of(Fault.values())));
+        }
+        mix.add(clock.pick(List.of(Fault.PARTITION, Fault.CUT_ONE_WAY, Fault.CUT_OFF_FROM_SOME)));
+        mix.add(clock.pick(List.of(Fault.EMPTY_DISK, Fault.OLD_COPY, Fault.CUT_LOG)));
+        int burstsInARow = (int) clock.spread(2, 10);
         long longestGap = clock.spread(200 * MILLIS, 5 * SECONDS);
         for (int i = 0; i < BURSTS; i++) {
             // Faults come in bursts, and often strike one member together, as they do when a machine fails.
             SimMember member = target();
             do {
-                inject(clock.pick(mix), member);
+ inject(clock.pick(mix), member);
                 member = clock.oneIn(2) ? member : target();
-            } while (!clock.oneIn(2));
+            } while (clock.oneIn(3));
             clock.pass(clock.spread(MILLIS, longestGap));
             if (clock.oneIn(burstsInARow)) {
                 // Without a respite the group would seldom have a leader, and so little to lose.
                 heal();
-                passUntil(progress());
+ rightClocks();
+ passUntil(progress());
             }
         }
         heal();
@@ -161,9 +165,10 @@ public final class ReplicationChaos {
         member.downUntil = clock.now() + clock.spread(MILLIS, SECONDS);
         group.count("disks lost");
         if (clock.oneIn(2)) {
-            // It comes back on another machine, with other links and another clock.
-            members.forEach(other -> group.cutBothWays(member, other, clock.oneIn(4) ? until : 0));
-            spoilClock(member);
+            // It comes back on another machine, which has one bad link and may have a fast clock.
+            SimMember unreachable = target();
+            members.forEach(other -> group.cutBothWays(member, other, other == unreachable ? until + SECONDS : 0));
+            member.setClockRate(clock.spread(100, 4000));
         }
         switch (how) {
             case EMPTY_DISK -> member.disk = new SimDisk(HardState.blank(members.size()));
