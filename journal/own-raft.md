@@ -54,10 +54,11 @@ The new code passed its first 2,000 seeds, which proved little. More seeds and h
 It also showed split votes. When a member drops its own pre-vote on granting one to a member whose turn is earlier, the seeds that
 take over 3 seconds to go on without two members fall from 41 to 11 in 2,000. Links there have up to 50 ms of delay.
 
-With a fix taken out, random faults find fault 2 in about 1 seed of 100, and fault 1 in about 1 of 4,000. Fault 1 was much harder than
-expected. One mix of faults found it once in 2,000 seeds, and the next three mixes never did. The timeouts nearly cover it, and a group
-under constant faults seldom has a leader. It took clocks at wrong rates, respites between bursts, partitions, and members that come back
-with other links. So each known schedule is also a fixed test.
+The final code passed 20,000 seeds. With a fix taken out, random faults find fault 2 in 36 of 2,000 seeds, and fault 1 in 9 of 4,000.
+Fault 1 was much harder than expected, and six earlier mixes of faults found it at most once each in thousands of seeds. The timeouts
+nearly cover it, and a group under constant faults seldom has a leader. It took clocks at wrong rates, respites between bursts, a cut and a
+loss of data in every seed, and members that come back with one bad link. We tuned that mix knowing the fault, so it may be as blind to others.
+Each known schedule of loss is also a fixed test.
 
 The oracle does not wait for an entry to be lost. It fails as soon as no majority would refuse its vote to a log that lacks one.
 

@@ -71,15 +71,15 @@ public final class ReplicationChaos {
             // Faults come in bursts, and often strike one member together, as they do when a machine fails.
             SimMember member = target();
             do {
- inject(clock.pick(mix), member);
+                inject(clock.pick(mix), member);
                 member = clock.oneIn(2) ? member : target();
             } while (clock.oneIn(3));
             clock.pass(clock.spread(MILLIS, longestGap));
             if (clock.oneIn(burstsInARow)) {
                 // Without a respite the group would seldom have a leader, and so little to lose.
                 heal();
- rightClocks();
- passUntil(progress());
+                rightClocks();
+                passUntil(progress());
             }
         }
         heal();
