@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 public class Sharing {
     static final List<String> KINDS = List.of(
             "sum", "add", "slot", "draw", "reference", "buffer", "iterator", "passed", "field", "stop", "nested",
-            "overtaken", "forks", "alias", "scratch", "kept", "format", "memo", "reached", "closure");
+            "overtaken", "forks", "alias");
 
     private static final double[] SCRATCH = new double[50_000];
     private static final DecimalFormat FORMAT = new DecimalFormat("0.000", DecimalFormatSymbols.getInstance(Locale.ROOT));
@@ -45,7 +45,13 @@ public class Sharing {
 
     public static void main(String[] arguments) {
         if (arguments.length > 0) {
-            System.out.println(wrong(arguments[0]));
+            for (String kind : arguments) {
+                try {
+                    System.out.println(wrong(kind));
+                } catch (dev.knotwork.KnotworkException refusal) {
+                    System.out.println("refused: " + refusal.getMessage().replace('\n', ' '));
+                }
+            }
             return;
         }
         for (String kind : KINDS) {
@@ -109,14 +115,7 @@ public class Sharing {
                 same(cells, 0)[2]++;
                 Knotwork.map(List.of(1, 2), i -> same(cells, i)).forEach(row -> row[3]++);
             }
-            case "scratch" -> list.addAll(Knotwork.map(items, i -> scratch(i)));
-            case "kept" -> list.addAll(Knotwork.map(items, i -> kept(i)));
-            case "reached" -> list.addAll(Knotwork.map(items, i -> bound(i) + captured(i) + got(i)));
-            case "closure" -> list.addAll(Knotwork.map(items, i -> CLOSURE.applyAsLong(slow(i))));
-            case "format" -> {
-                return Knotwork.map(items, i -> format(i));
-            }
-            default -> list.addAll(Knotwork.map(items, i -> memo(i)));
+            default -> throw new IllegalArgumentException(kind);
         }
         return list + Arrays.toString(cells);
     }
@@ -214,6 +213,13 @@ public class Sharing {
         long[] cells = new long[100_000];
         Ref<long[]> ref = Ref.of(cells);
         return switch (kind) {
+            case "scratch" -> scratch(1);
+            case "kept" -> kept(1);
+            case "format" -> format(1);
+            case "memo" -> memo(5);
+            case "bound" -> bound(1);
+            case "captured" -> captured(1);
+            case "got" -> got(1);
             case "bump" -> bump(ref);
             case "hidden" -> hidden(ref);
             case "maker" -> {
@@ -239,7 +245,6 @@ public class Sharing {
         return bumped;
     }
 
-    /** The analysis loses sight of what is put in a collection. */
     @Knot
     static long hidden(Ref<long[]> ref) {
         List<long[]> rows = new ArrayList<>();

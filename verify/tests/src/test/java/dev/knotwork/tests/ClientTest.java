@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -194,15 +193,12 @@ class ClientTest {
     void sharedMutableObjectsBehaveAsInPlainJavaOrFail() throws Exception {
         UserProgram sharing = UserProgram.named("Sharing");
         assertThat(cluster.run(sharing)).isEqualTo(sharing.plainOutput());
-        for (var refusal : Map.of(
-                        "bump", "Sharing.bump(Ref) can change the content of a Ref",
-                        "hidden", "The content of a Ref was changed while Sharing.hidden(Ref) ran")
-                .entrySet()) {
-            assertThat(cluster.knotwork("run", sharing.jar(), refusal.getKey())
-                            .await()
-                            .err())
-                    .contains(refusal.getValue());
-        }
+        List<String> kinds =
+                List.of("scratch", "kept", "format", "memo", "bound", "captured", "got", "seeded", "bump", "hidden");
+        List<String> named = List.of(
+                "SCRATCH", "SCRATCH", "FORMAT", "MEMO", "BOUND", "CLOSURE", "singleton", "RANDOM", "Ref", "Ref");
+        assertThat(cluster.run(sharing, kinds).lines())
+                .zipSatisfy(named, (line, name) -> assertThat(line).startsWith("refused").contains(name));
     }
 
     @Test

@@ -7,6 +7,9 @@ public final class Limits {
     /** Lambdas that take this long are worth other threads, even if they only prepare a call. */
     public static final long SLOW_ITEM_NANOS = 250_000;
 
+    /** Marking that takes less than this is never worth avoiding. */
+    static final long DEAR_MARKING_NANOS = 5_000_000;
+
     /** How often one map is tried. A lambda that fills a lazy field is stopped only the first time. */
     static final int MOST_TRIALS = 3;
 

@@ -17,7 +17,6 @@ final class MapRun {
     private final Style style;
     private final Site site;
     private final List<@Nullable Object> results;
-    private int trials;
 
     /** Why the last trial did not give all the results. */
     private @Nullable String reason;
@@ -52,20 +51,21 @@ final class MapRun {
         if (site.conflicted) {
             return branching.mapHere(Arrays.asList(items), lambda);
         }
-        for (boolean ordered = style == Style.ONLY_CALL && !site.waits;
-                results.size() < items.length;
-                ordered = !ordered) {
-            if (ordered) {
-                runInOrder();
-            } else {
-                tryTheRest();
+        if (style == Style.ONLY_CALL && !site.waits) {
+            runInOrder(Until.WAITING_OR_SLOW);
+        } else if (site.dearMarkingNanos > 0) {
+            runInOrder(Until.MARKING_PAYS);
+        }
+        for (int trials = 1; results.size() < items.length; trials++) {
+            tryTheRest();
+            if (results.size() < items.length) {
+                runInOrder(trials < Limits.MOST_TRIALS ? Until.WAITING : Until.END);
             }
         }
         return results;
     }
 
-    private void runInOrder() {
-        Until until = trials == 0 ? Until.WAITING_OR_SLOW : trials < Limits.MOST_TRIALS ? Until.WAITING : Until.END;
+    private void runInOrder(Until until) {
         OrderedRun run = new OrderedRun(site, items, lambda, results, style != Style.PLAIN, until);
         Watch watch = style != Style.PLAIN && (site.watched || !runner.canStartOver()) ? watch() : null;
         long began = until == Until.END ? System.nanoTime() : 0;
@@ -132,12 +132,13 @@ final class MapRun {
     }
 
     private void tryTheRest() {
-        trials++;
         int first = results.size();
         Sequence parent = Sequence.of(runner);
         Trial trial =
                 new Trial(runner, parent, site, items.length - first, index -> lambda.apply(items[first + index]));
+        long began = System.nanoTime();
         branching.mark(trial, new Object[] {lambda, items}, Integer.MAX_VALUE);
+        long marking = System.nanoTime() - began;
         parent.add(trial);
         parent.suspended = true;
         try {
@@ -152,6 +153,10 @@ final class MapRun {
             parent.release();
         }
         reason = trial.reason();
+        long dear = marking > Limits.DEAR_MARKING_NANOS && 2 * marking > System.nanoTime() - began ? marking : 0;
+        if (dear != site.dearMarkingNanos) {
+            site.dearMarkingNanos = dear;
+        }
     }
 
     private void name() {

@@ -13,6 +13,9 @@ final class OrderedRun implements Batch {
     enum Until {
         WAITING_OR_SLOW,
         WAITING,
+
+        /** It has taken as long as marking would have. */
+        MARKING_PAYS,
         END
     }
 
@@ -23,6 +26,7 @@ final class OrderedRun implements Batch {
     private final boolean deferring;
     private final Until until;
     private final Site site;
+    private final long began;
     private int started;
     private int slowItems;
     private int waits;
@@ -41,6 +45,7 @@ final class OrderedRun implements Batch {
         this.deferring = deferring;
         this.until = until;
         first = results.size();
+        began = until == Until.MARKING_PAYS ? System.nanoTime() : 0;
     }
 
     /** After an exception: whether lambdas have run that a loop would not have reached. */
@@ -81,7 +86,12 @@ final class OrderedRun implements Batch {
     /** One slow item is forgiven, as the first may have loaded classes. */
     @Override
     public boolean hasStopped() {
-        return (waits > 0 && until != Until.END) || (slowItems > 1 && until == Until.WAITING_OR_SLOW);
+        return switch (until) {
+            case WAITING_OR_SLOW -> waits > 0 || slowItems > 1;
+            case WAITING -> waits > 0;
+            case MARKING_PAYS -> System.nanoTime() - began > site.dearMarkingNanos;
+            case END -> false;
+        };
     }
 
     @Override

@@ -18,6 +18,9 @@ final class Site {
     /** It reaches too much to be marked for each map. */
     volatile boolean tooLargeToWatch;
 
+    /** How long its last marking took, if that was longer than the map itself, and else 0. */
+    volatile long dearMarkingNanos;
+
     /** It has been in a conflict, so it never runs ahead again. */
     volatile boolean conflicted;
 
