@@ -198,7 +198,9 @@ class ClientTest {
         List<String> named = List.of(
                 "SCRATCH", "SCRATCH", "FORMAT", "MEMO", "BOUND", "CLOSURE", "singleton", "RANDOM", "Ref", "Ref");
         assertThat(cluster.run(sharing, kinds).lines())
-                .zipSatisfy(named, (line, name) -> assertThat(line).startsWith("refused").contains(name));
+                .zipSatisfy(
+                        named,
+                        (line, name) -> assertThat(line).startsWith("refused").contains(name));
     }
 
     @Test

@@ -9,8 +9,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The checks of one program's static state, in one class loader. Any thread may use it. */
@@ -18,7 +18,7 @@ public final class StaticChecks {
     /** The resource that lists the fields which count as having {@code @Cache}. */
     public static final String VOUCHED = "META-INF/knotwork/caches";
 
-    /** It comes between a routine's name and the fingerprints of its fields, which have commas between them. */
+    /** It comes between a routine's name and a list such as {@code com/acme/Model.rate=3fk2,com/acme/Model.TABLE=9x}. */
     private static final char SEPARATOR = '#';
 
     private static final String ADVICE = " Workers do not share static state with your process, so they would not see"
@@ -87,8 +87,14 @@ public final class StaticChecks {
         if (fields.isEmpty()) {
             return routine;
         }
-        String prints = fields.stream().map(this::fingerprint).collect(Collectors.joining(","));
-        return prints.length() < fields.size() ? routine : routine + SEPARATOR + prints;
+        StringJoiner prints = new StringJoiner(",", routine + SEPARATOR, "").setEmptyValue(routine);
+        for (Symbol field : fields) {
+            String print = fingerprint(field);
+            if (!print.isEmpty()) {
+                prints.add(field.owner() + "." + field.name() + "=" + print);
+            }
+        }
+        return prints.toString();
     }
 
     public static boolean hasFingerprint(String routine) {
@@ -113,16 +119,13 @@ public final class StaticChecks {
 
     private void compare(String routine, String trouble) {
         String name = routine.substring(0, routine.indexOf(SEPARATOR));
-        String[] theirs = routine.substring(name.length() + 1).split(",", -1);
-        List<Symbol> fields = comparedFor(name);
-        if (theirs.length != fields.size()) {
-            throw new KnotworkException(
-                    "The client and the workers have different versions of Knotwork or of the JDK.");
-        }
-        for (int i = 0; i < theirs.length; i++) {
-            String ours = theirs[i].isEmpty() ? "" : fingerprint(fields.get(i));
-            if (!ours.isEmpty() && !ours.equals(theirs[i])) {
-                throw refusal(Symbol.parse(name), fields.get(i), trouble);
+        for (String entry : routine.substring(name.length() + 1).split(",", -1)) {
+            int dot = entry.indexOf('.');
+            int equals = entry.lastIndexOf('=');
+            Symbol field = new Symbol(entry.substring(0, dot), entry.substring(dot + 1, equals), "");
+            String ours = fingerprint(field);
+            if (!ours.isEmpty() && !ours.equals(entry.substring(equals + 1))) {
+                throw refusal(Symbol.parse(name), field, trouble);
             }
         }
     }
