@@ -12,6 +12,7 @@ import dev.knotwork.client.Session;
 import dev.knotwork.code.Bundle;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,9 +84,11 @@ public final class RunCommand implements Callable<Integer> {
         if (detach && cluster.addresses().isEmpty()) {
             throw new KnotworkException("--detach needs --cluster, because a temporary cluster ends with the command.");
         }
-        Bundle bundle = Bundle.ofJar(jar);
-        if (bundle.mainClass().isEmpty()) {
-            throw new KnotworkException(jar + " names no Main-Class. Build it with `jar --main-class NAME`.");
+        // Reading the jar and connecting each take a good part of a short run, so they go side by side.
+        CompletableFuture<Bundle> bundle = CompletableFuture.supplyAsync(
+                this::readJar, Thread.ofPlatform().name("knotwork-jar").daemon()::start);
+        if (cluster.addresses().isEmpty() || !Files.isRegularFile(jar)) {
+            bundle.join(); // A bad jar is reported before a cluster is started for it.
         }
         PrintWriter err = spec.commandLine().getErr();
         if (!verify && !quiet && arguments.contains("--verify")) {
@@ -97,7 +100,7 @@ public final class RunCommand implements Callable<Integer> {
         try (Target target = Target.open(cluster, shape);
                 Session session = target.session(String.join(" ", JarRun.nameOf(jar), String.join(" ", arguments))
                         .strip())) {
-            end = execute(new JarRun(bundle, session, !noWait, verifier, this::exit), session, err);
+            end = execute(new JarRun(bundle.join(), session, !noWait, verifier, this::exit), session, err);
         }
         boolean pure = verifier == null || verifier.report(err);
         err.flush();
@@ -106,6 +109,14 @@ public final class RunCommand implements Callable<Integer> {
             Runtime.getRuntime().halt(status);
         }
         return status;
+    }
+
+    private Bundle readJar() {
+        Bundle bundle = Bundle.ofJar(jar);
+        if (bundle.mainClass().isEmpty()) {
+            throw new KnotworkException(jar + " names no Main-Class. Build it with `jar --main-class NAME`.");
+        }
+        return bundle;
     }
 
     private Exit execute(JarRun run, Session session, PrintWriter err) {

@@ -98,10 +98,7 @@ public enum IdentityScope {
     /** Whether a call finds or runs code by name. Linking a lambda or a string concatenation does not. */
     public static boolean isReflection(Symbol called) {
         String owner = called.owner();
-        return owner.startsWith("java/")
-                && REFLECTIVE.stream().anyMatch(owner::startsWith)
-                && !BOOTSTRAPS.contains(owner)
-                && ofCall(called) == CODE;
+        return REFLECTIVE.stream().anyMatch(owner::startsWith) && !BOOTSTRAPS.contains(owner) && ofCall(called) == CODE;
     }
 
     public static IdentityScope ofBootstrap(Symbol bootstrap) {

@@ -15,9 +15,8 @@ import java.io.UncheckedIOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.constantpool.ClassEntry;
-import java.lang.classfile.constantpool.InterfaceMethodRefEntry;
+import java.lang.classfile.constantpool.FieldRefEntry;
 import java.lang.classfile.constantpool.MemberRefEntry;
-import java.lang.classfile.constantpool.MethodRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -135,8 +134,9 @@ record LibraryIndex(
                 String name = type.asInternalName();
                 (name.startsWith("[") ? Classes.namedIn(name) : List.of(name))
                         .forEach(named -> refersTo.add(Domain.of(named)));
-            } else if (!reflective && (entry instanceof MethodRefEntry || entry instanceof InterfaceMethodRefEntry)) {
-                reflective = IdentityScope.isReflection(Symbol.of((MemberRefEntry) entry));
+            } else if (!reflective && entry instanceof MemberRefEntry member && !(entry instanceof FieldRefEntry)) {
+                reflective = member.owner().asInternalName().startsWith("java/")
+                        && IdentityScope.isReflection(Symbol.of(member));
             }
         }
         return new Scanned(file, digest, Header.of(model), reflective, refersTo);
