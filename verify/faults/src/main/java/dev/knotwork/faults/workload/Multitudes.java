@@ -3,6 +3,7 @@ package dev.knotwork.faults.workload;
 import static dev.knotwork.faults.record.Event.Type.ALIVE;
 import static dev.knotwork.faults.record.Event.Type.PARKED;
 
+import dev.knotwork.Cache;
 import dev.knotwork.Knot;
 import dev.knotwork.Knotwork;
 import java.io.IOException;
@@ -29,8 +30,10 @@ public final class Multitudes {
     private static final Pattern NAME_OPTION = Pattern.compile("\0--name[=\0]([^\0]*)");
 
     /** The parents in a deep tree that have begun in this process and not ended, and the most that was recorded. */
+    @Cache
     private static final AtomicInteger WAITING = new AtomicInteger();
 
+    @Cache
     private static final AtomicInteger RECORDED = new AtomicInteger();
 
     /** What one of many callers got, and when it asked. */
