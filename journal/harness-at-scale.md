@@ -100,7 +100,7 @@ no child, the same load and kill cost 1.0 s. That only moved the storm to the se
 
 ## On 1,000 machines
 
-[Guarantees](../docs/guarantees.md#on-separate-machines) has the figures. At 813c933 P4 broke in the partition, which had cost 4.6 s on 207 machines. The logs show that this one did not come at once:
+[Guarantees](fault-runs.md#on-separate-machines) has the figures. At 813c933 P4 broke in the partition, which had cost 4.6 s on 207 machines. The logs show that this one did not come at once:
 
 | Seconds into the load | What happened |
 | --- | --- |
