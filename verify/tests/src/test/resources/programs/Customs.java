@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 public class Customs {
     private static final Object MONITOR = new Object();
     private static final Lock LOCK = new ReentrantLock();
+    @dev.knotwork.Cache
     private static final Map<Integer, Long> MEMO = new ConcurrentHashMap<>();
 
     public static void main(String[] arguments) {

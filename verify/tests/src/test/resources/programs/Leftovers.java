@@ -5,7 +5,9 @@ import java.util.stream.IntStream;
 
 /** Many short calls, of which some leave a mark on their thread. It prints how many found one. */
 public class Leftovers {
+    @dev.knotwork.Cache
     static final ThreadLocal<String> LOCAL = new ThreadLocal<>();
+    @dev.knotwork.Cache
     static final ThreadLocal<String> INHERITABLE = new InheritableThreadLocal<>();
 
     @Knot

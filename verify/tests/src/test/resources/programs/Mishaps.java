@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 
 /** Programs that go wrong on a cluster. The first argument names one, and the second is a folder of its own. */
 public class Mishaps {
+    @dev.knotwork.Cache
     private static final List<long[]> HOARD = new LinkedList<>();
 
     public static void main(String[] arguments) {

@@ -2,6 +2,7 @@ package com.acme;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.google.common.cache.CacheBuilder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,13 @@ public final class Mains {
     private static final ObjectMapper UNTOUCHED = new ObjectMapper();
     private static final ThreadLocal<int[]> LOCAL = ThreadLocal.withInitial(() -> new int[1]);
 
+    private static final com.google.common.cache.Cache<String, Integer> PRELOADED = CacheBuilder.newBuilder().build();
+
     private Mains() {}
+
+    public static void preloadsACache() {
+        PRELOADED.put("a", 1);
+    }
 
     public static void assigns() throws Throwable {
         Settings.scale = 2;

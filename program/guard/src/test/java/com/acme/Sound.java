@@ -9,6 +9,7 @@ import com.google.common.collect.ImmutableMap;
 import dev.knotwork.Cache;
 import java.math.BigDecimal;
 import java.security.MessageDigest;
+import java.text.Collator;
 import java.text.DecimalFormat;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
@@ -16,7 +17,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collections;
+import java.util.Date;
 import java.util.EnumMap;
+import java.util.Locale;
+import org.apache.commons.math3.stat.StatUtils;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -122,7 +126,29 @@ public final class Sound {
         return IntStream.range(0, 5000).parallel().map(work).sum();
     }
 
+    record Tenor(String currency, int years) {}
+
+    private static final com.google.common.cache.Cache<Tenor, String> LABELS = CacheBuilder.newBuilder().build();
+    private static final Date START = new Date(0);
+    private static final Collator COLLATOR = Collator.getInstance(Locale.US);
+
+    private static String label(String currency, int years) throws Exception {
+        return LABELS.get(new Tenor(currency, years), () -> currency + years);
+    }
+
     private Sound() {}
+
+    public static Object cacheWithAFullKey() throws Exception {
+        return label("USD", 2);
+    }
+
+    public static Object jdkQuestions() {
+        return START.toString().length() + COLLATOR.compare("a", "B");
+    }
+
+    public static Object libraryResetsWhatItNeverUses() {
+        return StatUtils.variance(new double[] {1, 2, 4});
+    }
 
     public static Object annotated() throws Throwable {
         lastName = "x";

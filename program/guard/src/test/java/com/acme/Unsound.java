@@ -105,7 +105,15 @@ public final class Unsound {
         return lazy;
     }
 
+    private static double[] curve(int size, double level) {
+        return CURVES.get(size, _ -> new double[] {level});
+    }
+
     private Unsound() {}
+
+    public static Object cacheWithTooCoarseAKey() {
+        return curve(1, 0.5);
+    }
 
     public static Object fixedKey() throws Throwable {
         return CONTEXT.put("notional", 1.0);

@@ -63,7 +63,8 @@ class BarrierTest {
                         "changesAnAlias", "[com.acme.Mains$Settings.CURVES, com.acme.Mains$Settings.USD]",
                         "configuresALibrary", "[com.acme.Mains.MAPPER]",
                         "fillsACache", "[]",
-                        "registers", "[org.library.Tables.ENTRIES]",
+                        "preloadsACache", "[com.acme.Mains.PRELOADED]",
+"registers", "[org.library.Tables.ENTRIES]",
                         "writesToItsThreadsCopy", "[com.acme.Mains.LOCAL]"));
     }
 }

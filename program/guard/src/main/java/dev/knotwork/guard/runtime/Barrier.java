@@ -99,6 +99,14 @@ public final class Barrier {
         }
     }
 
+    /** A call that stores under a key. It counts as lazy if the key covers all that the value is computed from. */
+    @ForceInline
+    public static void cacheStore(Object cache, int kind, Class<?> caller) {
+        if (kind != Store.LAZY && Marks.of(cache) != 0) {
+            Rules.cacheStore(cache, kind, caller);
+        }
+    }
+
     public static void threadLocalSet(ThreadLocal<?> local) {
         element(local, null, Store.REFERENCE | Store.ATOMIC);
     }

@@ -148,6 +148,22 @@ final class Rules {
         }
     }
 
+    /** A library's cache is trusted to keep its entries straight, but the program chooses the keys and the values. */
+    @DontInline
+    static void cacheStore(Object cache, int kind, Class<?> caller) {
+        Layout user = Layout.of(caller);
+        StaticState program = user.program;
+        if (program == null || user.author != Author.PROGRAM || Marks.state(cache) != Marks.CACHED) {
+            return;
+        }
+        if (program.isMainWriting()) {
+            Guard.beforeWrite(null);
+            program.recordChanged(cache, Writer.find().place());
+        } else if ((kind & Store.LAZY) == 0) {
+            throw refuse(program, Wording.ofCacheStore(program.pathTo(cache), Writer.find()));
+        }
+    }
+
     /** A thread's own copy outlives the call in plain Java, so for the program it is static state like any other. */
     static void threadLocalStarts(ThreadLocal<?> local, Object value) {
         if (Trust.isScratch(value) || !Marks.isMarkable(value, true)) {

@@ -44,6 +44,12 @@ final class Wording {
                 + exception(root.owner().author == Author.PROGRAM ? root : nearest);
     }
 
+    static String ofCacheStore(List<Slot> path, Writer writer) {
+        return who() + " stores a value in the shared cache" + (path.isEmpty() ? "" : " " + path.getFirst().fullName()) + " at " + writer.place()
+                + ", and the value depends on more than its key. Put all that it depends on in the key."
+                + (path.isEmpty() ? "" : " " + exception(path.getFirst()));
+    }
+
     private static String exception(Slot field) {
         return "If " + field.name() + " is a thread-safe cache that never changes an answer, "
                 + (field.owner().author == Author.PROGRAM

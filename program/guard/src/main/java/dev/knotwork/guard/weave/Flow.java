@@ -122,7 +122,12 @@ final class Flow {
         public void execute(AbstractInsnNode instruction, Interpreter<Operand> interpreter) throws AnalyzerException {
             Tracer tracer = (Tracer) interpreter;
             tracer.escaped.clear();
+            tracer.constructed = null;
             super.execute(instruction, interpreter);
+            Operand made = tracer.constructed;
+            if (made != null && made.isNew() && getStackSize() > 0 && getStack(getStackSize() - 1).site == made.site) {
+                setStack(getStackSize() - 1, made);
+            }
             for (Operand escaped : tracer.escaped) {
                 for (int i = 0; i < getLocals(); i++) {
                     setLocal(i, seen(getLocal(i), escaped));
@@ -148,6 +153,10 @@ final class Flow {
         private final BasicInterpreter types = new BasicInterpreter();
 
         final List<Operand> escaped = new ArrayList<>();
+
+        /** The object whose constructor the instruction called, as computed from that constructor's arguments. */
+        @Nullable
+        Operand constructed;
 
         Tracer() {
             super(Opcodes.ASM9);
@@ -226,6 +235,9 @@ final class Flow {
                 }
                 fields |= value.fields;
                 parameters |= value.parameters;
+            }
+            if (constructs) {
+                constructed = new Operand(1, values.getFirst().site(), values.getFirst().allocations(), -1, 0, parameters);
             }
             return result(instruction, types.naryOperation(instruction, null), fields, parameters);
         }

@@ -28,6 +28,7 @@ import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
@@ -159,6 +160,7 @@ final class Idioms {
                         || opcode == ALOAD
                         || opcode == ASTORE
                         || opcode == MONITOREXIT
+|| (next instanceof MethodInsnNode hook && hook.owner.startsWith("dev/knotwork/code/"))
                         || (next instanceof FieldInsnNode read && read.name.equals(store.name))) {
                     next = next.getNext();
                 } else {

@@ -27,6 +27,7 @@ import static org.objectweb.asm.Opcodes.SIPUSH;
 import dev.knotwork.guard.runtime.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -47,6 +48,8 @@ final class MethodChecks {
 
     /** More hoisted checks than this would cost more in registers and stack maps than they save. */
     private static final int MOST_HOISTED = 24;
+
+    private static final Set<String> CACHE_STORES = Set.of("get", "put", "putIfAbsent", "computeIfAbsent", "compute", "merge");
 
     private final WriteChecks owner;
     private final MethodNode method;
@@ -84,7 +87,7 @@ final class MethodChecks {
             if (opcode == PUTFIELD
                     || (opcode == PUTSTATIC && owner.watchesStatics())
                     || Flow.isArrayStore(opcode)
-                    || (instruction instanceof MethodInsnNode call && owner.calls.writtenBy(call) != 0)) {
+                    || (instruction instanceof MethodInsnNode call && (owner.calls.writtenBy(call) != 0 || storesInCache(owner, call)))) {
                 return new MethodChecks(owner, method).weave();
             }
         }
@@ -108,6 +111,8 @@ final class MethodChecks {
                 check.add(barrier("staticField", "(" + OBJECT + SITE + ")V"));
             } else if (Flow.isArrayStore(opcode) && !flow.operand(at, 2).isNew()) {
                 checkElement(check, at);
+            } else if (instruction instanceof MethodInsnNode call && storesInCache(owner, call)) {
+                checkCacheStore(check, at, call);
             } else if (instruction instanceof MethodInsnNode call) {
                 checkCall(check, at, call);
             }
@@ -238,6 +243,36 @@ final class MethodChecks {
             } else {
                 check.add(barrier("array", "(" + OBJECT + ")V"));
             }
+        }
+    }
+
+    /** Whether it has the shape of {@code cache.put(key, value)} or {@code cache.get(key, loader)}. */
+    private static boolean storesInCache(WriteChecks owner, MethodInsnNode call) {
+        return owner.watchesStatics()
+                && call.getOpcode() == Opcodes.INVOKEINTERFACE
+                && CACHE_STORES.contains(call.name)
+                && (call.owner.endsWith("Cache") || call.owner.endsWith("/ConcurrentMap"))
+                && Type.getArgumentCount(call.desc) >= 2
+                && Type.getArgumentsAndReturnSizes(call.desc) >> 2 == Type.getArgumentCount(call.desc) + 1;
+    }
+
+    /** A value that is computed from a parameter which its key leaves out would be served for the wrong question. */
+    private void checkCacheStore(InsnList check, int at, MethodInsnNode call) {
+        Type[] types = Type.getArgumentTypes(call.desc);
+        long key = flow.operand(at, types.length - 1).parameters();
+        long value = flow.operand(at, types.length - 2).parameters();
+        boolean isTally = call.name.equals("merge") || call.name.equals("compute");
+        int kind = (isTally || (value & ~key) != 0 ? 0 : Store.LAZY) | (call.name.startsWith("put") ? Store.SETTER : 0);
+        int base = scratch(types.length);
+        for (int i = types.length - 1; i >= 0; i--) {
+            check.add(new VarInsnNode(types[i].getOpcode(ISTORE), base + i));
+        }
+        add(check, DUP);
+        check.add(new IntInsnNode(SIPUSH, kind));
+        owner.loadOwnClass(check);
+        check.add(barrier("cacheStore", "(" + OBJECT + "ILjava/lang/Class;)V"));
+        for (int i = 0; i < types.length; i++) {
+            check.add(new VarInsnNode(types[i].getOpcode(ILOAD), base + i));
         }
     }
 

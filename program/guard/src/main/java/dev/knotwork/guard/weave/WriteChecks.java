@@ -207,7 +207,7 @@ public final class WriteChecks {
         return String.join(".", field.owner.replace('/', '.'), field.name);
     }
 
-    private void loadOwnClass(InsnList code) {
+    void loadOwnClass(InsnList code) {
         if (isAtLeast(V1_5)) {
             code.add(new LdcInsnNode(Type.getObjectType(type.name)));
         } else {
