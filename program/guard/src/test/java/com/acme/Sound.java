@@ -11,6 +11,8 @@ import java.math.BigDecimal;
 import java.security.MessageDigest;
 import java.text.Collator;
 import java.text.DecimalFormat;
+import java.text.SimpleDateFormat;
+import org.apache.commons.math3.linear.MatrixUtils;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
@@ -136,7 +138,14 @@ public final class Sound {
         return LABELS.get(new Tenor(currency, years), () -> currency + years);
     }
 
+    private static final DecimalFormat PERCENT = new DecimalFormat("0.0%");
+    private static final SimpleDateFormat MONTH = new SimpleDateFormat("yyyy-MM", Locale.US);
+
     private Sound() {}
+
+    public static Object sharedFormats() throws Exception {
+        return PERCENT.format(0.5) + PERCENT.format(BigDecimal.ONE) + PERCENT.parse("5%") + MONTH.format(MONTH.parse("2020-03")) + MatrixUtils.createRealIdentityMatrix(2);
+    }
 
     public static Object cacheWithAFullKey() throws Exception {
         return label("USD", 2);

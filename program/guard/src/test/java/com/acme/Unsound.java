@@ -15,6 +15,7 @@ import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.guard.runtime.Refusal;
 import java.awt.geom.Point2D;
 import java.lang.invoke.MethodHandles;
+import java.text.DecimalFormat;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -109,7 +110,14 @@ public final class Unsound {
         return CURVES.get(size, _ -> new double[] {level});
     }
 
+    private static final DecimalFormat FORMAT = new DecimalFormat("0.0");
+
     private Unsound() {}
+
+    public static Object formatReconfigured() {
+        FORMAT.setMaximumFractionDigits(3);
+        return FORMAT.format(0.125);
+    }
 
     public static Object cacheWithTooCoarseAKey() {
         return curve(1, 0.5);

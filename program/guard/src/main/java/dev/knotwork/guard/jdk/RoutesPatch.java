@@ -12,15 +12,19 @@ import static java.lang.constant.ConstantDescs.CD_void;
 import dev.knotwork.guard.runtime.Barrier;
 import dev.knotwork.guard.runtime.Setters;
 import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.text.Format;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Hooks the ways of writing that are not store instructions: thread-locals, and method handles that set. */
+/** Hooks the ways of writing that are not store instructions: thread-locals, and method handles that set. It also spares shared generators and formats a needless refusal. */
 final class RoutesPatch implements JdkPatch {
     private static final ClassDesc BARRIER = ClassDesc.of(Barrier.class.getName());
     private static final ClassDesc SETTERS = ClassDesc.of(Setters.class.getName());
     private static final ClassDesc LOCAL = ClassDesc.of(ThreadLocal.class.getName());
+    private static final ClassDesc FORMAT = ClassDesc.of(Format.class.getName());
     private static final ClassDesc MEMBER = ClassDesc.of("java.lang.invoke.MemberName");
 
     @Override
@@ -61,6 +65,13 @@ final class RoutesPatch implements JdkPatch {
                 atReturn(
                         "<init>()V",
                         code -> code.aload(0).invokestatic(BARRIER, "unseeded", MethodTypeDesc.of(CD_void, CD_Object)));
+            case "java/text/NumberFormat", "java/text/DecimalFormat", "java/text/DateFormat", "java/text/SimpleDateFormat" -> {
+                Consumer<CodeBuilder> copy = code -> code.aload(0)
+                        .invokestatic(BARRIER, "ownFormat", MethodTypeDesc.of(FORMAT, FORMAT))
+                        .checkcast(ClassDesc.ofInternalName(className))
+                        .astore(0);
+                yield atStart("format(", copy).andThen(atStart("parse(", copy));
+            }
             default -> null;
         };
     }

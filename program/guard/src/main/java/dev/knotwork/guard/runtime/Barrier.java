@@ -1,6 +1,7 @@
 package dev.knotwork.guard.runtime;
 
 import dev.knotwork.guard.runtime.Jit.ForceInline;
+import java.text.Format;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,6 +121,11 @@ public final class Barrier {
     /** A generator that seeds itself is as random when it is shared as when it is not. */
     public static void unseeded(Object generator) {
         Marks.exempt(generator);
+    }
+
+    /** A format keeps its working state in itself. So one that is shared works on a copy, and is then safe to share. */
+    public static Format ownFormat(Format format) {
+        return Marks.of(format) == 0 ? format : (Format) format.clone();
     }
 
     public static void initializing(Class<?> type) {
