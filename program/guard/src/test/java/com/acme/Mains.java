@@ -23,7 +23,8 @@ public final class Mains {
     private static final ObjectMapper UNTOUCHED = new ObjectMapper();
     private static final ThreadLocal<int[]> LOCAL = ThreadLocal.withInitial(() -> new int[1]);
 
-    private static final com.google.common.cache.Cache<String, Integer> PRELOADED = CacheBuilder.newBuilder().build();
+    private static final com.google.common.cache.Cache<String, Integer> PRELOADED =
+            CacheBuilder.newBuilder().build();
 
     private Mains() {}
 

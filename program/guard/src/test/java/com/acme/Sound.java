@@ -12,7 +12,6 @@ import java.security.MessageDigest;
 import java.text.Collator;
 import java.text.DecimalFormat;
 import java.text.SimpleDateFormat;
-import org.apache.commons.math3.linear.MatrixUtils;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
@@ -21,10 +20,9 @@ import java.util.Base64;
 import java.util.Collections;
 import java.util.Date;
 import java.util.EnumMap;
-import java.util.Locale;
-import org.apache.commons.math3.stat.StatUtils;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
@@ -39,6 +37,8 @@ import org.apache.commons.lang3.time.FastDateFormat;
 import org.apache.commons.math3.analysis.integration.IterativeLegendreGaussIntegrator;
 import org.apache.commons.math3.distribution.NormalDistribution;
 import org.apache.commons.math3.distribution.WeibullDistribution;
+import org.apache.commons.math3.linear.MatrixUtils;
+import org.apache.commons.math3.stat.StatUtils;
 import org.apache.commons.math3.util.CombinatoricsUtils;
 import org.apache.logging.log4j.LogManager;
 import org.library.Tables;
@@ -130,7 +130,8 @@ public final class Sound {
 
     record Tenor(String currency, int years) {}
 
-    private static final com.google.common.cache.Cache<Tenor, String> LABELS = CacheBuilder.newBuilder().build();
+    private static final com.google.common.cache.Cache<Tenor, String> LABELS =
+            CacheBuilder.newBuilder().build();
     private static final Date START = new Date(0);
     private static final Collator COLLATOR = Collator.getInstance(Locale.US);
 
@@ -144,7 +145,11 @@ public final class Sound {
     private Sound() {}
 
     public static Object sharedFormats() throws Exception {
-        return PERCENT.format(0.5) + PERCENT.format(BigDecimal.ONE) + PERCENT.parse("5%") + MONTH.format(MONTH.parse("2020-03")) + MatrixUtils.createRealIdentityMatrix(2);
+        return PERCENT.format(0.5)
+                + PERCENT.format(BigDecimal.ONE)
+                + PERCENT.parse("5%")
+                + MONTH.format(MONTH.parse("2020-03"))
+                + MatrixUtils.createRealIdentityMatrix(2);
     }
 
     public static Object cacheWithAFullKey() throws Exception {

@@ -59,12 +59,19 @@ class BarrierTest {
     void whatMainChangesIsTracedToEveryFieldThatReachesIt() throws IOException {
         assertThat(Probes.run(MAIN, Mains.class.getName()))
                 .isEqualTo(Map.of(
-                        "assigns", "[com.acme.Mains$Settings.scale]",
-                        "changesAnAlias", "[com.acme.Mains$Settings.CURVES, com.acme.Mains$Settings.USD]",
-                        "configuresALibrary", "[com.acme.Mains.MAPPER]",
-                        "fillsACache", "[]",
-                        "preloadsACache", "[com.acme.Mains.PRELOADED]",
-"registers", "[org.library.Tables.ENTRIES]",
-                        "writesToItsThreadsCopy", "[com.acme.Mains.LOCAL]"));
+                        "assigns",
+                        "[com.acme.Mains$Settings.scale]",
+                        "changesAnAlias",
+                        "[com.acme.Mains$Settings.CURVES, com.acme.Mains$Settings.USD]",
+                        "configuresALibrary",
+                        "[com.acme.Mains.MAPPER]",
+                        "fillsACache",
+                        "[]",
+                        "preloadsACache",
+                        "[com.acme.Mains.PRELOADED]",
+                        "registers",
+                        "[org.library.Tables.ENTRIES]",
+                        "writesToItsThreadsCopy",
+                        "[com.acme.Mains.LOCAL]"));
     }
 }

@@ -12,12 +12,14 @@ import org.junit.jupiter.api.Test;
 class SharedWritesTest {
     @Test
     void aWriteIsRefusedByNameAndNothingThatFollowedFromItIsSaved() throws Exception {
-        List<String[]> cases = Cases.named("writes").stream().map(line -> line.split(" \\| ")).toList();
+        List<String[]> cases =
+                Cases.named("writes").stream().map(line -> line.split(" \\| ")).toList();
         UserProgram program = programOf(cases);
         Map<Integer, String> plain = Cases.split(program.plainOutput());
         assertThat(plain.values()).hasSameSizeAs(cases).noneMatch(answer -> answer.contains("Exception"));
 
-        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--workers=2", "--slots=2", "--worker-heap=512m")) {
+        try (TestCluster cluster =
+                TestCluster.start("--coordinators=1", "--workers=2", "--slots=2", "--worker-heap=512m")) {
             for (int run = 0; run < 2; run++) {
                 Map<Integer, String> clustered = Cases.split(cluster.run(program));
                 assertSoftly(softly -> plain.forEach((number, answer) -> {

@@ -26,8 +26,11 @@ public final class Authors {
         }
         Set<String> beside = new HashSet<>();
         for (Library library : libraries) {
-            List<Domain> others = library.domains().stream().filter(domain -> !domains.contains(domain.name)).toList();
-            if (others.size() < library.domains().size() && others.stream().mapToInt(domain -> domain.summary.size()).sum() <= FEW_CLASSES) {
+            List<Domain> others = library.domains().stream()
+                    .filter(domain -> !domains.contains(domain.name))
+                    .toList();
+            if (others.size() < library.domains().size()
+                    && others.stream().mapToInt(domain -> domain.summary.size()).sum() <= FEW_CLASSES) {
                 others.forEach(domain -> beside.add(domain.name));
             }
         }

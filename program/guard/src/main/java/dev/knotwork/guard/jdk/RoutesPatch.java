@@ -65,7 +65,10 @@ final class RoutesPatch implements JdkPatch {
                 atReturn(
                         "<init>()V",
                         code -> code.aload(0).invokestatic(BARRIER, "unseeded", MethodTypeDesc.of(CD_void, CD_Object)));
-            case "java/text/NumberFormat", "java/text/DecimalFormat", "java/text/DateFormat", "java/text/SimpleDateFormat" -> {
+            case "java/text/NumberFormat",
+                    "java/text/DecimalFormat",
+                    "java/text/DateFormat",
+                    "java/text/SimpleDateFormat" -> {
                 Consumer<CodeBuilder> copy = code -> code.aload(0)
                         .invokestatic(BARRIER, "ownFormat", MethodTypeDesc.of(FORMAT, FORMAT))
                         .checkcast(ClassDesc.ofInternalName(className))

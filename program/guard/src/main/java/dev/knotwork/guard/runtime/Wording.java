@@ -45,7 +45,8 @@ final class Wording {
     }
 
     static String ofCacheStore(List<Slot> path, Writer writer) {
-        return who() + " stores a value in the shared cache" + (path.isEmpty() ? "" : " " + path.getFirst().fullName()) + " at " + writer.place()
+        return who() + " stores a value in the shared cache"
+                + (path.isEmpty() ? "" : " " + path.getFirst().fullName()) + " at " + writer.place()
                 + ", and the value depends on more than its key. Put all that it depends on in the key."
                 + (path.isEmpty() ? "" : " " + exception(path.getFirst()));
     }

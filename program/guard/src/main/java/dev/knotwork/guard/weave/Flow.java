@@ -237,7 +237,8 @@ final class Flow {
                 parameters |= value.parameters;
             }
             if (constructs) {
-                constructed = new Operand(1, values.getFirst().site(), values.getFirst().allocations(), -1, 0, parameters);
+                constructed = new Operand(
+                        1, values.getFirst().site(), values.getFirst().allocations(), -1, 0, parameters);
             }
             return result(instruction, types.naryOperation(instruction, null), fields, parameters);
         }

@@ -160,7 +160,7 @@ final class Idioms {
                         || opcode == ALOAD
                         || opcode == ASTORE
                         || opcode == MONITOREXIT
-|| (next instanceof MethodInsnNode hook && hook.owner.startsWith("dev/knotwork/code/"))
+                        || (next instanceof MethodInsnNode hook && hook.owner.startsWith("dev/knotwork/code/"))
                         || (next instanceof FieldInsnNode read && read.name.equals(store.name))) {
                     next = next.getNext();
                 } else {

@@ -49,7 +49,8 @@ final class MethodChecks {
     /** More hoisted checks than this would cost more in registers and stack maps than they save. */
     private static final int MOST_HOISTED = 24;
 
-    private static final Set<String> CACHE_STORES = Set.of("get", "put", "putIfAbsent", "computeIfAbsent", "compute", "merge");
+    private static final Set<String> CACHE_STORES =
+            Set.of("get", "put", "putIfAbsent", "computeIfAbsent", "compute", "merge");
 
     private final WriteChecks owner;
     private final MethodNode method;
@@ -87,7 +88,8 @@ final class MethodChecks {
             if (opcode == PUTFIELD
                     || (opcode == PUTSTATIC && owner.watchesStatics())
                     || Flow.isArrayStore(opcode)
-                    || (instruction instanceof MethodInsnNode call && (owner.calls.writtenBy(call) != 0 || storesInCache(owner, call)))) {
+                    || (instruction instanceof MethodInsnNode call
+                            && (owner.calls.writtenBy(call) != 0 || storesInCache(owner, call)))) {
                 return new MethodChecks(owner, method).weave();
             }
         }
