@@ -73,6 +73,7 @@ final class MadeUpCluster implements Source {
                 .toList();
         return new Status(
                 "coordinator-2",
+                1,
                 List.copyOf(coordinators),
                 IntStream.range(0, 5)
                         .mapToObj(n -> new Status.Shard(n, leaders.get(n), (long) (seconds * 99_000), 9 * GB, 31_000))

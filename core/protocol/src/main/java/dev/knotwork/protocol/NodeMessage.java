@@ -12,8 +12,17 @@ public sealed interface NodeMessage extends Message {
      * @param hubs the hubs that workers should use: the separate ones if there are any, or else the coordinators
      * @param maxCrashes how many workers the cluster can afford to lose to one call, which is none if it has only one
      */
-    record Directory(List<Address> coordinators, List<Address> hubs, int shards, int maxCrashes)
-            implements NodeMessage {}
+    record Directory(Stripes stripes, List<Address> hubs, int maxCrashes) implements NodeMessage {
+        /** That of a cluster with no separate hubs and no workers. */
+        public static Directory of(Stripes stripes) {
+            return new Directory(stripes, stripes.machines(), 0);
+        }
+
+        /** The members of the control group. */
+        public List<Address> coordinators() {
+            return stripes.controlMembers();
+        }
+    }
 
     /**
      * Down, from a hub to a worker or a client: go to this hub. From the control leader to a hub: send one worker

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * node first, so the totals are exact for nodes that answer within two seconds.
  *
  * @param controlLeader the name of the coordinator that answered
+ * @param coordinators their machines: those of the first stripe, then those of the second, and so on
  * @param lostWorkers those that went without draining in the last hour, under this leader, and are not back
  * @param runs the open runs. The query {@code runs} gives an array of these, with the latest ended runs too.
  * @param hotKeys the keys most asked for in the last minute or two, hottest first
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Status(
         String controlLeader,
+        int stripes,
         List<Coordinator> coordinators,
         List<Shard> shards,
         List<Hub> hubs,

@@ -12,7 +12,9 @@ import dev.knotwork.net.SocketLoop;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Loop;
+import dev.knotwork.protocol.NodeMessage.Directory;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.Stripes;
 import dev.knotwork.replication.Replica;
 import dev.knotwork.replication.member.Replication;
 import dev.knotwork.store.ResultStore;
@@ -35,7 +37,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A running coordinator: its member of the control group and of each shard, each on a thread of its own. */
+/** One machine of a coordinator: its member of each shard of its stripe, and on the first stripe of the control group.
+ * Each has a thread of its own. */
 public final class Coordinator implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
 
@@ -44,6 +47,9 @@ public final class Coordinator implements AutoCloseable {
             "store format " + Format.VERSION + " and control log format " + Control.FORMAT;
 
     private final CoordinatorConfig config;
+    private final Stripes stripes;
+    private final int stripe;
+    private final StripeFile stripeFile;
     private final long heapBytes = Runtime.getRuntime().maxMemory();
     private final FileStore disk;
     private final Map<Integer, SocketLoop> loops = new HashMap<>();
@@ -55,6 +61,9 @@ public final class Coordinator implements AutoCloseable {
 
     private Coordinator(CoordinatorConfig config) throws IOException {
         this.config = config;
+        this.stripes = config.stripes();
+        this.stripe = stripes.stripeOf(config.advertised());
+        this.stripeFile = new StripeFile(config.dir(), stripe, stripes.count());
         this.disk = Files.getFileStore(Files.createDirectories(config.dir()));
     }
 
@@ -64,9 +73,10 @@ public final class Coordinator implements AutoCloseable {
      * @param hubLoop the loop of the hub that shares its port. The caller closes it.
      */
     public static Coordinator start(CoordinatorConfig config, SocketLoop hubLoop) throws IOException {
-        if (!config.coordinators().contains(config.advertised())) {
-            throw new KnotworkException("This coordinator's address, " + config.advertised()
-                    + ", is not among the cluster's, " + config.coordinators() + ". Write it the same way in both.");
+        if (!config.stripes().machines().contains(config.advertised())) {
+            throw new KnotworkException(
+                    "This coordinator's address, " + config.advertised() + ", is not among the cluster's, "
+                            + config.stripes().machines() + ". Write it the same way in both.");
         }
         Coordinator coordinator = new Coordinator(config);
         try {
@@ -93,33 +103,43 @@ public final class Coordinator implements AutoCloseable {
     }
 
     private void open(SocketLoop hubLoop) throws IOException {
-        for (int shard = 0; shard < config.shards(); shard++) {
-            addShard(shard);
+        stripes.shardsOf(stripe).forEach(this::addShard);
+        if (stripe == 0) {
+            addControl();
+        } else {
+            addLoop(Hello.CONTROL, "directory", _ -> new DirectoryService(Directory.of(stripes)));
+            addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, replicas, null));
         }
-        addControl();
         Map<Integer, SocketLoop> services = new HashMap<>(loops);
         services.put(Hello.HUB, hubLoop);
         listener = Listener.open(config.listen(), config.credentials(), services);
         replication = Replication.start(
                 config.listen(),
                 config.advertised(),
-                config.coordinators(),
+                stripes.machinesOf(stripe),
                 config.dir(),
                 config.credentials(),
                 groups,
-                FORMATS);
+                stripes.count() == 1 ? FORMATS : FORMATS + " in stripe " + (stripe + 1) + " of " + stripes.count());
+    }
+
+    private void addGroup(String name, Replica.Factory factory) {
+        groups.put(name, (dir, group) -> {
+            stripeFile.write();
+            return factory.open(dir, group);
+        });
     }
 
     private void addShard(int number) {
-        String name = "shard-" + number;
+        String name = "shard-" + stripes.storeOf(number);
         long recentBytes = Math.clamp(heapBytes / 16, 32L << 20, 256L << 20);
         long machineBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         long filterMib = Long.getLong("knotwork.filterMiB", Math.min(heapBytes, machineBytes / 4) >> 20);
-        long filterBytes = (filterMib << 20) / config.shards();
+        long filterBytes = (filterMib << 20) / stripes.shardsEach();
         addLoop(number, name, loop -> {
-            Shard shard = new Shard(loop, number, config.shards(), this::status, InstantSource.system());
-            groups.put(name, (dir, group) -> {
+            Shard shard = new Shard(loop, number, stripes.shards(), this::status, InstantSource.system());
+            addGroup(name, (dir, group) -> {
                 ShardReplica replica =
                         new ShardReplica(ResultStore.open(dir, recentBytes, filterBytes), group, loop, shard);
                 replicas.put(number, replica);
@@ -131,16 +151,17 @@ public final class Coordinator implements AutoCloseable {
 
     private void addControl() {
         addLoop(Hello.CONTROL, "control", loop -> {
-            Control control = new Control(
-                    loop, new ControlConfig(config.name(), config.coordinators(), config.shards(), heapBytes / 4));
+            Control control = new Control(loop, new ControlConfig(config.name(), stripes, heapBytes / 4));
             control.explainWith(this::obstacle);
-            groups.put("control", (dir, group) -> new ControlReplica(dir, group, loop, control));
-            addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, replicas, control, loop));
+            addGroup("control", (dir, group) -> new ControlReplica(dir, group, loop, control));
+            addLoop(
+                    Hello.OPERATOR,
+                    "operator",
+                    own -> new Orders(own, replicas, new Orders.ControlMember(control, loop)));
             retention = new RetentionRule(
                     () -> CompletableFuture.supplyAsync(control::retention, loop)
                             .join(),
-                    new Leaders(
-                            config.coordinators(), config.shards(), config.credentials(), Duration.ZERO, LOG::debug));
+                    new Leaders(stripes, config.credentials(), Duration.ZERO, LOG::debug));
             return control;
         });
     }

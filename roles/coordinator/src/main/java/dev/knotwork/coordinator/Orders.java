@@ -19,7 +19,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,19 +44,20 @@ final class Orders implements Endpoint {
 
     private final Loop loop;
     private final Map<Integer, ShardReplica> shards;
-    private final Control control;
-    private final Loop controlLoop;
+    private final @Nullable ControlMember member;
     private boolean busy;
 
     // The census whose pages are being fetched.
     private long censusNumber;
     private List<Key> names = List.of();
 
-    Orders(Loop loop, Map<Integer, ShardReplica> shards, Control control, Loop controlLoop) {
+    record ControlMember(Control control, Loop loop) {}
+
+    /** @param member null on any stripe but the first */
+    Orders(Loop loop, Map<Integer, ShardReplica> shards, @Nullable ControlMember member) {
         this.loop = loop;
         this.shards = shards;
-        this.control = control;
-        this.controlLoop = controlLoop;
+        this.member = member;
     }
 
     @Override
@@ -93,7 +95,7 @@ final class Orders implements Endpoint {
             return census(Long.parseLong(arguments.getFirst()), Integer.parseInt(arguments.getLast()));
         } else if (verb.equals("retain")) {
             Duration age = Duration.ofSeconds(Long.parseLong(arguments.getFirst()));
-            return askControl(() -> control.retain(age));
+            return askControl(control -> control.retain(age));
         }
         int number = Integer.parseInt(arguments.getFirst());
         ShardReplica shard = shards.get(number);
@@ -114,7 +116,7 @@ final class Orders implements Endpoint {
 
     private Optional<CensusResult> census(long number, int offset) {
         if (offset == 0 && number != censusNumber) {
-            Optional<CensusResult> result = askControl(() -> control.takeCensus(number));
+            Optional<CensusResult> result = askControl(control -> control.takeCensus(number));
             if (result.isEmpty() || result.get().obstacle() != null) {
                 return result;
             }
@@ -131,8 +133,12 @@ final class Orders implements Endpoint {
         return Optional.of(new CensusResult(page, null));
     }
 
-    private <T> Optional<T> askControl(Supplier<Optional<CompletableFuture<T>>> request) {
-        return CompletableFuture.supplyAsync(request, controlLoop)
+    private <T> Optional<T> askControl(Function<Control, Optional<CompletableFuture<T>>> request) {
+        ControlMember local = member;
+        if (local == null) {
+            return Optional.empty();
+        }
+        return CompletableFuture.supplyAsync(() -> request.apply(local.control()), local.loop())
                 .join()
                 .map(answer ->
                         answer.orTimeout(CONTROL_SECONDS, TimeUnit.SECONDS).join());

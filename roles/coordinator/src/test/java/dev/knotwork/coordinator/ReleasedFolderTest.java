@@ -10,6 +10,7 @@ import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.Stripes;
 import dev.knotwork.store.ResultStore;
 import dev.knotwork.values.Key;
 import java.io.IOException;
@@ -95,7 +96,9 @@ class ReleasedFolderTest {
             for (String name : NAMES) {
                 Address own = all.get(coordinators.size());
                 coordinators.add(Coordinator.start(
-                        new CoordinatorConfig(name, own, own, all, SHARDS, root.resolve(name), credentials), hub));
+                        new CoordinatorConfig(
+                                name, own, own, Stripes.single(all, SHARDS), root.resolve(name), credentials),
+                        hub));
             }
             await().atMost(Duration.ofSeconds(60))
                     .until(() -> coordinators.stream()

@@ -19,6 +19,7 @@ import dev.knotwork.protocol.NodeMessage.Reply;
 import dev.knotwork.protocol.RunMessage.Open;
 import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.Stripes;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.replication.Group;
@@ -121,7 +122,7 @@ abstract class Scenario {
         for (Address address : COORDINATORS) {
             Supplier<Status.Coordinator> host =
                     () -> new Status.Coordinator(address.host(), address.toString(), true, false, freeDisk, 100L << 30);
-            ControlConfig config = new ControlConfig(address.host(), COORDINATORS, 1, 256 << 20);
+            ControlConfig config = new ControlConfig(address.host(), Stripes.single(COORDINATORS, 1), 256 << 20);
             shards.add(network.listen(
                     address, 0, loop -> new Shard(loop, 0, 1, host, InstantSource.fixed(Instant.EPOCH))));
             controls.add(network.listen(address, Hello.CONTROL, loop -> new Control(loop, config)));

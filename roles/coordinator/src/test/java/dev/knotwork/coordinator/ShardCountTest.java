@@ -13,6 +13,7 @@ import dev.knotwork.protocol.KeyMessage.Claim;
 import dev.knotwork.protocol.KeyMessage.Commit;
 import dev.knotwork.protocol.KeyMessage.Granted;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.Stripes;
 import dev.knotwork.values.Key;
 import java.time.InstantSource;
 import java.util.List;
@@ -26,7 +27,7 @@ class ShardCountTest extends Scenario {
     @Test
     void aHubThatWasToldTheWrongNumberTakesTheLeaders() {
         elect(-1);
-        ControlConfig wrong = new ControlConfig("stray", COORDINATORS, 3, 1 << 20);
+        ControlConfig wrong = new ControlConfig("stray", Stripes.single(COORDINATORS, 3), 1 << 20);
         network.listen(STRAY, Hello.CONTROL, loop -> new Control(loop, wrong));
         network.listen(hub(0), Hello.HUB, loop -> new Hub(loop, new HubConfig("h0", hub(0), List.of(STRAY), true)));
         network.run(100);

@@ -334,7 +334,7 @@ public final class Hub implements Endpoint {
         claims.shareAmong(latest.hubs().size());
         control.dialer.dial(latest.coordinators());
         shards.dial(
-                latest, shard -> new Upstream(loop, hello(shard), latest.coordinators(), () -> newShardLeader(shard)));
+                latest.stripes(), shard -> new Upstream(loop, hello(shard), List.of(), () -> newShardLeader(shard)));
         workers.learn(latest);
         clients.tellAll(latest);
     }

@@ -1,7 +1,7 @@
 package dev.knotwork.hub;
 
 import dev.knotwork.protocol.Message;
-import dev.knotwork.protocol.NodeMessage.Directory;
+import dev.knotwork.protocol.Stripes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -19,17 +19,19 @@ final class Shards {
         return all.get(shard);
     }
 
-    /** Links to the shards of a directory, on its coordinators. */
-    void dial(Directory directory, IntFunction<Upstream> create) {
-        if (all.size() != directory.shards()) {
+    /** Links to the shards on the machines of their stripes. */
+    void dial(Stripes stripes, IntFunction<Upstream> create) {
+        if (all.size() != stripes.shards()) {
             // Every key may have a new home. With new links, each leader is told all again.
             all.forEach(shard -> shard.dialer.dial(List.of()));
             all.clear();
         }
-        while (all.size() < directory.shards()) {
+        while (all.size() < stripes.shards()) {
             all.add(create.apply(all.size()));
         }
-        all.forEach(shard -> shard.dialer.dial(directory.coordinators()));
+        for (int shard = 0; shard < all.size(); shard++) {
+            all.get(shard).dialer.dial(stripes.membersOf(shard));
+        }
     }
 
     void tellAll(Message message) {

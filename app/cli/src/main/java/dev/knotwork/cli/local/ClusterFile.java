@@ -7,21 +7,30 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.knotwork.KnotworkException;
+import dev.knotwork.protocol.Stripes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * {@code cluster.json}: the nodes of a local cluster, and how to start them again.
  *
+ * @param address the coordinators of the first stripe
+ * @param stripes one, if the file does not say
+ * @param shards in each stripe
  * @param workerHeap in megabytes, or null to leave it to the size of the machine
  */
 record ClusterFile(
@@ -29,6 +38,7 @@ record ClusterFile(
         String address,
         String credentials,
         int basePort,
+        int stripes,
         int shards,
         int slots,
         @Nullable Integer workerHeap,
@@ -39,6 +49,10 @@ record ClusterFile(
     private static final int COORDINATORS = 5;
     private static final ObjectMapper JSON =
             new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+    ClusterFile {
+        stripes = Math.max(1, stripes);
+    }
 
     /** The file in this folder, or null if there is none. */
     static @Nullable ClusterFile read(Path dir) throws IOException {
@@ -79,69 +93,88 @@ record ClusterFile(
     static ClusterFile plan(Path dir, ClusterShape shape, @Nullable ClusterFile old, Machine machine) {
         Integer heap = shape.workerHeapMegabytes();
         if (old != null) {
-            requireSame(dir, "--coordinators", shape.coordinators, old.count(Role.COORDINATOR));
+            int coordinators = old.count(Role.COORDINATOR) / old.stripes;
+            requireSame(dir, "--coordinators", shape.coordinators, coordinators);
+            requireSame(dir, "--stripes", shape.stripes, old.stripes);
             requireSame(dir, "--shards", shape.shards, old.shards);
             requireSame(dir, "--base-port", shape.basePort, old.basePort);
-            return layOut(
-                            dir,
-                            old.count(Role.COORDINATOR),
-                            old.shards,
-                            requireNonNullElse(shape.hubs, old.count(Role.HUB)),
-                            requireNonNullElse(shape.workers, old.count(Role.WORKER)),
-                            requireNonNullElse(shape.slots, old.slots),
-                            heap != null ? heap : old.workerHeap,
-                            old.basePort)
+            Counts counts = new Counts(
+                    coordinators,
+                    requireNonNullElse(shape.stripes, old.stripes),
+                    old.shards,
+                    requireNonNullElse(shape.hubs, old.count(Role.HUB)),
+                    requireNonNullElse(shape.workers, old.count(Role.WORKER)),
+                    requireNonNullElse(shape.slots, old.slots));
+            return layOut(dir, counts, heap != null ? heap : old.workerHeap, old.basePort, old.nodes)
                     .withPidsOf(old);
         }
-        int coordinators = requireNonNullElse(shape.coordinators, COORDINATORS);
-        int shards = requireNonNullElse(shape.shards, machine.shards());
-        int hubs = requireNonNullElse(shape.hubs, 0);
+        int stripes = requireNonNullElse(shape.stripes, 1);
         int workers = requireNonNullElse(
                 shape.workers, shape.slots == null ? machine.workers() : machine.workersWith(shape.slots));
-        int slots = requireNonNullElse(shape.slots, machine.slotsFor(workers));
-        int basePort = shape.basePort != null ? shape.basePort : Ports.findFree((coordinators + hubs) * Ports.PER_NODE);
-        return layOut(dir, coordinators, shards, hubs, workers, slots, heap, basePort);
+        Counts counts = new Counts(
+                requireNonNullElse(shape.coordinators, COORDINATORS),
+                stripes,
+                requireNonNullElse(shape.shards, Math.ceilDiv(machine.shards(), stripes)),
+                requireNonNullElse(shape.hubs, 0),
+                workers,
+                requireNonNullElse(shape.slots, machine.slotsFor(workers)));
+        int basePort = shape.basePort != null ? shape.basePort : Ports.findFree(counts.ports());
+        return layOut(dir, counts, heap, basePort, List.of());
     }
 
+    private record Counts(int coordinators, int stripes, int shards, int hubs, int workers, int slots) {
+        int ports() {
+            return (coordinators * stripes + hubs) * Ports.PER_NODE;
+        }
+    }
+
+    /** A node keeps the address that it had, and a new one takes the lowest that no old node has. */
     private static ClusterFile layOut(
-            Path dir,
-            int coordinators,
-            int shards,
-            int hubs,
-            int workers,
-            int slots,
-            @Nullable Integer heap,
-            int basePort) {
-        ClusterShape.requireRange("--base-port", basePort, 1, 65_536 - (coordinators + hubs) * Ports.PER_NODE);
+            Path dir, Counts counts, @Nullable Integer heap, int basePort, List<LocalNode> old) {
+        ClusterShape.requireRange("--base-port", basePort, 1, 65_536 - counts.ports());
+        Map<String, String> had = old.stream()
+                .filter(node -> node.address() != null)
+                .collect(toMap(LocalNode::name, node -> requireNonNull(node.address())));
+        Iterator<String> unused = Stream.iterate(basePort, port -> port + Ports.PER_NODE)
+                .map(port -> Ports.HOST + ":" + port)
+                .filter(address -> !had.containsValue(address))
+                .iterator();
+        UnaryOperator<String> addressOf = name -> had.containsKey(name) ? had.get(name) : unused.next();
         List<LocalNode> nodes = new ArrayList<>();
-        for (int i = 0; i < coordinators + hubs; i++) {
-            String address = Ports.HOST + ":" + (basePort + i * Ports.PER_NODE);
-            nodes.add(
-                    i < coordinators
-                            ? node(dir, Role.COORDINATOR, i + 1, address)
-                            : node(dir, Role.HUB, i - coordinators + 1, address));
+        for (int i = 0; i < counts.coordinators * counts.stripes; i++) {
+            String name = Stripes.name(i % counts.coordinators, i / counts.coordinators);
+            nodes.add(node(dir, Role.COORDINATOR, name, addressOf.apply(name)));
         }
-        for (int i = 1; i <= workers; i++) {
-            nodes.add(node(dir, Role.WORKER, i, null));
+        for (int i = 1; i <= counts.hubs; i++) {
+            nodes.add(node(dir, Role.HUB, "hub-" + i, addressOf.apply("hub-" + i)));
         }
-        String address = nodes.subList(0, coordinators).stream()
-                .map(node -> requireNonNull(node.address()))
-                .collect(joining(","));
+        for (int i = 1; i <= counts.workers; i++) {
+            nodes.add(node(dir, Role.WORKER, "worker-" + i, null));
+        }
         return new ClusterFile(
                 VERSION,
-                address,
+                addresses(nodes.subList(0, counts.coordinators)),
                 dir.resolve("credentials").toString(),
                 basePort,
-                shards,
-                slots,
+                counts.stripes,
+                counts.shards,
+                counts.slots,
                 heap,
                 List.copyOf(nodes));
     }
 
-    private static LocalNode node(Path dir, Role role, int number, @Nullable String address) {
-        String name = role + "-" + number;
+    private static LocalNode node(Path dir, Role role, String name, @Nullable String address) {
         Path log = dir.resolve("logs").resolve(name + ".log");
         return new LocalNode(name, role, null, null, dir.resolve(name).toString(), log.toString(), address);
+    }
+
+    private static String addresses(List<LocalNode> nodes) {
+        return nodes.stream().map(node -> requireNonNull(node.address())).collect(joining(","));
+    }
+
+    /** The coordinators of every stripe, in the form that their own {@code --cluster} takes. */
+    String machines() {
+        return addresses(nodes.subList(0, count(Role.COORDINATOR)));
     }
 
     private static void requireSame(Path dir, String option, @Nullable Integer asked, int existing) {
@@ -164,7 +197,7 @@ record ClusterFile(
         List<LocalNode> all = nodes.stream()
                 .map(node -> node.isSameNode(changed) ? changed : node)
                 .toList();
-        return new ClusterFile(version, address, credentials, basePort, shards, slots, workerHeap, all);
+        return new ClusterFile(version, address, credentials, basePort, stripes, shards, slots, workerHeap, all);
     }
 
     private ClusterFile withPidsOf(ClusterFile old) {

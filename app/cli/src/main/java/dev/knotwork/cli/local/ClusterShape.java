@@ -1,6 +1,7 @@
 package dev.knotwork.cli.local;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.protocol.Stripes;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,10 +23,14 @@ public final class ClusterShape {
     @Nullable
     Integer coordinators;
 
+    @Option(names = "--stripes", paramLabel = "N", description = "Processes that each coordinator spans. Default: 1.")
+    @Nullable
+    Integer stripes;
+
     @Option(
             names = "--shards",
             paramLabel = "N",
-            description = "Shards of a new cluster. Default: one for every 12 cores, and at most 5.")
+            description = "Shards in each stripe of a new cluster. Default: in all, one for every 12 cores, up to 5.")
     @Nullable
     Integer shards;
 
@@ -68,6 +73,7 @@ public final class ClusterShape {
 
     void check() {
         requireRange("--coordinators", coordinators, 1, 9);
+        requireRange("--stripes", stripes, 1, Stripes.MAX_COUNT);
         requireRange("--shards", shards, 1, MAX_SHARDS);
         requireRange("--hubs", hubs, 0, 100);
         requireRange("--workers", workers, 0, 1000);

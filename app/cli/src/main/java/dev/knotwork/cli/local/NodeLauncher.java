@@ -101,12 +101,18 @@ final class NodeLauncher {
     }
 
     private List<String> arguments(LocalNode node, ClusterFile cluster) {
-        List<String> arguments = new ArrayList<>(
-                List.of(node.role().toString(), "--name=" + node.name(), "--cluster=" + cluster.address()));
+        List<String> arguments = new ArrayList<>(List.of(
+                node.role().toString(),
+                "--name=" + node.name(),
+                "--cluster=" + (node.role() == Role.COORDINATOR ? cluster.machines() : cluster.address())));
         arguments.addAll(
                 switch (node.role()) {
                     case COORDINATOR ->
-                        List.of("--listen=" + node.address(), "--dir=" + node.dir(), "--shards=" + cluster.shards());
+                        List.of(
+                                "--listen=" + node.address(),
+                                "--dir=" + node.dir(),
+                                "--shards=" + cluster.shards(),
+                                "--stripes=" + cluster.stripes());
                     case HUB -> List.of("--listen=" + node.address());
                     case WORKER ->
                         List.of(

@@ -39,6 +39,7 @@ public record Target(
     private static boolean isGiven(ClusterShape shape) {
         return Stream.of(
                         shape.coordinators,
+                        shape.stripes,
                         shape.shards,
                         shape.hubs,
                         shape.workers,

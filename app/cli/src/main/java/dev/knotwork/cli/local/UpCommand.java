@@ -31,9 +31,10 @@ public final class UpCommand implements Callable<Integer> {
         cluster.up(shape);
         ClusterFile file = ClusterFile.require(cluster.dir());
         System.err.printf(
-                "The cluster in %s is up. Coordinators: %d. Separate hubs: %d. Workers: %d. Slots in each: %d.%n",
+                "The cluster in %s is up. Coordinators: %d. Stripes: %d. Separate hubs: %d. Workers: %d. Slots in each: %d.%n",
                 cluster.dir(),
-                file.count(Role.COORDINATOR),
+                file.count(Role.COORDINATOR) / file.stripes(),
+                file.stripes(),
                 file.count(Role.HUB),
                 file.count(Role.WORKER),
                 file.slots());

@@ -10,6 +10,7 @@ import dev.knotwork.hub.HubConfig;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.net.SocketLoop;
 import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Stripes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,7 +26,8 @@ import picocli.CommandLine.Option;
         description = "A coordinator keeps saved results and accepted calls on disk, and is also a hub. Give every"
                 + " coordinator the same --cluster, listing them all in one order; without it, this one is a cluster by itself."
                 + " It also listens on the port after its own. Its name is coordinator-N, for its place in that list,"
-                + " unless given.")
+                + " unless given. With --stripes, a coordinator is one machine in each stripe, and --cluster lists the"
+                + " first stripe's machines, then the second's, and so on.")
 public final class CoordinatorCommand extends NodeCommand {
     @Option(names = "--dir", paramLabel = "D", required = true, description = "The folder for its data.")
     Path dir = Path.of("");
@@ -33,10 +35,16 @@ public final class CoordinatorCommand extends NodeCommand {
     @Option(
             names = "--shards",
             paramLabel = "N",
-            description = "How many shards the cluster has, for good. Give every coordinator the same."
+            description = "How many shards each stripe has, for good. Give every coordinator the same."
                     + " Default: one for each coordinator.")
     @Nullable
     Integer shards;
+
+    @Option(
+            names = "--stripes",
+            paramLabel = "N",
+            description = "How many machines each coordinator has. Give them all the same. Default: 1.")
+    int stripeCount = 1;
 
     @Mixin
     ListenOptions place = new ListenOptions(7400);
@@ -50,12 +58,14 @@ public final class CoordinatorCommand extends NodeCommand {
                     + ", but is " + all + ". Correct it, or --listen, or --advertise.");
         }
         ClusterShape.requireRange("--shards", shards, 1, ClusterShape.MAX_SHARDS);
-        int count = requireNonNullElse(shards, all.size());
-        String name = nameOr("coordinator-" + (all.indexOf(address) + 1));
-        HubConfig hub = new HubConfig(name, address, all, false);
+        ClusterShape.requireRange("--stripes", stripeCount, 1, Stripes.MAX_COUNT);
+        Stripes stripes =
+                new Stripes(all, stripeCount, requireNonNullElse(shards, Math.ceilDiv(all.size(), stripeCount)));
+        String name = nameOr(Stripes.name(all.indexOf(address) % stripes.coordinators(), stripes.stripeOf(address)));
+        HubConfig hub = new HubConfig(name, address, stripes.controlMembers(), false);
         SocketLoop hubLoop = startHub(hub, credentials);
         keep(Coordinator.start(
-                new CoordinatorConfig(name, place.listen(), address, all, count, dir, credentials), hubLoop));
+                new CoordinatorConfig(name, place.listen(), address, stripes, dir, credentials), hubLoop));
         LOG.info("{} listens on {}, with its data in {}", name, place.listen(), dir);
     }
 }

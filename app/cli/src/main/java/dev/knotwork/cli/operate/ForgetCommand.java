@@ -11,6 +11,7 @@ import dev.knotwork.coordinator.forget.Leaders;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.Stripes;
 import dev.knotwork.store.forget.Forgetting;
 import dev.knotwork.store.forget.ShardOrder.Step;
 import java.io.IOException;
@@ -90,7 +91,11 @@ public final class ForgetCommand implements Callable<Integer> {
             List<Address> coordinators = status.coordinators().stream()
                     .map(coordinator -> Address.parse(coordinator.address()))
                     .toList();
-            return new Leaders(coordinators, status.shards().size(), credentials, wait, progress);
+            return new Leaders(
+                    new Stripes(coordinators, status.stripes(), status.shards().size() / status.stripes()),
+                    credentials,
+                    wait,
+                    progress);
         }
     }
 }

@@ -27,7 +27,7 @@ public final class Control extends MemberEndpoint<ControlLeader> {
     public Control(Loop loop, ControlConfig config) {
         this.loop = loop;
         this.config = config;
-        this.coordinators = new Coordinators(loop, config.name(), config.coordinators(), config.shards());
+        this.coordinators = new Coordinators(loop, config.name(), config.stripes());
     }
 
     /** Starts to lead, with all that was committed applied to {@code ledger}. Call it on the loop's thread. */

@@ -1,16 +1,15 @@
 package dev.knotwork.coordinator.control;
 
-import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.NodeMessage.Directory;
-import java.util.List;
+import dev.knotwork.protocol.Stripes;
 
 /**
  * @param name of the coordinator that this member is on
  * @param memoryBytes the most that accepted jobs may take
  */
-public record ControlConfig(String name, List<Address> coordinators, int shards, long memoryBytes) {
+public record ControlConfig(String name, Stripes stripes, long memoryBytes) {
     /** The directory of this cluster while it has no separate hubs. */
     Directory directory() {
-        return new Directory(coordinators, coordinators, shards, 0);
+        return Directory.of(stripes);
     }
 }

@@ -10,6 +10,7 @@ import dev.knotwork.protocol.NodeMessage.Heat;
 import dev.knotwork.protocol.NodeMessage.Poll;
 import dev.knotwork.protocol.NodeMessage.ShardReport;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.Stripes;
 import dev.knotwork.protocol.relay.CoordinatorDialer;
 import java.util.Collection;
 import java.util.Comparator;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class Coordinators implements Endpoint {
     private static final long POLL_NANOS = 1_000_000_000;
 
-    private final List<Address> addresses;
+    private final Stripes stripes;
     private final List<CoordinatorDialer> dialers;
     private final Set<Link> links = new LinkedHashSet<>();
     private final Map<Link, ShardReport> reports = new LinkedHashMap<>();
@@ -39,10 +40,10 @@ final class Coordinators implements Endpoint {
     private Consumer<Change.Name> onNewName = _ -> {};
     private long nextPoll;
 
-    Coordinators(Loop loop, String name, List<Address> addresses, int shards) {
+    Coordinators(Loop loop, String name, Stripes stripes) {
         this.loop = loop;
-        this.addresses = addresses;
-        this.dialers = IntStream.range(0, shards)
+        this.stripes = stripes;
+        this.dialers = IntStream.range(0, stripes.shards())
                 .mapToObj(
                         shard -> new CoordinatorDialer(loop, new Hello(Hello.Role.COORDINATOR, name, shard), List.of()))
                 .toList();
@@ -50,7 +51,9 @@ final class Coordinators implements Endpoint {
 
     /** Opens the links, or closes them. Only a leader needs them. */
     void watch(boolean leading) {
-        dialers.forEach(dialer -> dialer.dial(leading ? addresses : List.of()));
+        for (int shard = 0; shard < dialers.size(); shard++) {
+            dialers.get(shard).dial(leading ? stripes.membersOf(shard) : List.of());
+        }
     }
 
     /** Learns the names that earlier leaders knew, and reports each name that is new from now on. */
@@ -58,6 +61,10 @@ final class Coordinators implements Endpoint {
         names.clear();
         known.forEach(name -> names.put(Address.parse(name.address()), name.name()));
         onNewName = onNew;
+    }
+
+    int stripes() {
+        return stripes.count();
     }
 
     Collection<Link> links() {
@@ -119,7 +126,7 @@ final class Coordinators implements Endpoint {
 
     List<Status.Coordinator> coordinators() {
         Map<Address, Status.Coordinator> all = new LinkedHashMap<>();
-        for (Address address : addresses) {
+        for (Address address : stripes.machines()) {
             all.put(
                     address,
                     new Status.Coordinator(names.getOrDefault(address, ""), address.toString(), false, false, 0, 0));

@@ -164,8 +164,7 @@ final class Fleet {
                         .sum()
                 / 2;
         int maxCrashes = Math.min(half, CrashCount.HIGHEST_LIMIT);
-        Directory directory = new Directory(
-                plain.coordinators(), separate.isEmpty() ? plain.hubs() : separate, plain.shards(), maxCrashes);
+        Directory directory = new Directory(plain.stripes(), separate.isEmpty() ? plain.hubs() : separate, maxCrashes);
         if (!directory.equals(announced)) {
             announced = directory;
             tellAll(directory);

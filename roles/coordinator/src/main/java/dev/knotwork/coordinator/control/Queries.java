@@ -125,6 +125,7 @@ final class Queries {
         Set<Long> ids = active.stream().map(run -> run.id).collect(Collectors.toSet());
         return new Status(
                 name,
+                coordinators.stripes(),
                 coordinators.coordinators(),
                 coordinators.shards(),
                 fleet.hubs().stream()

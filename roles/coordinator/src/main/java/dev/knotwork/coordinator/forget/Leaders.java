@@ -5,6 +5,7 @@ import dev.knotwork.coordinator.control.CensusResult;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.NodeMessage.Reply;
+import dev.knotwork.protocol.Stripes;
 import dev.knotwork.store.forget.Forget;
 import dev.knotwork.store.forget.Forgetting;
 import dev.knotwork.store.forget.ShardOrder;
@@ -34,8 +35,7 @@ public final class Leaders implements Forgetting.Cluster {
     private static final String CONTROL = "the control group";
     private static final Duration PAUSE = Duration.ofMillis(500);
 
-    private final List<Address> coordinators;
-    private final int shards;
+    private final Stripes stripes;
     private final Credentials credentials;
     private final Duration wait;
     private final Consumer<String> progress;
@@ -49,10 +49,8 @@ public final class Leaders implements Forgetting.Cluster {
      * @param wait how much longer than usual to try for a census
      * @param progress takes lines for the operator
      */
-    public Leaders(
-            List<Address> coordinators, int shards, Credentials credentials, Duration wait, Consumer<String> progress) {
-        this.coordinators = coordinators;
-        this.shards = shards;
+    public Leaders(Stripes stripes, Credentials credentials, Duration wait, Consumer<String> progress) {
+        this.stripes = stripes;
         this.credentials = credentials;
         this.wait = wait;
         this.progress = progress;
@@ -60,7 +58,7 @@ public final class Leaders implements Forgetting.Cluster {
 
     /** Sets the standing rule, where zero is none, and returns once that is durable. */
     public void retain(Duration age) throws IOException {
-        ask(CONTROL, "retain", List.of("" + age.toSeconds()));
+        ask(CONTROL, stripes.controlMembers(), "retain", List.of("" + age.toSeconds()));
     }
 
     /** Why the last census that failed did so. */
@@ -70,20 +68,22 @@ public final class Leaders implements Forgetting.Cluster {
 
     @Override
     public int shards() {
-        return shards;
+        return stripes.shards();
     }
 
     @Override
     public <A> A give(int shard, ShardOrder<A> order) throws IOException {
         List<String> arguments = List.of("" + shard, JSON.writeValueAsString(order));
-        return JSON.readValue(ask("shard " + shard, order.getClass().getSimpleName(), arguments), order.answerType());
+        return JSON.readValue(
+                ask("shard " + shard, stripes.membersOf(shard), order.getClass().getSimpleName(), arguments),
+                order.answerType());
     }
 
     @Override
     public Optional<List<Key>> takeCensus(long ticket) throws IOException {
         List<Key> names = new ArrayList<>();
         while (true) {
-            String reply = ask(CONTROL, "census", List.of("" + ticket, "" + names.size()));
+            String reply = ask(CONTROL, stripes.controlMembers(), "census", List.of("" + ticket, "" + names.size()));
             CensusResult page = JSON.readValue(reply, CensusResult.class);
             if (page.obstacle() != null) {
                 if (!page.obstacle().equals(obstacle)) {
@@ -110,7 +110,8 @@ public final class Leaders implements Forgetting.Cluster {
     }
 
     /** Asks each coordinator in turn, until the one that leads the group has answered. */
-    private String ask(String group, String verb, List<String> arguments) throws IOException {
+    private String ask(String group, List<Address> coordinators, String verb, List<String> arguments)
+            throws IOException {
         Map<Address, String> refusals = new LinkedHashMap<>();
         int first = latest.getOrDefault(group, 0);
         for (long start = System.nanoTime();

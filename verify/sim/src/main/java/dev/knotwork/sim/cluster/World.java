@@ -14,6 +14,7 @@ import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.Stripes;
 import dev.knotwork.sim.net.Clock;
 import dev.knotwork.sim.net.Machine;
 import dev.knotwork.sim.net.Network;
@@ -189,7 +190,8 @@ public final class World {
             startShard(node, shard);
         }
         node.start(Hello.CONTROL, loop -> {
-            Control control = new Control(loop, new ControlConfig(node.name, seeds(), SHARDS, 1L << 30));
+            Control control =
+                    new Control(loop, new ControlConfig(node.name, Stripes.single(seeds(), SHARDS), 1L << 30));
             groups.getLast().join(loop, term -> control.lead(term.number, term, ledger(term)), control::follow);
             return control;
         });

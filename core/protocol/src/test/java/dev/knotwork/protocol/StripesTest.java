@@ -1,0 +1,53 @@
+package dev.knotwork.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.knotwork.values.Key;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class StripesTest {
+    @Test
+    void everyStripeHasEachStoreOnce() {
+        for (int count = 1; count <= Stripes.MAX_COUNT; count++) {
+            Stripes stripes = stripes(count);
+            for (int stripe = 0; stripe < count; stripe++) {
+                assertThat(stripes.shardsOf(stripe)).map(stripes::storeOf).containsExactly(0, 1, 2, 3, 4);
+            }
+        }
+    }
+
+    @Test
+    void whenStripesAreGainedAKeyStaysInItsStoreOrGoesToTheSameStoreOfANewStripe() {
+        Random random = new Random(1);
+        for (int from = 1; from <= Stripes.MAX_COUNT; from++) {
+            for (int to = 1; to <= Stripes.MAX_COUNT; to++) {
+                Stripes old = stripes(from);
+                Stripes grown = stripes(to);
+                for (int i = 0; i < 1000 && Stripes.canGrow(from, to); i++) {
+                    Key key = new Key(random.nextLong(), 0);
+                    int was = key.shard(old.shards());
+                    int is = key.shard(grown.shards());
+                    assertThat(grown.storeOf(is)).isEqualTo(old.storeOf(was));
+                    assertThat(grown.stripeOf(is) % from).isEqualTo(old.stripeOf(was));
+                }
+            }
+        }
+    }
+
+    @Test
+    void theMachinesMustDivideEvenly() {
+        assertThatThrownBy(() -> new Stripes(stripes(1).machines(), 2, 1)).hasMessageContaining("the same number");
+    }
+
+    private static Stripes stripes(int count) {
+        return new Stripes(
+                IntStream.range(0, 3 * count)
+                        .mapToObj(i -> new Address("m" + i, 1))
+                        .toList(),
+                count,
+                5);
+    }
+}
