@@ -4,6 +4,7 @@ import dev.knotwork.code.classfile.Listing;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.reach.Facts;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
@@ -67,12 +68,22 @@ enum ChangeForecast {
                     } else if (!Classes.isKnot(method) && method.code().isPresent()) {
                         changes |= stores(method);
                         reachesStatics |= catalog.facts(method).fields.stream().anyMatch(catalog::mayBeState);
-                        catalog.facts(method).calls().forEach(calls::add);
+                        calls.addAll(callsOf(catalog.facts(method)));
                     }
                 }
             }
         }
         return !changes ? NOTHING : reachesStatics ? ANYTHING : OBJECTS;
+    }
+
+    /** A loop steps an iterator of its own, which changes nothing that is shared. */
+    private static List<Symbol> callsOf(Facts method) {
+        boolean loops = method.virtual.stream().anyMatch(call -> call.name().equals("iterator"));
+        return method.calls()
+                .filter(call -> !(loops
+                        && call.owner().equals("java/util/Iterator")
+                        && call.name().equals("next")))
+                .toList();
     }
 
     private static boolean stores(MethodModel method) {
