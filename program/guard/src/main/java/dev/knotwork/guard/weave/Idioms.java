@@ -8,6 +8,7 @@ import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.ASTORE;
 import static org.objectweb.asm.Opcodes.GOTO;
 import static org.objectweb.asm.Opcodes.ICONST_1;
+import static org.objectweb.asm.Opcodes.ICONST_M1;
 import static org.objectweb.asm.Opcodes.IFEQ;
 import static org.objectweb.asm.Opcodes.IFNONNULL;
 import static org.objectweb.asm.Opcodes.IFNULL;
@@ -160,7 +161,7 @@ final class Idioms {
                         || opcode == ALOAD
                         || opcode == ASTORE
                         || opcode == MONITOREXIT
-                        || (next instanceof MethodInsnNode hook && hook.owner.startsWith("dev/knotwork/code/"))
+                        || countsLocks(next)
                         || (next instanceof FieldInsnNode read && read.name.equals(store.name))) {
                     next = next.getNext();
                 } else {
@@ -168,6 +169,12 @@ final class Idioms {
                 }
             }
             return next.getOpcode() == ARETURN;
+        }
+
+        /** Knotwork has put such a call, and its argument, before each return of a synchronized method. */
+        private boolean countsLocks(AbstractInsnNode instruction) {
+            AbstractInsnNode call = instruction.getOpcode() == ICONST_M1 ? instruction.getNext() : instruction;
+            return call instanceof MethodInsnNode hook && hook.owner.startsWith("dev/knotwork/code/");
         }
 
         private boolean isPrivate(FieldInsnNode store) {
