@@ -11,8 +11,6 @@ import java.util.List;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public sealed interface ChildMessage extends Message {
-    /** Down: what the worker has found out about a bundle's functions, which spares the child that analysis. */
-    record Findings(Key bundle, byte[] findings) implements ChildMessage {}
 
     /**
      * Down: run this function's body, or this client's lambda. Answered with Finished.

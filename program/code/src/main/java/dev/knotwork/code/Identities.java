@@ -13,7 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Identities {
     private final Bundle bundle;
     private final Catalog catalog;
-    private final Map<Symbol, Finding> known = new ConcurrentHashMap<>();
+    private final Map<Symbol, Key> known = new ConcurrentHashMap<>();
 
     /** Made again, and kept, only for a program whose libraries load an unexpected class by name. */
     private final Map<Symbol, Reach> reaches = new ConcurrentHashMap<>();
@@ -23,32 +23,19 @@ final class Identities {
         this.catalog = catalog;
     }
 
-    Key of(Symbol function) {
-        return findingOf(function).identity();
-    }
-
     /** A function's first calls arrive together, and must share one analysis. */
-    private Finding findingOf(Symbol function) {
-        Finding finding = known.get(function);
-        if (finding != null) {
-            return finding;
+    Key of(Symbol function) {
+        Key identity = known.get(function);
+        if (identity != null) {
+            return identity;
         }
         synchronized (this) {
             return known.computeIfAbsent(function, this::analyse);
         }
     }
 
-    /** Does not wait for an analysis that is under way. */
-    byte[] findings() {
-        return Finding.encode(known);
-    }
-
-    synchronized void adopt(byte[] findings) {
-        Finding.decode(findings).forEach(known::putIfAbsent);
-    }
-
-    private Finding analyse(Symbol function) {
-        return new Finding(new Coverage(bundle, catalog, function).identity());
+    private Key analyse(Symbol function) {
+        return new Coverage(bundle, catalog, function).identity();
     }
 
     /** The authors' functions, in order of class. */

@@ -117,16 +117,6 @@ public final class Program {
         return routines.computeIfAbsent(declared.toString(), _ -> new LoadedRoutine(this, declared, knot, isStatic));
     }
 
-    /** What it has found out about its functions so far. With large libraries that takes seconds for each. */
-    public byte[] findings() {
-        return identities.findings();
-    }
-
-    /** Takes the {@link #findings} of the same bundle in a process with the same JDK and build, in place of its own. */
-    public void adopt(byte[] findings) {
-        identities.adopt(findings);
-    }
-
     /** The name of the jar's Main-Class. */
     public String mainClass() {
         if (bundle.mainClass().isEmpty()) {

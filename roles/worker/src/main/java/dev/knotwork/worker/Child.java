@@ -6,7 +6,6 @@ import dev.knotwork.protocol.ChildMessage.Abandon;
 import dev.knotwork.protocol.ChildMessage.Execute;
 import dev.knotwork.protocol.ChildMessage.ExecuteNested;
 import dev.knotwork.protocol.ChildMessage.Figures;
-import dev.knotwork.protocol.ChildMessage.Findings;
 import dev.knotwork.protocol.ChildMessage.Finished;
 import dev.knotwork.protocol.ChildMessage.Resolved;
 import dev.knotwork.protocol.ChildMessage.Transferred;
@@ -98,7 +97,7 @@ public final class Child implements RunLane.Owner {
     private void received(ChildMessage message) {
         switch (message) {
             case Transferred transferred -> chunks.received(transferred);
-            case Findings findings -> programs.inherit(findings.bundle(), findings.findings());
+
             default -> {
                 orders.add(message);
                 wake();

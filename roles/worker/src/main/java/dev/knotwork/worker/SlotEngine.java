@@ -93,7 +93,7 @@ final class SlotEngine implements Engine, RunLane.Owner {
             if (gcLoad.update(now, Heap.collectionNanos(), heap.oldShare())) {
                 Restart.after(new OutOfMemoryError("The worker spends most of its time collecting garbage."));
             }
-            isolation.watch(!lanes.isEmpty());
+            isolation.watch(lanes.stream().anyMatch(lane -> lane.record.executions() > 0));
         }
     }
 

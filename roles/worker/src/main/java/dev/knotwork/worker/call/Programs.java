@@ -42,27 +42,12 @@ public final class Programs {
     /** Those, and any that has been replaced but is still in use. */
     private final Set<LoadedProgram> all = ConcurrentHashMap.newKeySet();
 
-    /** In a child process, the findings that its parent has sent and no program has taken yet. */
-    private final Map<Key, byte[]> inherited = new ConcurrentHashMap<>();
-
     /** Tasks come in long rows with the same function. */
     private volatile @Nullable Function last;
 
     public Programs(ChunkStore chunks) {
         this.chunks = new CachedChunks(chunks);
         HeldNames.onRelease(release);
-    }
-
-    /** See {@link Program#findings}. There are none for a program that is not loaded. Any thread may call it. */
-    public byte[] findings(Key bundle) {
-        LoadedProgram loaded = current.get(bundle);
-        Program program = loaded == null ? null : loaded.program();
-        return program == null ? new byte[0] : program.findings();
-    }
-
-    /** Spares the tasks that follow an analysis which another process has made. Any thread may call it. */
-    public void inherit(Key bundle, byte[] findings) {
-        inherited.put(bundle, findings);
     }
 
     /** Makes the strand that starts a task or runs a granted call. */
@@ -109,10 +94,7 @@ public final class Programs {
 
     private Function functionIn(LoadedProgram loaded, String routine) {
         Program program = loaded.load(chunks);
-        byte[] findings = inherited.remove(loaded.bundle);
-        if (findings != null) {
-            program.adopt(findings);
-        }
+
         return Function.of(program.routine(routine));
     }
 

@@ -5,7 +5,6 @@ import dev.knotwork.protocol.ChildMessage.Abandon;
 import dev.knotwork.protocol.ChildMessage.Execute;
 import dev.knotwork.protocol.ChildMessage.ExecuteNested;
 import dev.knotwork.protocol.ChildMessage.Figures;
-import dev.knotwork.protocol.ChildMessage.Findings;
 import dev.knotwork.protocol.ChildMessage.Finished;
 import dev.knotwork.protocol.ChildMessage.Nested;
 import dev.knotwork.protocol.ChildMessage.Resolved;
@@ -29,7 +28,6 @@ import dev.knotwork.worker.slot.Inbox;
 import dev.knotwork.worker.slot.RunLane;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,7 +68,6 @@ final class ChildSession {
     private final ExecutorService resolver =
             Executors.newSingleThreadExecutor(Restart.essential("child-calls").factory());
 
-    private final Set<Long> introduced = new HashSet<>();
     private final Map<Long, RunLane> lanes = new HashMap<>();
     private final Map<List<?>, Usage> counted = new HashMap<>();
 
@@ -98,9 +95,7 @@ final class ChildSession {
         Task task = attempt.task();
         Key bundle = task == null ? attempt.callee().bundle() : task.bundle();
         String routine = task == null ? attempt.callee().name() : task.routine();
-        if (introduced.add(isolated.function)) {
-            child.pipe.send(new Findings(bundle, programs.findings(bundle)));
-        }
+
         holdNamesIn(attempt.arguments());
         add(isolated);
         child.pipe.send(new Execute(

@@ -110,7 +110,7 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
     /**
      * Call it about ten times a second.
      *
-     * @param working some run is open
+     * @param working see {@link SpareChildren#tick}
      */
     public void watch(boolean working) {
         functions.expire(now);

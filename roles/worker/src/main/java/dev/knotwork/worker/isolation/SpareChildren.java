@@ -22,6 +22,8 @@ final class SpareChildren {
     /** After a spare has ended by itself, which others are likely to do too. */
     private static final long RETRY_NANOS = 10_000_000_000L;
 
+    private static final long REFILL_NANOS = 5_000_000_000L;
+
     private final List<String> command;
     private final int slots;
     private final ArrayDeque<ChildProcess> spares = new ArrayDeque<>();
@@ -34,10 +36,11 @@ final class SpareChildren {
         this.slots = slots;
     }
 
-    /** The child that has had longest to start. Another takes its place at once. */
+    /** The child that has had longest to start. It needs the CPU to load its program, so only the last is replaced at once. */
     ChildProcess take() {
         spares.removeIf(spare -> spare.ended.isDone());
-        while (spares.size() <= SPARES) {
+        startAt = System.nanoTime() + REFILL_NANOS;
+        while (spares.size() < SPARES) {
             spares.add(new ChildProcess(command, slots));
         }
         return spares.remove();
@@ -59,7 +62,7 @@ final class SpareChildren {
                 .join();
     }
 
-    /** @param working some run is open */
+    /** @param working some open run has executed a call here, so the worker itself is no longer loading its program */
     void tick(boolean working) {
         long now = System.nanoTime();
         if (spares.removeIf(spare -> spare.ended.isDone())) {

@@ -124,7 +124,7 @@ public final class Functions {
         return 0;
     }
 
-    @Knot
+    @Knot(acceptFirstAnswer = true)
     static Object impure(World world, Call call) {
         world.recorder().add(STARTED, 0, "", call.name(), "");
         long random = ThreadLocalRandom.current().nextLong();
