@@ -4,24 +4,25 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.FailureTimes;
+import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Wire;
 import dev.knotwork.protocol.WireWriter;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /** Opens one link from the calling end: the host's name, TCP, TLS, the Hello, and the answer to it. */
-final class Dialer extends ChannelInboundHandlerAdapter {
+final class Dialer implements SocketEvents {
     private static final long RESOLVE_NANOS = 2_000_000_000L;
 
     /** For a host that took the connection and says nothing. A busy node answers at once, so it is frozen. */
@@ -39,6 +40,7 @@ final class Dialer extends ChannelInboundHandlerAdapter {
     private final Frames incoming = new Frames(this::answered);
 
     private @Nullable SocketChannel channel;
+    private @Nullable Handoff handoff;
     private volatile long deadline;
     private boolean connected;
     private boolean heard;
@@ -82,39 +84,49 @@ final class Dialer extends ChannelInboundHandlerAdapter {
         }
         try {
             SocketChannel socket = Sockets.newSocket();
-            loop.register(socket).addListener(registered -> {
-                if (registered.isSuccess()) {
-                    connect(socket, resolved);
-                } else {
-                    failed(registered.cause());
-                }
-            });
+            // A hub is the only server that dials.
+            EventLoop apart =
+                    link.hello().role() == Hello.Role.HUB ? SocketThreads.forPeer(resolved.getAddress()) : null;
+            loop.register(socket, apart)
+                    .addListener(registered -> loop.onThread(() -> {
+                        if (registered.isSuccess()) {
+                            connect(socket, resolved);
+                        } else {
+                            failed(registered.cause());
+                        }
+                    }));
         } catch (RuntimeException e) {
             failed(e);
         }
     }
 
     private void connect(SocketChannel socket, InetSocketAddress resolved) {
+        if (link.isClosed()) {
+            Sockets.abort(socket);
+            return;
+        }
         channel = socket;
         link.attach(socket);
         Sockets.configure(socket);
-        socket.pipeline().addLast(Sockets.tls(loop.tls(), true), this);
+        handoff = new Handoff(loop, socket);
+        handoff.passTo(this);
+        socket.pipeline().addLast(Sockets.tls(loop.tls(), true), handoff);
         deadline = loop.attentive() + FailureTimes.CONNECT_NANOS;
         socket.connect(resolved).addListener(done -> {
             if (!done.isSuccess()) {
-                failed(done.cause());
+                loop.onThread(() -> failed(done.cause()));
             }
         });
     }
 
     @Override
-    public void channelActive(ChannelHandlerContext context) {
+    public void connected() {
         connected = true;
         deadline = loop.attentive() + FIRST_WORD_NANOS;
     }
 
     @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
+    public void heard() {
         if (!heard) {
             heard = true;
             deadline = loop.attentive() + HANDSHAKE_NANOS;
@@ -122,12 +134,12 @@ final class Dialer extends ChannelInboundHandlerAdapter {
     }
 
     @Override
-    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    public void tlsEvent(Object event) {
         if (event instanceof SslHandshakeCompletionEvent handshake) {
             if (handshake.isSuccess()) {
                 WireWriter frame = new WireWriter(Frames.HEADER);
                 Wire.writeHello(link.hello(), frame);
-                Frames.send(context.channel(), frame, 0);
+                Frames.send(Objects.requireNonNull(channel), frame, 0);
             } else {
                 failed(handshake.cause());
             }
@@ -136,15 +148,13 @@ final class Dialer extends ChannelInboundHandlerAdapter {
 
     /** Takes the answer a byte at a time, so that whatever follows it is left for the link. */
     @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
-        ByteBuf bytes = (ByteBuf) message;
+    public void read(ByteBuf bytes) {
         try {
             while (bytes.isReadable() && !welcomed && !link.isClosed()) {
                 incoming.feed(bytes.readRetainedSlice(1));
             }
             if (welcomed) {
-                context.fireChannelRead(bytes.retain());
-                context.pipeline().remove(this);
+                link.read(bytes.retain());
             }
         } finally {
             bytes.release();
@@ -154,23 +164,20 @@ final class Dialer extends ChannelInboundHandlerAdapter {
     private void answered(long patience, byte[] bytes, int start, int end) {
         if (start < end) {
             link.abort(Link.REFUSED + address + " says: " + new String(bytes, start, end - start, UTF_8));
-        } else if (channel != null) {
+        } else if (handoff != null) {
             welcomed = true;
-            link.open(channel);
+            handoff.passTo(link);
+            link.open();
         }
     }
 
     @Override
-    public void channelInactive(ChannelHandlerContext context) {
+    public void disconnected() {
         link.abort(address + " closed the connection during the handshake");
     }
 
     @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        failed(cause);
-    }
-
-    private void failed(Throwable failure) {
+    public void failed(Throwable failure) {
         if (failure instanceof Error) {
             loop.fail(failure);
         } else {

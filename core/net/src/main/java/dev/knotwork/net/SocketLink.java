@@ -13,15 +13,13 @@ import dev.knotwork.protocol.WireReader;
 import dev.knotwork.protocol.WireWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** A link over one TLS socket: it gathers messages into frames, hands on those that arrive, and watches for silence. */
-final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
+final class SocketLink implements Link, SocketEvents {
     static final int FULL_FRAME = 256 * 1024;
     static final int MAX_MESSAGE = 32 << 20;
 
@@ -71,18 +69,18 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     }
 
     /** Opens the accepting end. */
-    void welcome(Channel socket) {
+    void welcome(Channel socket, Handoff handoff) {
         int limit = hello.role() == Hello.Role.CLIENT ? MAX_CLIENT_FRAME : FULL_FRAME + MAX_MESSAGE;
         incoming.limit(limit);
         intake.holdUpTo(limit);
         attach(socket);
+        handoff.passTo(this);
         beat(loop.now());
-        open(socket);
+        open();
     }
 
-    /** Takes over the socket, whose greeting is done, and tells the endpoint. */
-    void open(Channel socket) {
-        socket.pipeline().addLast(this);
+    /** Tells the endpoint that the greeting is done. */
+    void open() {
         open = true;
         lastHeard = loop.attentive();
         lastWrite = loop.now();
@@ -191,6 +189,9 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
         if (channel != null) {
             lastWrite = now;
             Frames.send(channel, bytes, patience);
+            if (!channel.eventLoop().inEventLoop()) {
+                loop.handedOffFrame(now);
+            }
             if (channel.isActive() && Buffers.isBackedUp(channel)) {
                 abort(WARNING, peer + " is not reading what it is sent");
             }
@@ -236,6 +237,13 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
         }
     }
 
+    /** Closes the socket of a loop that has ended, and tells nobody. */
+    void abandon() {
+        if (channel != null) {
+            Sockets.abort(channel);
+        }
+    }
+
     /** Closes without sending anything more. */
     void abort(String reason) {
         if (end(reason) && channel != null) {
@@ -270,52 +278,46 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
         intake.take(new WireReader(bytes, start, end));
     }
 
-    /** Netty can say this in the middle of a send, when the endpoint must not be called. */
     @Override
-    public void channelWritabilityChanged(ChannelHandlerContext context) {
-        loop.execute(() -> {
-            try {
-                intake.handOn();
-            } catch (RuntimeException | Error e) {
-                failed(e);
-            }
-        });
-    }
-
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object bytes) {
-        loop.awake();
-        if (open && !loop.hasFailed()) {
-            incoming.feed((ByteBuf) bytes);
-        } else {
-            ((ByteBuf) bytes).release();
+    public void writabilityChanged() {
+        try {
+            intake.handOn();
+        } catch (RuntimeException | Error e) {
+            failed(e);
         }
     }
 
-    /** Any bytes are a sign of life, even a part of a TLS record, so a slow link is not taken for a dead one. */
     @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
+    public void read(ByteBuf bytes) {
+        if (open && !loop.hasFailed()) {
+            incoming.feed(bytes);
+        } else {
+            bytes.release();
+        }
+    }
+
+    /** Any bytes are a sign of life, so a slow link is not taken for a dead one. */
+    @Override
+    public void heard() {
         lastHeard = loop.attentive();
     }
 
     @Override
-    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    public void tlsEvent(Object event) {
         if (event instanceof SslCloseCompletionEvent) {
-            channelInactive(context);
+            disconnected();
         }
     }
 
     @Override
-    public void channelInactive(ChannelHandlerContext context) {
+    public void disconnected() {
         abort(peer + " closed the connection");
     }
 
     @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        failed(cause instanceof DecoderException && cause.getCause() != null ? cause.getCause() : cause);
-    }
-
-    private void failed(Throwable cause) {
+    public void failed(Throwable failure) {
+        Throwable cause =
+                failure instanceof DecoderException && failure.getCause() != null ? failure.getCause() : failure;
         if (cause instanceof Error) {
             open = false;
             loop.fail(cause);

@@ -14,6 +14,7 @@ import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
@@ -29,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Loop} on real sockets. One daemon thread owns them and the endpoint. In each turn it reads the sockets, runs
- * the tasks, ticks the endpoint, and sends the frames that are due.
+ * the tasks, ticks the endpoint, and sends the frames that are due. A server leaves the reading and writing of sockets to
+ * other machines to the {@link SocketThreads}, and what they read comes as tasks.
  *
  * <p>An exception from {@code opened} or {@code received} closes that link. One that no link can be blamed for, and any
  * {@link Error}, ends the loop, because the endpoint's state can no longer be trusted.
@@ -43,13 +46,19 @@ public final class SocketLoop implements Loop, AutoCloseable {
     private static final long LONGEST_ATTENTIVE_STEP = 500_000_000;
     private static final long FAREWELL_NANOS = 1_000_000_000;
 
+    /**
+     * A frame that another thread writes takes none of this one's time, so a busy loop would take ever shorter turns, and
+     * send ever more and smaller packets. Each such frame therefore puts off the next round of sending by this much.
+     */
+    private static final long HANDED_OFF_FRAME_NANOS = 40_000;
+
     private final Credentials credentials;
     private final SSLContext tls;
     private final Consumer<Throwable> onFailure;
     private final Thread thread;
     private final ManualIoEventLoop io;
 
-    /** Its producers bound it: they are parked calls and log entries, whose numbers are limited. */
+    /** Its producers bound it: they are parked calls, log entries and reads, whose numbers are limited. */
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
 
     private final Set<SocketLink> links = new LinkedHashSet<>();
@@ -59,9 +68,10 @@ public final class SocketLoop implements Loop, AutoCloseable {
     private @Nullable Endpoint endpoint;
     private @Nullable Throwable failure;
     private long nextFlush = Long.MAX_VALUE;
+    private long earliestFlush;
     private long lastSweep = now();
     private long attentive;
-    private int lingering;
+    private final AtomicInteger lingering = new AtomicInteger();
     private volatile boolean asleep;
     private volatile boolean stopping;
 
@@ -166,6 +176,7 @@ public final class SocketLoop implements Loop, AutoCloseable {
         } finally {
             stopping = true;
             tasks.clear();
+            List.copyOf(links).forEach(SocketLink::abandon);
             var unused = io.shutdownGracefully(0, 0, TimeUnit.SECONDS);
             while (!io.isTerminated()) {
                 io.runNow();
@@ -189,13 +200,17 @@ public final class SocketLoop implements Loop, AutoCloseable {
         }
         long next = endpoint().tick(now);
         now = now();
-        if (now >= nextFlush) {
+        if (now >= flushTime()) {
             flush(now);
         }
         if (now - lastSweep >= SWEEP_NANOS) {
             sweep(now);
         }
-        return Math.max(0, Math.min(next, Math.min(nextFlush, lastSweep + SWEEP_NANOS)));
+        return Math.max(0, Math.min(next, Math.min(flushTime(), lastSweep + SWEEP_NANOS)));
+    }
+
+    private long flushTime() {
+        return Math.max(nextFlush, earliestFlush);
     }
 
     private boolean deliverNotices() {
@@ -249,7 +264,7 @@ public final class SocketLoop implements Loop, AutoCloseable {
         if (failure == null) {
             List.copyOf(links).forEach(SocketLink::close);
             deliverNotices();
-            for (long end = now() + FAREWELL_NANOS; lingering > 0 && now() < end; ) {
+            for (long end = now() + FAREWELL_NANOS; lingering.get() > 0 && now() < end; ) {
                 io.run(SWEEP_NANOS / 10);
             }
         }
@@ -278,6 +293,23 @@ public final class SocketLoop implements Loop, AutoCloseable {
         }
     }
 
+    void handedOffFrame(long now) {
+        earliestFlush = Math.max(earliestFlush, now) + HANDED_OFF_FRAME_NANOS;
+    }
+
+    boolean isOnThread() {
+        return Thread.currentThread() == thread;
+    }
+
+    /** Runs a task at once if this is the loop's thread, and otherwise soon. */
+    void onThread(Runnable task) {
+        if (isOnThread()) {
+            task.run();
+        } else {
+            execute(task);
+        }
+    }
+
     void ended(SocketLink link, String reason) {
         links.remove(link);
         notices.add(() -> endpoint().closed(link, reason));
@@ -285,8 +317,8 @@ public final class SocketLoop implements Loop, AutoCloseable {
 
     /** Keeps a stopping loop alive for a moment, while a socket sends its last bytes. */
     void linger(ChannelFuture closing) {
-        lingering++;
-        closing.addListener(done -> lingering--);
+        lingering.incrementAndGet();
+        closing.addListener(done -> lingering.decrementAndGet());
     }
 
     void fail(Throwable cause) {
@@ -296,21 +328,31 @@ public final class SocketLoop implements Loop, AutoCloseable {
 
     /** From a listener's thread: takes over a socket that has said Hello and belongs to no loop, and welcomes it. */
     void adopt(Channel channel, Hello hello) {
-        // The link joins in the same step as the socket registers, so that it misses no event.
-        ChannelPromise registration = new DefaultChannelPromise(channel, io);
-        var unused = io().register(registration.addListener(registered -> {
+        EventLoop apart = channel.remoteAddress() instanceof InetSocketAddress peer
+                ? SocketThreads.forPeer(peer.getAddress())
+                : null;
+        EventLoop owner = Objects.requireNonNullElse(apart, io);
+        // The pipeline is completed in the same step as the socket registers, so that the link misses no event.
+        ChannelPromise registration = new DefaultChannelPromise(channel, owner);
+        var unused = owner.register(registration.addListener(registered -> {
             if (!registered.isSuccess() || stopping) {
                 Sockets.abort(channel);
                 return;
             }
-            SocketLink link = new SocketLink(this, hello, hello.name() + " at " + channel.remoteAddress());
-            links.add(link);
-            link.welcome(channel);
+            Handoff handoff = new Handoff(this, channel);
+            channel.pipeline().addLast(handoff);
+            onThread(() -> {
+                SocketLink link = new SocketLink(this, hello, hello.name() + " at " + channel.remoteAddress());
+                links.add(link);
+                link.welcome(channel, handoff);
+            });
         }));
     }
 
-    ChannelFuture register(Channel channel) {
-        return io().register(new DefaultChannelPromise(channel, io));
+    /** @param apart the thread that serves the socket, or null for the loop's own */
+    ChannelFuture register(Channel channel, @Nullable EventLoop apart) {
+        EventLoop owner = Objects.requireNonNullElse(apart, io);
+        return owner.register(new DefaultChannelPromise(channel, owner));
     }
 
     boolean hasFailed() {
