@@ -1,6 +1,8 @@
 package dev.knotwork.values.call;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.Ref;
+import dev.knotwork.values.form.LargeArguments;
 import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.form.Decoder;
@@ -25,6 +27,9 @@ final class MethodSignature implements Signature {
     private final Slot[] parameters;
     private final Slot result;
 
+    /** Whether it is worth looking its arguments up among the large ones. A stale value costs one more encoding. */
+    private volatile boolean hadLarge;
+
     MethodSignature(Values values, Method method) {
         this.values = values;
         this.method = method;
@@ -41,21 +46,49 @@ final class MethodSignature implements Signature {
             throw new KnotworkException(name() + " takes " + parameters.length + " arguments, not " + arguments.length);
         }
         try {
-            return Depth.walk(() -> writeArguments(arguments, new Encoder(values, Envelope.VALUE)));
+            return Depth.walk(() -> writeArguments(arguments, null));
         } catch (RuntimeException e) {
             throw Refusal.explain("Cannot pass the arguments of " + name(), e);
         }
     }
 
-    private Arguments writeArguments(@Nullable Object[] arguments, Encoder out) {
+    /** @param tables null for an encoding that will be sent; or else how to blur one that is only compared */
+    private Arguments writeArguments(@Nullable Object[] arguments, @Nullable IntUnaryOperator tables) {
+        @Nullable Ref<?>[] large = hadLarge ? Arrays.stream(arguments).map(values.large::recall).toArray(Ref<?>[]::new) : null;
+        Encoder out = newEncoder(tables);
         for (int i = 0; i < arguments.length; i++) {
             try {
-                out.write(arguments[i], parameters[i]);
+                Object argument = arguments[i];
+                Ref<?> ref = large == null ? null : large[i];
+                long start = out.position();
+                if (ref != null) {
+                    values.large.write(out, ref);
+                    continue;
+                }
+                out.write(argument, parameters[i]);
+                ref = argument != null && out.position() - start >= LargeArguments.MIN_BYTES ? values.large.admit(argument) : null;
+                if (ref != null) {
+                    // Start again, with this one passed by its digest.
+                    hadLarge = true;
+                    large = large == null ? new Ref<?>[arguments.length] : large;
+                    large[i] = ref;
+                    out = newEncoder(tables);
+                    i = -1;
+                }
             } catch (RuntimeException e) {
                 throw Refusal.explain("Cannot pass " + parameter(i) + " of " + name(), e);
             }
         }
         return new Arguments(out.finish(), out.numbered());
+    }
+
+    private Encoder newEncoder(@Nullable IntUnaryOperator tables) {
+        if (tables == null) {
+            return new Encoder(values, Envelope.VALUE);
+        }
+        Encoder out = new Encoder(values, null, Envelope.VALUE, Values.MAX_VALUE_BYTES, 0);
+        out.blurTables(tables);
+        return out;
     }
 
     @Override
@@ -117,11 +150,7 @@ final class MethodSignature implements Signature {
     /** The encoding of the first few arguments, with nothing stored. It is empty if they can no longer be encoded. */
     private byte[] digest(@Nullable Object[] arguments, IntUnaryOperator tables) {
         try {
-            return Depth.walk(() -> {
-                Encoder out = new Encoder(values, null, Envelope.VALUE, Values.MAX_VALUE_BYTES, 0);
-                out.blurTables(tables);
-                return writeArguments(arguments, out).bytes();
-            });
+            return Depth.walk(() -> writeArguments(arguments, tables).bytes());
         } catch (RuntimeException _) {
             return new byte[0];
         }
@@ -181,7 +210,7 @@ final class MethodSignature implements Signature {
 
     @Override
     public boolean isShareable(@Nullable Object returned) {
-        return result.primitive != null || Immutability.isShareable(returned, values.forms);
+        return result.primitive != null || Immutability.share(returned, values);
     }
 
     private String name() {

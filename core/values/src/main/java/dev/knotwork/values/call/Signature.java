@@ -64,6 +64,6 @@ public interface Signature {
         return decodeOutcome(outcome, null);
     }
 
-    /** Whether a result of {@link #decodeOutcome} is deeply immutable, so that callers may share it. */
+    /** Whether a result of {@link #decodeOutcome} is deeply immutable, so that callers may share it. It may mark it as shared. */
     boolean isShareable(@Nullable Object result);
 }

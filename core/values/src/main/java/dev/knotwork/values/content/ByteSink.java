@@ -5,7 +5,10 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,6 +26,13 @@ public class ByteSink {
         void copy(ByteBuffer buffer, int from, int count);
     }
 
+    private record Awaited(CompletableFuture<?> durable, long bytes) {}
+
+    private static final long MOST_AWAITED_BYTES = 8 << 20;
+
+    /** What a tiny piece counts as, which bounds their number. */
+    private static final long LEAST_AWAITED_BYTES = 1 << 10;
+
     private final @Nullable ChunkStore store;
     private final long limit;
     private int kind;
@@ -31,6 +41,8 @@ public class ByteSink {
     private long flushed;
     private @Nullable ContentWriter content;
     private @Nullable Set<Key> names;
+    private @Nullable Queue<Awaited> awaited;
+    private long awaitedBytes;
 
     /** Without a store, long encodings are hashed and dropped. */
     public ByteSink(@Nullable ChunkStore store, int kind, long limit) {
@@ -127,7 +139,7 @@ public class ByteSink {
 
     /** The finished encoding, at most a chunk long. */
     public final byte[] finish() {
-        checkComplete();
+        complete();
         if (content == null && names == null) {
             return Arrays.copyOf(buffer, used);
         }
@@ -141,8 +153,39 @@ public class ByteSink {
     }
 
     public final Key finishAsContent() {
-        checkComplete();
+        complete();
         return storeRest();
+    }
+
+    /** Like {@link #finishAsContent}, but it need not wait. */
+    public final Storing beginStoring() {
+        complete();
+        checkLimit(0);
+        return content().begin(Arrays.copyOf(buffer, used), named());
+    }
+
+    /** Content that this encoding names is stored meanwhile, so that many small pieces share a sync. */
+    public final void awaitBeforeFinishing(CompletableFuture<?> durable, long bytes) {
+        if (awaited == null) {
+            awaited = new ArrayDeque<>();
+        }
+        Awaited piece = new Awaited(durable, Math.max(bytes, LEAST_AWAITED_BYTES));
+        awaited.add(piece);
+        awaitedBytes += piece.bytes;
+        awaitDownTo(MOST_AWAITED_BYTES);
+    }
+
+    private void awaitDownTo(long bytes) {
+        while (awaited != null && awaitedBytes > bytes) {
+            Awaited oldest = awaited.remove();
+            awaitedBytes -= oldest.bytes;
+            Content.await(oldest.durable);
+        }
+    }
+
+    private void complete() {
+        checkComplete();
+        awaitDownTo(0);
     }
 
     /** A last chance to reject what has been written. */

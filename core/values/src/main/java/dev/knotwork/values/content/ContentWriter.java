@@ -38,16 +38,19 @@ final class ContentWriter {
         }
         held.add(new Chunk(key, chunk));
         if (held.size() > Content.WINDOW) {
-            Chunk oldest = held.remove();
-            track(store.has(oldest.key)
-                    .thenCompose(has -> has
-                            ? CompletableFuture.completedFuture(true)
-                            : store.write(oldest.key, oldest.bytes).thenApply(_ -> true)));
+            track(writeIfAbsent(store, held.remove()));
         }
     }
 
     /** Adds the last bytes, and returns once everything is durable. */
     Key finish(byte[] last, List<Key> named) {
+        Storing storing = begin(last, named);
+        Content.await(storing.durable());
+        return storing.key();
+    }
+
+    /** Adds the last bytes. Content that is all in its manifest is stored in the background. */
+    Storing begin(byte[] last, List<Key> named) {
         byte[] tail = last;
         if (last.length > Manifest.MAX_TAIL) {
             add(last);
@@ -55,6 +58,9 @@ final class ContentWriter {
         }
         byte[] manifest = new Manifest(keys, fit(named), tail).toBytes();
         Key key = Key.ofContent(manifest);
+        if (store != null && keys.isEmpty()) {
+            return new Storing(key, writeIfAbsent(store, new Chunk(key, manifest)));
+        }
         if (store != null && !Content.await(store.has(key))) {
             for (Chunk chunk : held) {
                 track(store.write(chunk.key, chunk.bytes));
@@ -62,7 +68,14 @@ final class ContentWriter {
             inFlight.forEach(Content::await);
             Content.await(store.write(key, manifest));
         }
-        return key;
+        return new Storing(key, CompletableFuture.completedFuture(true));
+    }
+
+    private static CompletableFuture<?> writeIfAbsent(ChunkStore store, Chunk chunk) {
+        return store.has(chunk.key)
+                .thenCompose(has -> has
+                        ? CompletableFuture.completedFuture(true)
+                        : store.write(chunk.key, chunk.bytes).thenApply(_ -> true));
     }
 
     private void track(CompletableFuture<?> write) {

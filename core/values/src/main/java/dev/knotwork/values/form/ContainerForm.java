@@ -43,12 +43,12 @@ final class ContainerForm extends Form {
     }
 
     /** For a library's immutable container, whose subclasses all come back as whatever the builder makes. */
-    ContainerForm(Class<?> type, Builder builder) {
+    ContainerForm(Class<?> type, Function<Object, @Nullable Object> trait, Builder builder) {
         super(type, Nature.FIXED);
         this.classes = List.of(type);
         this.width = Map.class.isAssignableFrom(type) ? 2 : 1;
         this.unordered = false;
-        this.trait = _ -> null;
+        this.trait = trait;
         this.builder = builder;
     }
 

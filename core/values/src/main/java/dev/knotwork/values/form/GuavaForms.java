@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,22 +19,23 @@ final class GuavaForms {
 
     private GuavaForms() {}
 
-    /** Null for any other class, including the sorted ones and the two-way maps, which have more to keep. */
+    /** Null for any other class, including the sorted sets and the two-way maps. */
     static @Nullable Form of(Class<?> type) {
-        if (SortedSet.class.isAssignableFrom(type) || SortedMap.class.isAssignableFrom(type)) {
-            return null;
-        }
         for (Class<?> base = type; base != null; base = base.getSuperclass()) {
             switch (base.getName()) {
                 case PREFIX + "List", PREFIX + "Set" -> {
                     Method copy = copyOf(base, Collection.class);
-                    return new ContainerForm(base, (_, parts) -> call(copy, Arrays.asList(parts)));
+                    return new ContainerForm(base, _ -> null, (_, parts) -> call(copy, Arrays.asList(parts)));
                 }
                 case PREFIX + "Map" -> {
                     Method copy = copyOf(base, Map.class);
-                    return new ContainerForm(base, (_, parts) -> call(copy, Traits.put(new LinkedHashMap<>(), parts)));
+                    return new ContainerForm(base, _ -> null, (_, parts) -> call(copy, Traits.put(new LinkedHashMap<>(), parts)));
                 }
-                case PREFIX + "BiMap" -> {
+                case PREFIX + "SortedMap" -> {
+                    Method copy = RawObjects.reflect(() -> type.getMethod("copyOfSorted", SortedMap.class));
+                    return new ContainerForm(base, Traits::comparator, (order, parts) -> call(copy, Traits.put(new TreeMap<>(Traits.order(order)), parts)));
+                }
+                case PREFIX + "BiMap", PREFIX + "SortedSet" -> {
                     return null;
                 }
                 default -> {}

@@ -1,6 +1,9 @@
 package dev.knotwork.values.form;
 
 import dev.knotwork.values.content.Refusal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Tells whether anything in a value can change. It settles for "it may" where the value is very large or deep. */
@@ -10,6 +13,7 @@ public final class Immutability {
 
     private final Forms forms;
     private final boolean identityMatters;
+    private @Nullable List<Object> vouchedFor;
     private int looks = MAX_LOOKS;
 
     private Immutability(Forms forms, boolean identityMatters) {
@@ -18,12 +22,31 @@ public final class Immutability {
     }
 
     /** Whether callers may share one copy: nothing in it can change, or is compared by identity. */
-    public static boolean isShareable(@Nullable Object value, Forms forms) {
+    static boolean isShareable(@Nullable Object value, Forms forms) {
         return new Immutability(forms, true).holds(value);
+    }
+
+    /**
+     * Like {@link #isShareable}, but it also takes a library's word that one of its classes is immutable. The arrays in
+     * such objects are put under the write barrier, so that a caller who gets at one anyway is refused.
+     */
+    public static boolean share(@Nullable Object value, Values values) {
+        Immutability look = new Immutability(values.forms, true);
+        List<Object> arrays = new ArrayList<>(0);
+        look.vouchedFor = arrays;
+        return look.holds(value) && arrays.stream().allMatch(values.store::protect);
     }
 
     static boolean isFixed(@Nullable Object value, Forms forms) {
         return new Immutability(forms, false).holds(value);
+    }
+
+    private static boolean isNumbers(@Nullable Object part) {
+        Class<?> element = part == null ? Object.class : part.getClass();
+        while (element.isArray()) {
+            element = element.componentType();
+        }
+        return element.isPrimitive();
     }
 
     private boolean holds(@Nullable Object value) {
@@ -52,7 +75,9 @@ public final class Immutability {
             return false;
         }
         for (Object part : form.parts(value)) {
-            if (!holds(part, depth + 1)) {
+            if (vouchedFor != null && isNumbers(part) && form instanceof ObjectForm object && object.isDeclaredImmutable()) {
+                vouchedFor.add(Objects.requireNonNull(part));
+            } else if (!holds(part, depth + 1)) {
                 return false;
             }
         }

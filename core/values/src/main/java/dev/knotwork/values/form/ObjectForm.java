@@ -70,6 +70,12 @@ final class ObjectForm extends Form {
         return layout.fixed;
     }
 
+    /** Whether it is a Joda bean that promises never to change. */
+    boolean isDeclaredImmutable() {
+        return layout.library
+                && Arrays.stream(type.getInterfaces()).anyMatch(each -> each.getName().equals("org.joda.beans.ImmutableBean"));
+    }
+
     boolean isLibrary() {
         return layout.library;
     }

@@ -10,6 +10,7 @@ import dev.knotwork.values.content.Content;
 import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.HeldNames;
 import dev.knotwork.values.content.Refusal;
+import dev.knotwork.values.content.Storing;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.lang.ref.SoftReference;
@@ -70,10 +71,11 @@ final class Refs {
         HeldNames.onRelease(release);
     }
 
-    void write(Encoder out, Ref<?> ref) {
+    /** @param mayChange whether to watch for a change to the content */
+    void write(Encoder out, Ref<?> ref, boolean mayChange) {
         Key key = null;
         while (key == null) {
-            key = tryToStore(ref, out.depth());
+            key = tryToStore(ref, out, mayChange);
         }
         out.writeName(key);
     }
@@ -123,7 +125,7 @@ final class Refs {
         return out;
     }
 
-    private @Nullable Key tryToStore(Ref<?> ref, int depth) {
+    private @Nullable Key tryToStore(Ref<?> ref, Encoder holder, boolean mayChange) {
         Receipt seen = (Receipt) RECEIPT.getVolatile(ref);
         if (seen != null && seen.store == values.store) {
             if (seen.writer == Thread.currentThread()) {
@@ -136,20 +138,34 @@ final class Refs {
         if (!RECEIPT.compareAndSet(ref, seen, mine)) {
             return null;
         }
-        Key key = null;
-        Receipt done = null;
+        boolean begun = false;
         try {
             Object content = ref.get();
-            Encoder out = encode(content, values.store, depth);
-            key = out.finishAsContent();
+            Encoder out = encode(content, values.store, holder.depth());
+            Storing storing = out.beginStoring();
             // Even what looks immutable may be a view, which its maker can change from behind.
-            RefSeal seal = new RefSeal(this, key, content, out.position());
-            done = new Receipt(values.store, null, mine.key, () -> seal);
-            return key;
-        } finally {
+            RefSeal seal = mayChange ? new RefSeal(this, storing.key(), content, out.position()) : null;
+            Receipt done = new Receipt(values.store, null, mine.key, () -> seal);
             RECEIPT.setVolatile(ref, done);
-            mine.key.complete(key);
+            begun = true;
+            // Anyone else who passes the Ref gets its key only once the content is durable.
+            holder.awaitBeforeFinishing(
+                    storing.durable().whenComplete((_, failure) -> settle(ref, done, failure == null ? storing.key() : null)),
+                    out.position());
+            return storing.key();
+        } finally {
+            if (!begun) {
+                settle(ref, mine, null);
+            }
         }
+    }
+
+    /** @param key null if the content could not be stored, which lets the next to pass the Ref try again */
+    private static void settle(Ref<?> ref, Receipt receipt, @Nullable Key key) {
+        if (key == null) {
+            RECEIPT.setVolatile(ref, null);
+        }
+        receipt.key.complete(key);
     }
 
     /** Holds content softly, so that a cached result which names a gigabyte does not pin it. */

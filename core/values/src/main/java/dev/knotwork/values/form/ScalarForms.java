@@ -54,7 +54,7 @@ public final class ScalarForms {
                     primitive.type.arrayType(), Form.Nature.MUTABLE, primitive::writeArray, primitive::readArray));
         }
         forms.add(leaf(String.class, Encoder::writeString, Decoder::readString));
-        forms.add(leaf(Ref.class, (out, ref) -> out.values.refs.write(out, ref), in -> in.values.refs.read(in)));
+        forms.add(leaf(Ref.class, (out, ref) -> out.values.refs.write(out, ref, true), in -> in.values.refs.read(in)));
         forms.add(leaf(
                 Refs.StandIn.class,
                 (out, standIn) -> out.writeName(standIn.content()),

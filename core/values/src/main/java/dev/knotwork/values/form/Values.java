@@ -11,6 +11,7 @@ public final class Values {
 
     public final ChunkStore store;
     public final Forms forms;
+    public final LargeArguments large;
     final Refs refs;
     final ProgramClasses program;
 
@@ -32,6 +33,7 @@ public final class Values {
         this.store = store;
         this.forms = new Forms(this, loader);
         this.refs = new Refs(this);
+        this.large = new LargeArguments(this);
     }
 
     /**
