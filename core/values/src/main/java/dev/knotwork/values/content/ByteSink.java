@@ -28,7 +28,7 @@ public class ByteSink {
 
     private record Awaited(CompletableFuture<?> durable, long bytes) {}
 
-    private static final long MOST_AWAITED_BYTES = 8 << 20;
+    private static final long MOST_AWAITED_BYTES = 32 << 20;
 
     /** What a tiny piece counts as, which bounds their number. */
     private static final long LEAST_AWAITED_BYTES = 1 << 10;
