@@ -73,7 +73,8 @@ class StoringTest {
         List<Ref<Integer>> refs = IntStream.range(0, 50).mapToObj(Ref::of).toList();
         var all = CompletableFuture.supplyAsync(() -> signature.pass(new Object[] {refs}), Thread::startVirtualThread);
         await().until(() -> written.get() == refs.size());
-        var one = CompletableFuture.supplyAsync(() -> signature.pass(new Object[] {refs.getFirst()}), Thread::startVirtualThread);
+        var one = CompletableFuture.supplyAsync(
+                () -> signature.pass(new Object[] {refs.getFirst()}), Thread::startVirtualThread);
         await().during(Duration.ofMillis(200)).until(() -> !all.isDone() && !one.isDone());
         sync.complete(null);
         CompletableFuture.allOf(all, one).join();

@@ -2,7 +2,6 @@ package dev.knotwork.values.call;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.Ref;
-import dev.knotwork.values.form.LargeArguments;
 import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.form.Decoder;
@@ -10,6 +9,7 @@ import dev.knotwork.values.form.Depth;
 import dev.knotwork.values.form.Difference;
 import dev.knotwork.values.form.Encoder;
 import dev.knotwork.values.form.Immutability;
+import dev.knotwork.values.form.LargeArguments;
 import dev.knotwork.values.form.Preview;
 import dev.knotwork.values.form.Slot;
 import dev.knotwork.values.form.Values;
@@ -54,7 +54,9 @@ final class MethodSignature implements Signature {
 
     /** @param tables null for an encoding that will be sent; or else how to blur one that is only compared */
     private Arguments writeArguments(@Nullable Object[] arguments, @Nullable IntUnaryOperator tables) {
-        @Nullable Ref<?>[] large = hadLarge ? Arrays.stream(arguments).map(values.large::recall).toArray(Ref<?>[]::new) : null;
+        @Nullable
+        Ref<?>[] large =
+                hadLarge ? Arrays.stream(arguments).map(values.large::recall).toArray(Ref<?>[]::new) : null;
         Encoder out = newEncoder(tables);
         for (int i = 0; i < arguments.length; i++) {
             try {
@@ -66,7 +68,9 @@ final class MethodSignature implements Signature {
                     continue;
                 }
                 out.write(argument, parameters[i]);
-                ref = argument != null && out.position() - start >= LargeArguments.MIN_BYTES ? values.large.admit(argument) : null;
+                ref = argument != null && out.position() - start >= LargeArguments.MIN_BYTES
+                        ? values.large.admit(argument)
+                        : null;
                 if (ref != null) {
                     // Start again, with this one passed by its digest.
                     hadLarge = true;

@@ -6,7 +6,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -29,11 +28,15 @@ final class GuavaForms {
                 }
                 case PREFIX + "Map" -> {
                     Method copy = copyOf(base, Map.class);
-                    return new ContainerForm(base, _ -> null, (_, parts) -> call(copy, Traits.put(new LinkedHashMap<>(), parts)));
+                    return new ContainerForm(
+                            base, _ -> null, (_, parts) -> call(copy, Traits.put(new LinkedHashMap<>(), parts)));
                 }
                 case PREFIX + "SortedMap" -> {
                     Method copy = RawObjects.reflect(() -> type.getMethod("copyOfSorted", SortedMap.class));
-                    return new ContainerForm(base, Traits::comparator, (order, parts) -> call(copy, Traits.put(new TreeMap<>(Traits.order(order)), parts)));
+                    return new ContainerForm(
+                            base,
+                            Traits::comparator,
+                            (order, parts) -> call(copy, Traits.put(new TreeMap<>(Traits.order(order)), parts)));
                 }
                 case PREFIX + "BiMap", PREFIX + "SortedSet" -> {
                     return null;

@@ -75,7 +75,10 @@ public final class Immutability {
             return false;
         }
         for (Object part : form.parts(value)) {
-            if (vouchedFor != null && isNumbers(part) && form instanceof ObjectForm object && object.isDeclaredImmutable()) {
+            if (vouchedFor != null
+                    && isNumbers(part)
+                    && form instanceof ObjectForm object
+                    && object.isDeclaredImmutable()) {
                 vouchedFor.add(Objects.requireNonNull(part));
             } else if (!holds(part, depth + 1)) {
                 return false;

@@ -38,7 +38,9 @@ public final class LargeArguments {
     /** Takes an argument that has proved to be large. Returns null if it could change, and so must be encoded each time. */
     public @Nullable Ref<?> admit(Object argument) {
         Ref<?> ref = recall(argument);
-        if (ref == null && Immutability.isFixed(argument, values.forms) && Immutability.isShareable(argument, values.forms)) {
+        if (ref == null
+                && Immutability.isFixed(argument, values.forms)
+                && Immutability.isShareable(argument, values.forms)) {
             ref = known.get(argument, Ref::of);
         }
         return ref;

@@ -73,7 +73,8 @@ final class ObjectForm extends Form {
     /** Whether it is a Joda bean that promises never to change. */
     boolean isDeclaredImmutable() {
         return layout.library
-                && Arrays.stream(type.getInterfaces()).anyMatch(each -> each.getName().equals("org.joda.beans.ImmutableBean"));
+                && Arrays.stream(type.getInterfaces())
+                        .anyMatch(each -> each.getName().equals("org.joda.beans.ImmutableBean"));
     }
 
     boolean isLibrary() {

@@ -150,7 +150,8 @@ final class Refs {
             begun = true;
             // Anyone else who passes the Ref gets its key only once the content is durable.
             holder.awaitBeforeFinishing(
-                    storing.durable().whenComplete((_, failure) -> settle(ref, done, failure == null ? storing.key() : null)),
+                    storing.durable()
+                            .whenComplete((_, failure) -> settle(ref, done, failure == null ? storing.key() : null)),
                     out.position());
             return storing.key();
         } finally {
