@@ -51,7 +51,7 @@ record LibraryIndex(
         Set<String> folders,
         Map<String, Domain> domains) {
     /** Changes with the stored form, and with anything that decides its content, such as what counts as reflective. */
-    static final int VERSION = 2;
+    static final int VERSION = 3;
 
     /** What one file adds. It has a header if it is a class that can be loaded by its name. */
     private record Scanned(

@@ -21,7 +21,7 @@ final class OwnFiles {
 
     /** Tells a jar that has Knotwork in it from one that only uses its package names, as its tests do. */
     private static final Predicate<String> MARK = Pattern.compile(
-                    "dev/knotwork/(Knot|Cluster|" + PACKAGES + "/package-info)\\.class")
+                    "dev/knotwork/(Knot|Cluster|guard/runtime/Guard|" + PACKAGES + "/package-info)\\.class")
             .asMatchPredicate();
 
     private OwnFiles() {}

@@ -1,5 +1,6 @@
 package dev.knotwork.code.statics;
 
+import dev.knotwork.Ref;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.nio.Buffer;
@@ -77,7 +78,7 @@ final class Contents {
         if (object instanceof Enum<?> constant) {
             return constant.getDeclaringClass().getName() + "." + constant.name();
         }
-        return type.isHidden() || (isJdk(type) && !type.isArray()) ? "" : type.getName();
+        return type.isHidden() || object instanceof Ref || (isJdk(type) && !type.isArray()) ? "" : type.getName();
     }
 
     static boolean isUnordered(Object object) {
@@ -112,6 +113,7 @@ final class Contents {
                         .map(entry -> new @Nullable Object[] {entry.getKey(), entry.getValue()})
                         .toArray();
             case Map.Entry<?, ?> entry -> new @Nullable Object[] {entry.getKey(), entry.getValue()};
+            case Ref<?> ref -> new @Nullable Object[] {ref.get()};
             case Optional<?> optional -> optional.stream().toArray();
             case AtomicReference<?> reference -> new @Nullable Object[] {reference.get()};
             case AtomicReferenceArray<?> array ->
@@ -132,7 +134,9 @@ final class Contents {
 
     private boolean counts(Field field) {
         Class<?> owner = field.getDeclaringClass();
-        if (isCache(field) || owner.getName().matches("(ch\\.qos\\.logback|org\\.(slf4j|apache\\.logging))\\..*")) {
+        if (isCache(field)
+                || Ref.class.isAssignableFrom(owner)
+                || owner.getName().matches("(ch\\.qos\\.logback|org\\.(slf4j|apache\\.logging))\\..*")) {
             return false;
         }
         return isAuthored.test(owner.getNestHost())
