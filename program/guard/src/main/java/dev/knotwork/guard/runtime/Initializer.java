@@ -28,10 +28,13 @@ final class Initializer extends Scope {
             return;
         }
         running.exit();
+        Refusal refusal = running.refusal();
+        if (refusal != null && running.layout.program != null) {
+            running.layout.program.refusedClasses.put(type.getName(), refusal);
+        }
         if (succeeded) {
-            Refusal swallowed = running.refusal();
-            if (swallowed != null) {
-                throw swallowed;
+            if (refusal != null) {
+                throw refusal;
             }
             running.share();
         }

@@ -40,6 +40,8 @@ public final class StaticState {
 
     volatile @Nullable Refusal lastStray;
 
+    final Map<String, Refusal> refusedClasses = new ConcurrentHashMap<>();
+
     private final Set<Layout> classes = new LinkedHashSet<>();
     private final ArrayDeque<Map.Entry<Object, Object>> threadCopies = new ArrayDeque<>();
     private final Map<String, Slot> assigned = new ConcurrentHashMap<>();
@@ -71,6 +73,12 @@ public final class StaticState {
     /** The latest refusal on a thread that had no scope to stick to, such as one that a function started. */
     public @Nullable Refusal lastStray() {
         return lastStray;
+    }
+
+    /** Only the first use of a class meets its initializer's refusal. This finds it from the error that later uses get. */
+    public @Nullable Refusal refusalBehind(@Nullable Throwable thrown) {
+        String message = thrown instanceof NoClassDefFoundError ? thrown.getMessage() : null;
+        return message == null ? null : refusedClasses.get(message.substring(message.lastIndexOf(' ') + 1));
     }
 
     private synchronized Map<String, String> publish() {

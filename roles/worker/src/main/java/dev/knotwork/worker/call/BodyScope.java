@@ -62,6 +62,9 @@ final class BodyScope extends Scope {
     @Nullable
     Throwable verdict(UserStrand strand, @Nullable Throwable thrown) {
         Refusal refusal = isSuspect() ? program.lastStray() : refusal();
+        if (refusal == null) {
+            refusal = program.refusalBehind(thrown);
+        }
         return refusal == null ? thrown : strand.inherited(new KnotworkException(String.valueOf(refusal.getMessage())));
     }
 }
