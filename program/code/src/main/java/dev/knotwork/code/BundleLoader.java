@@ -16,6 +16,7 @@ import java.util.Enumeration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.jar.Manifest;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,18 @@ public abstract class BundleLoader extends URLClassLoader {
     /** The size of the class files that it has loaded. They take about twice that outside the heap. */
     public long definedBytes() {
         return definedBytes.get();
+    }
+
+    /** Does work that may run the program's initializers or codecs, with this as the thread's context loader. */
+    public <T> T asContext(Supplier<T> work) {
+        Thread thread = Thread.currentThread();
+        ClassLoader previous = thread.getContextClassLoader();
+        thread.setContextClassLoader(this);
+        try {
+            return work.get();
+        } finally {
+            thread.setContextClassLoader(previous);
+        }
     }
 
     /** The bytes to define for a class of the bundle. */

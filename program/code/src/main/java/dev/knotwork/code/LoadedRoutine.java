@@ -91,7 +91,7 @@ final class LoadedRoutine implements Routine {
     public Signature signature() {
         Signature known = signature;
         if (known == null) {
-            signature = known = Signature.of(program.values(), reflect());
+            signature = known = program.programLoader().asContext(() -> Signature.of(program.values(), reflect()));
         }
         return known;
     }

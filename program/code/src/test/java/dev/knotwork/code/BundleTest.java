@@ -65,7 +65,10 @@ class BundleTest {
         long once = chunks.bytes();
         Bundle edited = Bundle.ofJar(app(members.formatted(2), "the%20lib/lib.jar"));
         assertThat(edited.publish(chunks)).isEqualTo(edited.key());
-        assertThat(chunks.bytes() - once).isLessThan(3000);
+        // A bundle carries its process's environment, so the measure is the same jar with no library.
+        MemoryChunks alone = new MemoryChunks();
+        Bundle.ofJar(app(members.formatted(2), "the%20lib/not.jar")).publish(alone);
+        assertThat(chunks.bytes() - once).isLessThan(alone.bytes() + 200);
         assertThat(Sample.test(Program.load(first, chunks, new Recorder()).loader()))
                 .isEqualTo("current1");
         assertThat(Sample.test(

@@ -105,6 +105,12 @@ record Sample(Map<String, byte[]> files) {
         return compile(source, "-cp", classPath.toString()).with(JarFile.MANIFEST_NAME, manifest + "\n");
     }
 
+    /** A {@code Model} with these members, whose manifest names this library as a jar of its own. */
+    Sample usedBy(String members, Path folder) throws IOException {
+        Path jar = writeJar(Files.createTempDirectory(folder, "library").resolve("library.jar"), 0);
+        return compileWith(List.of(jar), "class Model { " + members + "\n}");
+    }
+
     /** A fat jar of this library and a {@code Model} with these members. */
     Sample linkedTo(String members) throws IOException {
         Path jar = writeJar(Files.createTempFile("library", ".jar"), 0);

@@ -45,6 +45,17 @@ class ProgramCodeTest {
         }
     }
 
+    static final class Context {
+        static final boolean[] IS_OWN = {
+            Thread.currentThread().getContextClassLoader() == Context.class.getClassLoader()
+        };
+
+        @Knot
+        static boolean wasOwn() {
+            return IS_OWN[0];
+        }
+    }
+
     @BeforeAll
     static void start() throws IOException {
         cluster = TestCluster.start("--coordinators", "1", "--workers", "1", "--slots", "2", "--worker-heap", "512m");
@@ -63,6 +74,14 @@ class ProgramCodeTest {
             Files.writeString(services.resolve("java.util.function.IntSupplier"), "Lookups$Fee");
         }
         assertThat(cluster.run(program)).isEqualTo(program.plainOutput()).contains("[5, 5, 1000, 5, 5, true");
+    }
+
+    @Test
+    void aClientsClassesAreInitializedWithTheirOwnContextLoader() {
+        try (Cluster client = Cluster.connect(
+                cluster.local().address(), cluster.local().credentials().path())) {
+            assertThat(client.call(Context::wasOwn)).isTrue();
+        }
     }
 
     /** Together the versions would fill the worker's old generation. */

@@ -1,5 +1,6 @@
 package dev.knotwork.worker.call;
 
+import dev.knotwork.code.BundleLoader;
 import dev.knotwork.code.Program;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.Key;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * for as long as their static fields and their classes each fit in {@link Heap#IDLE_PROGRAM_BYTES}.
  */
 public final class Programs {
-    private static final int MOST_IDLE = 100;
+    private static final int MOST_IDLE = 64;
     private static final long IDLE_NANOS = 30 * 60_000_000_000L;
 
     private final ChunkStore chunks;
@@ -94,8 +95,8 @@ public final class Programs {
 
     private Function functionIn(LoadedProgram loaded, String routine) {
         Program program = loaded.load(chunks);
-
-        return Function.of(program.routine(routine));
+        // Comparing a client's static fields with ours initializes their classes.
+        return Function.of(((BundleLoader) program.loader()).asContext(() -> program.routine(routine)));
     }
 
     private LoadedProgram find(Key bundle) {
