@@ -72,7 +72,15 @@ public final class Reach {
     /** Methods that can start outside any class initializer. */
     private final List<MethodModel> entries = new ArrayList<>();
 
+    private final boolean followsReflection;
+
     public Reach(Catalog catalog, List<MethodModel> functions) {
+        this(catalog, functions, true);
+    }
+
+    /** @param followsReflection whether all that a library's reflection could run counts, which may include {@code main} */
+    public Reach(Catalog catalog, List<MethodModel> functions, boolean followsReflection) {
+        this.followsReflection = followsReflection;
         this.catalog = catalog;
         this.classes = catalog.classes;
         this.doubts = new IdentityScopes(catalog.authored);
@@ -103,7 +111,7 @@ public final class Reach {
                 read(unread.remove());
             }
             doubts.leaveMethod();
-        } while (exposure.advance());
+        } while (followsReflection && exposure.advance());
     }
 
     /**

@@ -9,6 +9,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.ServiceConfigurationError;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +60,7 @@ final class Fingerprint {
             return Contents.isCache(field) || !field.trySetAccessible()
                     ? Optional.empty()
                     : Optional.of(Objects.requireNonNullElse(field.get(null), NULL));
-        } catch (ReflectiveOperationException | LinkageError _) {
+        } catch (ReflectiveOperationException | LinkageError | ServiceConfigurationError _) {
             return Optional.empty();
         }
     }

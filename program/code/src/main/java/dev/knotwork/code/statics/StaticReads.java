@@ -50,7 +50,7 @@ public final class StaticReads {
     }
 
     private static Reach reachOf(Catalog catalog, Symbol function) {
-        return new Reach(catalog, List.of(Objects.requireNonNull(catalog.classes.resolve(function))));
+        return new Reach(catalog, List.of(Objects.requireNonNull(catalog.classes.resolve(function))), false);
     }
 
     private static List<Symbol> of(Catalog catalog, Reach reach) {
