@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.values.Key;
-import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -24,9 +22,6 @@ class IdentityTest {
                 }
                 public static void main(String[] args) { System.out.println("one"); }
             }""";
-
-    @TempDir
-    Path folder;
 
     private static Key identity(Sample sample, String function) throws Exception {
         return sample.routine(function).identity();
@@ -78,8 +73,8 @@ class IdentityTest {
                 @Knot static void writes() { LOG.info("a"); }
                 @Knot static boolean asks() { return LOG.isOn(); }
                 int other() { return %d; }""";
-        Sample first = library.usedBy(model.formatted(1), folder);
-        Sample second = library.usedBy(model.formatted(2), folder).with("logging.xml", "<level>debug</level>");
+        Sample first = library.linkedTo(model.formatted(1));
+        Sample second = library.linkedTo(model.formatted(2)).with("logging.xml", "<level>debug</level>");
         assertThat(identity(first, "writes")).isEqualTo(identity(second, "writes"));
         assertThat(identity(first, "asks")).isNotEqualTo(identity(second, "asks"));
     }
@@ -95,9 +90,9 @@ class IdentityTest {
                 }""";
         String model = "@Knot static int f(Map<String, String> map) { return map.size(); } int other() { return %d; }";
         Sample one = Sample.compile(library.formatted(2));
-        Key first = identity(one.usedBy(model.formatted(1), folder), "f");
-        assertThat(identity(one.usedBy(model.formatted(2), folder), "f")).isEqualTo(first);
-        assertThat(identity(Sample.compile(library.formatted(3)).usedBy(model.formatted(1), folder), "f"))
+        Key first = identity(one.linkedTo(model.formatted(1)), "f");
+        assertThat(identity(one.linkedTo(model.formatted(2)), "f")).isEqualTo(first);
+        assertThat(identity(Sample.compile(library.formatted(3)).linkedTo(model.formatted(1)), "f"))
                 .isNotEqualTo(first);
     }
 
@@ -134,7 +129,7 @@ class IdentityTest {
                     static int inner() { return innermost(); }
                     static int innermost() { return Model.class.getMethods().length; }
                 }""");
-        Sample sample = library.usedBy("@Knot static int f() { return org.other.Model.count(); }", folder);
+        Sample sample = library.linkedTo("@Knot static int f() { return org.other.Model.count(); }");
         assertThat(Explanation.of(sample.bundle()).getFirst().text())
                 .endsWith("a library can get at, because of Model.f() -> Model.count()");
     }

@@ -106,21 +106,10 @@ record Sample(Map<String, byte[]> files) {
     }
 
     /** A {@code Model} with these members, whose manifest names this library as a jar of its own. */
-    Sample usedBy(String members, Path folder) throws IOException {
-        Path jar = writeJar(Files.createTempDirectory(folder, "library").resolve("library.jar"), 0);
-        return compileWith(List.of(jar), "class Model { " + members + "\n}");
-    }
-
-    /** A fat jar of this library and a {@code Model} with these members. */
     Sample linkedTo(String members) throws IOException {
-        Path jar = writeJar(Files.createTempFile("library", ".jar"), 0);
-        try {
-            Sample program = compile("class Model { " + members + "\n}", "-cp", API + File.pathSeparator + jar);
-            files.forEach(program.files::putIfAbsent);
-            return program;
-        } finally {
-            Files.delete(jar);
-        }
+        Path folder = Files.createTempDirectory(Files.createDirectories(Path.of("target/libraries")), "");
+        Path jar = writeJar(folder.resolve("library.jar").toAbsolutePath(), 0);
+        return compileWith(List.of(jar), "class Model { " + members + "\n}");
     }
 
     Sample with(String name, String text) {
