@@ -40,6 +40,11 @@ public record Stripes(List<Address> machines, int count, int shardsEach) {
         return to > from && (from == 1 || (to % from == 0 && Integer.bitCount(to / from) == 1));
     }
 
+    public static String cannotGrow(int from, int to) {
+        return "A cluster with --stripes " + from + " cannot change to " + to
+                + ". One stripe can become any number, and more can double, once or several times.";
+    }
+
     /** The usual name of a coordinator's machine. */
     public static String name(int coordinator, int stripe) {
         return "coordinator-" + (coordinator + 1) + (stripe == 0 ? "" : "-stripe-" + (stripe + 1));

@@ -16,6 +16,8 @@ import dev.knotwork.protocol.NodeMessage.Directory;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Stripes;
 import dev.knotwork.replication.Replica;
+import dev.knotwork.replication.folder.DataFolder;
+import dev.knotwork.replication.link.Membership;
 import dev.knotwork.replication.member.Replication;
 import dev.knotwork.store.ResultStore;
 import dev.knotwork.store.base.Format;
@@ -30,7 +32,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,7 @@ public final class Coordinator implements AutoCloseable {
     private final Map<Integer, SocketLoop> loops = new HashMap<>();
     private final SequencedMap<String, Replica.Factory> groups = new LinkedHashMap<>();
     private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
+    private final StripeGrowth growth;
     private @Nullable Listener listener;
     private volatile @Nullable RetentionRule retention;
     private volatile @Nullable Replication replication;
@@ -64,6 +66,7 @@ public final class Coordinator implements AutoCloseable {
         this.stripes = config.stripes();
         this.stripe = stripes.stripeOf(config.advertised());
         this.stripeFile = new StripeFile(config.dir(), stripe, stripes.count());
+        this.growth = new StripeGrowth(config, stripeFile, replicas);
         this.disk = Files.getFileStore(Files.createDirectories(config.dir()));
     }
 
@@ -90,6 +93,7 @@ public final class Coordinator implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        growth.close();
         if (retention != null) {
             retention.close();
         }
@@ -108,11 +112,15 @@ public final class Coordinator implements AutoCloseable {
             addControl();
         } else {
             addLoop(Hello.CONTROL, "directory", _ -> new DirectoryService(Directory.of(stripes)));
-            addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, replicas, null));
+            addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, stripes, replicas, growth, null));
         }
         Map<Integer, SocketLoop> services = new HashMap<>(loops);
         services.put(Hello.HUB, hubLoop);
         listener = Listener.open(config.listen(), config.credentials(), services);
+        Membership seats = Membership.of(stripes.machinesOf(stripe), config.advertised());
+        try (var _ = new DataFolder(config.dir(), seats, groups.keySet())) {
+            stripeFile.bringUpToDate();
+        }
         replication = Replication.start(
                 config.listen(),
                 config.advertised(),
@@ -121,13 +129,7 @@ public final class Coordinator implements AutoCloseable {
                 config.credentials(),
                 groups,
                 stripes.count() == 1 ? FORMATS : FORMATS + " in stripe " + (stripe + 1) + " of " + stripes.count());
-    }
-
-    private void addGroup(String name, Replica.Factory factory) {
-        groups.put(name, (dir, group) -> {
-            stripeFile.write();
-            return factory.open(dir, group);
-        });
+        growth.fill();
     }
 
     private void addShard(int number) {
@@ -139,9 +141,13 @@ public final class Coordinator implements AutoCloseable {
         long filterBytes = (filterMib << 20) / stripes.shardsEach();
         addLoop(number, name, loop -> {
             Shard shard = new Shard(loop, number, stripes.shards(), this::status, InstantSource.system());
-            addGroup(name, (dir, group) -> {
-                ShardReplica replica =
-                        new ShardReplica(ResultStore.open(dir, recentBytes, filterBytes), group, loop, shard);
+            groups.put(name, (dir, group) -> {
+                ShardReplica replica = new ShardReplica(
+                        ResultStore.open(dir, recentBytes, filterBytes),
+                        group,
+                        loop,
+                        shard,
+                        marks -> growth.mayServe(number, marks));
                 replicas.put(number, replica);
                 return replica;
             });
@@ -152,15 +158,13 @@ public final class Coordinator implements AutoCloseable {
     private void addControl() {
         addLoop(Hello.CONTROL, "control", loop -> {
             Control control = new Control(loop, new ControlConfig(config.name(), stripes, heapBytes / 4));
+            ControlMember member = new ControlMember(control, loop);
+            growth.finishWith(member);
             control.explainWith(this::obstacle);
-            addGroup("control", (dir, group) -> new ControlReplica(dir, group, loop, control));
-            addLoop(
-                    Hello.OPERATOR,
-                    "operator",
-                    own -> new Orders(own, replicas, new Orders.ControlMember(control, loop)));
+            groups.put("control", (dir, group) -> new ControlReplica(dir, group, loop, control));
+            addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, stripes, replicas, growth, member));
             retention = new RetentionRule(
-                    () -> CompletableFuture.supplyAsync(control::retention, loop)
-                            .join(),
+                    () -> member.read(Control::retention),
                     new Leaders(stripes, config.credentials(), Duration.ZERO, LOG::debug));
             return control;
         });

@@ -3,6 +3,7 @@ package dev.knotwork.coordinator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.knotwork.coordinator.control.CensusResult;
 import dev.knotwork.coordinator.control.Control;
+import dev.knotwork.coordinator.growth.Growth;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
@@ -10,6 +11,7 @@ import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Query;
 import dev.knotwork.protocol.NodeMessage.Reply;
+import dev.knotwork.protocol.Stripes;
 import dev.knotwork.store.forget.ShardOrder;
 import dev.knotwork.values.Key;
 import java.io.IOException;
@@ -17,32 +19,35 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The {@link Hello#OPERATOR} service. It carries out one query at a time, which is one of these:
+ * The {@link Hello#OPERATOR} service. It takes one of these queries at a time:
  *
  * <ul>
- *   <li>The name of a {@link ShardOrder}, a shard's number, and the order as JSON.
+ *   <li>The name of a {@link ShardOrder}, a shard's number, how many shards there are, and the order as JSON.
  *   <li>{@code census NUMBER OFFSET}, which takes that census if the offset is 0, and gives a page of its {@link
  *       CensusResult}. An empty page is the last.
  *   <li>{@code retain SECONDS}, which sets the standing rule.
  * </ul>
+ *
+ * <p>It also answers the questions of a {@link Growth}, any number at once.
  */
 final class Orders implements Endpoint {
     private static final Logger LOG = LoggerFactory.getLogger(Orders.class);
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final int NAMES_PER_PAGE = 8192;
 
-    /** Longer than a census may take. */
-    private static final int CONTROL_SECONDS = 20;
+    private static final Set<String> OF_GROWTH = Set.of(Growth.IN_USE, Growth.PROGRESS, Growth.FETCH);
 
     private final Loop loop;
+    private final Stripes stripes;
+    private final StripeGrowth growth;
     private final Map<Integer, ShardReplica> shards;
     private final @Nullable ControlMember member;
     private boolean busy;
@@ -51,11 +56,16 @@ final class Orders implements Endpoint {
     private long censusNumber;
     private List<Key> names = List.of();
 
-    record ControlMember(Control control, Loop loop) {}
-
     /** @param member null on any stripe but the first */
-    Orders(Loop loop, Map<Integer, ShardReplica> shards, @Nullable ControlMember member) {
+    Orders(
+            Loop loop,
+            Stripes stripes,
+            Map<Integer, ShardReplica> shards,
+            StripeGrowth growth,
+            @Nullable ControlMember member) {
         this.loop = loop;
+        this.stripes = stripes;
+        this.growth = growth;
         this.shards = shards;
         this.member = member;
     }
@@ -64,6 +74,11 @@ final class Orders implements Endpoint {
     public void received(Link link, Message message) {
         if (!(message instanceof Query query)) {
             link.close();
+        } else if (OF_GROWTH.contains(query.verb())) {
+            Thread.ofPlatform().daemon().name("growth").start(() -> {
+                Reply reply = reply(query);
+                loop.execute(() -> link.send(reply, 0));
+            });
         } else if (busy) {
             link.send(new Reply(query.id(), false, "it is forgetting already"), 0);
         } else {
@@ -85,7 +100,7 @@ final class Orders implements Endpoint {
                     ? new Reply(query.id(), true, JSON.writeValueAsString(answer.get()))
                     : new Reply(query.id(), false, "it does not lead");
         } catch (IOException | RuntimeException e) {
-            LOG.warn("Stopped forgetting: {}", e.toString());
+            LOG.warn("Could not carry out the order {}: {}", query.verb(), e.toString());
             return new Reply(query.id(), false, String.valueOf(e.getMessage()));
         }
     }
@@ -96,10 +111,20 @@ final class Orders implements Endpoint {
         } else if (verb.equals("retain")) {
             Duration age = Duration.ofSeconds(Long.parseLong(arguments.getFirst()));
             return askControl(control -> control.retain(age));
+        } else if (verb.equals(Growth.IN_USE)) {
+            return askControl(control -> control.useStripes(1));
+        } else if (verb.equals(Growth.FETCH)) {
+            return growth.fetch(JSON.readValue(arguments.getFirst(), Growth.Fetch.class));
         }
         int number = Integer.parseInt(arguments.getFirst());
+        // A forgetting that began before the cluster gained stripes would keep content in the wrong shards.
+        if (Integer.parseInt(arguments.get(1)) != stripes.shards()) {
+            throw new IOException("it counts " + stripes.shards() + " shards, not " + arguments.get(1));
+        } else if (verb.equals(Growth.PROGRESS)) {
+            return growth.progress(number);
+        }
         ShardReplica shard = shards.get(number);
-        if (shard == null || !shard.isLeading()) {
+        if (shard == null || !shard.isServing()) {
             return Optional.empty();
         }
         ShardOrder<?> order = (ShardOrder<?>) JSON.readValue(arguments.getLast(), typeOf(verb));
@@ -134,14 +159,7 @@ final class Orders implements Endpoint {
     }
 
     private <T> Optional<T> askControl(Function<Control, Optional<CompletableFuture<T>>> request) {
-        ControlMember local = member;
-        if (local == null) {
-            return Optional.empty();
-        }
-        return CompletableFuture.supplyAsync(() -> request.apply(local.control()), local.loop())
-                .join()
-                .map(answer ->
-                        answer.orTimeout(CONTROL_SECONDS, TimeUnit.SECONDS).join());
+        return Optional.ofNullable(member).flatMap(local -> local.await(request));
     }
 
     private static Class<?> typeOf(String verb) throws IOException {

@@ -1,5 +1,6 @@
 package dev.knotwork.coordinator;
 
+import dev.knotwork.coordinator.growth.ShardCopy;
 import dev.knotwork.coordinator.shard.Results;
 import dev.knotwork.coordinator.shard.Shard;
 import dev.knotwork.protocol.Loop;
@@ -15,10 +16,12 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,9 +38,17 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
     private final Shard shard;
     private final AtomicLong losses = new AtomicLong();
     private final CountDownLatch closed = new CountDownLatch(1);
-    private volatile boolean leading;
+    private final Predicate<Marks> mayServe;
 
-    ShardReplica(ResultStore store, Group group, Loop loop, Shard shard) {
+    /** Null unless this member leads. */
+    private volatile @Nullable ShardCopy leading;
+
+    /** The term in which it leads but does not serve yet, or 0. It belongs to the loop's thread. */
+    private long waitingTerm;
+
+    /** @param mayServe whether the store has all the shard's keys, which that of a new stripe has yet to copy */
+    ShardReplica(ResultStore store, Group group, Loop loop, Shard shard, Predicate<Marks> mayServe) {
+        this.mayServe = mayServe;
         this.store = store;
         this.group = group;
         this.loop = loop;
@@ -113,14 +124,32 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
 
     @Override
     public void leading(long term) {
-        leading = true;
-        loop.execute(() -> shard.lead(term, group, this));
+        leading = new ShardCopy(term, store.slices(), group);
+        loop.execute(() -> {
+            waitingTerm = term;
+            serve();
+        });
+    }
+
+    /** Serves, if it leads and now may. */
+    void reconsider() {
+        loop.execute(this::serve);
+    }
+
+    private void serve() {
+        if (waitingTerm != 0 && mayServe.test(store.marks())) {
+            shard.lead(waitingTerm, group, this);
+            waitingTerm = 0;
+        }
     }
 
     @Override
     public void following() {
-        leading = false;
-        loop.execute(shard::follow);
+        leading = null;
+        loop.execute(() -> {
+            waitingTerm = 0;
+            shard.follow();
+        });
     }
 
     @Override
@@ -129,8 +158,14 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
         store.close();
     }
 
-    boolean isLeading() {
-        return leading;
+    /** Whether it leads, and holds all of the shard's keys. */
+    boolean isServing() {
+        return leading != null && mayServe.test(store.marks());
+    }
+
+    /** Empty unless it leads. */
+    Optional<ShardCopy> copy() {
+        return Optional.ofNullable(leading);
     }
 
     /** Blocks until it is applied here. */

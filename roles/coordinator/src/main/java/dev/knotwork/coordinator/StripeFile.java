@@ -1,6 +1,7 @@
 package dev.knotwork.coordinator;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.protocol.Stripes;
 import dev.knotwork.replication.folder.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,13 +11,15 @@ import java.util.Properties;
 
 /**
  * Says which stripe a coordinator's folder belongs to. Under any other layout its stores would be asked for keys that
- * they never held, and would call them absent. The folders of a cluster with one stripe have no such file.
+ * they never held, and would call them absent. The number of stripes may rise, but never fall, since the keys that moved
+ * are saved elsewhere from then on. The folders of a cluster with one stripe have no such file.
  */
 final class StripeFile {
     private final Path file;
     private final int stripe;
     private final int count;
-    private boolean current;
+    private int heldCount;
+    private boolean inUse;
 
     /** Refuses a folder that belongs elsewhere, and changes nothing. */
     StripeFile(Path dir, int stripe, int count) throws IOException {
@@ -24,27 +27,57 @@ final class StripeFile {
         this.stripe = stripe;
         this.count = count;
         if (Files.exists(file)) {
-            Properties fields = Disk.readFields(file);
-            check(Integer.parseInt(fields.getProperty("stripe")), Integer.parseInt(fields.getProperty("count")));
+            Properties fields = read();
+            heldCount = Integer.parseInt(fields.getProperty("count"));
+            inUse = Boolean.parseBoolean(fields.getProperty("inUse"));
+            check(Integer.parseInt(fields.getProperty("stripe")));
         } else if (count == 1 || Files.exists(dir.resolve("control"))) {
-            check(0, 1);
+            heldCount = 1;
+            check(0);
         }
     }
 
-    private void check(int heldStripe, int heldCount) {
-        current = heldCount == count;
-        if (heldStripe != stripe || !current) {
+    private Properties read() {
+        try {
+            return Disk.readFields(file);
+        } catch (IOException e) {
+            throw new KnotworkException(
+                    "Cannot read " + file + " (" + e
+                            + "). If this is the right folder, remove that file and start again.",
+                    e);
+        }
+    }
+
+    private void check(int heldStripe) {
+        if (heldStripe != stripe) {
             throw new KnotworkException(file.getParent() + " belongs to stripe " + (heldStripe + 1) + " of " + heldCount
                     + ", but this machine is in stripe " + (stripe + 1) + " of " + count
-                    + ". Give the same --stripes and --cluster as before.");
+                    + ". List the machines in the same order as before, or choose an empty folder.");
         }
+        if (heldCount != count && !Stripes.canGrow(heldCount, count)) {
+            throw new KnotworkException(file.getParent() + " is refused. " + Stripes.cannotGrow(heldCount, count));
+        }
+    }
+
+    /** Whether the control group has said that this stripe is in use, which it then is for good. */
+    boolean isInUse() {
+        return inUse;
     }
 
     /** Call it with the folder locked, before any group takes part. */
-    synchronized void write() throws IOException {
-        if (!current) {
-            Disk.writeFields(file, Map.of("stripe", stripe, "count", count));
-            current = true;
+    void bringUpToDate() throws IOException {
+        if (heldCount != count) {
+            write();
         }
+    }
+
+    void markInUse() throws IOException {
+        inUse = true;
+        write();
+    }
+
+    private void write() throws IOException {
+        Disk.writeFields(file, Map.of("stripe", stripe, "count", count, "inUse", inUse));
+        heldCount = count;
     }
 }

@@ -64,7 +64,7 @@ class ShardReplicaTest {
 
     /** It never leads, so it needs no loop and no shard. */
     private ShardReplica open() throws IOException {
-        return new ShardReplica(ResultStore.open(dir, 1 << 20), new Failures(), null, null);
+        return new ShardReplica(ResultStore.open(dir, 1 << 20), new Failures(), null, null, _ -> true);
     }
 
     private final class Failures implements Group {

@@ -20,6 +20,7 @@ import dev.knotwork.store.log.Frame;
 import dev.knotwork.store.log.Log;
 import dev.knotwork.store.log.LogReader;
 import dev.knotwork.store.log.SegmentInfo;
+import dev.knotwork.store.slice.Slices;
 import dev.knotwork.values.Key;
 import java.io.Closeable;
 import java.io.IOException;
@@ -261,6 +262,10 @@ public final class ResultStore implements Closeable {
      */
     public Forget forget(Forget.Leader leader, InstantSource calendar, long stepBytes) {
         return new Forget(retirement, log, leader, calendar, stepBytes);
+    }
+
+    public Slices slices() {
+        return new Slices(log, retirement);
     }
 
     Log log() {

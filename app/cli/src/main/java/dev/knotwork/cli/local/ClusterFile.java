@@ -13,6 +13,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.knotwork.KnotworkException;
+import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Stripes;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -95,7 +96,9 @@ record ClusterFile(
         if (old != null) {
             int coordinators = old.count(Role.COORDINATOR) / old.stripes;
             requireSame(dir, "--coordinators", shape.coordinators, coordinators);
-            requireSame(dir, "--stripes", shape.stripes, old.stripes);
+            if (shape.stripes != null && shape.stripes != old.stripes && !Stripes.canGrow(old.stripes, shape.stripes)) {
+                throw new KnotworkException(Stripes.cannotGrow(old.stripes, shape.stripes));
+            }
             requireSame(dir, "--shards", shape.shards, old.shards);
             requireSame(dir, "--base-port", shape.basePort, old.basePort);
             Counts counts = new Counts(
@@ -182,6 +185,10 @@ record ClusterFile(
             throw new KnotworkException(dir + " holds a cluster made with " + option + " " + existing
                     + ", which cannot change. Leave that option out, or use another --dir.");
         }
+    }
+
+    Stripes layout() {
+        return new Stripes(Address.parseAll(machines()), stripes, shards);
     }
 
     int count(Role role) {

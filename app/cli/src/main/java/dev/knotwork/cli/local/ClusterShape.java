@@ -23,7 +23,10 @@ public final class ClusterShape {
     @Nullable
     Integer coordinators;
 
-    @Option(names = "--stripes", paramLabel = "N", description = "Processes that each coordinator spans. Default: 1.")
+    @Option(
+            names = "--stripes",
+            paramLabel = "N",
+            description = "Processes that each coordinator spans. An existing cluster can gain some. Default: 1.")
     @Nullable
     Integer stripes;
 

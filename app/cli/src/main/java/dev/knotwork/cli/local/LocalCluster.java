@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.cli.common.CopyProgress;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
 import java.io.IOException;
@@ -138,18 +139,40 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Each node is written down as it starts, so that {@code down} finds it even if this process is killed. */
     private void start(ClusterFile planned, List<LocalNode> down) throws IOException {
-        ClusterFile file = planned;
-        file.write(dir);
+        planned.write(dir);
         makePrivate(Files.createDirectories(dir.resolve("logs")));
-        for (LocalNode node : down) {
-            makePrivate(Files.createDirectories(Path.of(node.dir())));
-            file = file.with(launcher.start(node, file));
-            file.write(dir);
+        List<LocalNode> outdated = planned.nodes().stream()
+                .filter(node -> node.lacksStripes(planned.stripes()))
+                .toList();
+        ClusterFile file = launch(planned, down);
+        if (!outdated.isEmpty()) {
+            awaitCopy(file);
+            launcher.stop(outdated);
+            file = launch(file, outdated);
         }
         try (Readiness readiness = new Readiness(file, launcher)) {
             readiness.await();
         } finally {
             writeCurrentPids();
+        }
+    }
+
+    private ClusterFile launch(ClusterFile planned, List<LocalNode> nodes) throws IOException {
+        ClusterFile file = planned;
+        for (LocalNode node : nodes) {
+            makePrivate(Files.createDirectories(Path.of(node.dir())));
+            file = file.with(launcher.start(node, file));
+            file.write(dir);
+        }
+        return file;
+    }
+
+    /** The old coordinators serve until new stripes have caught up. If too few are left for that, the copy follows their restart. */
+    private void awaitCopy(ClusterFile file) {
+        try {
+            CopyProgress.await(file.layout(), credentials(), System.err::println);
+        } catch (IOException e) {
+            System.err.println("The new stripes will finish copying after the restart. " + e.getMessage());
         }
     }
 

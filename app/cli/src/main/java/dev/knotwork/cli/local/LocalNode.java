@@ -75,6 +75,15 @@ public record LocalNode(
         return new LocalNode(name, role, pid, supervisor, dir, log, address);
     }
 
+    /** Whether it is a coordinator that is running with fewer stripes than the cluster is to have. */
+    boolean lacksStripes(int stripes) {
+        return role == Role.COORDINATOR
+                && stripes > 1
+                && process()
+                        .filter(it -> !kernelFile(it.pid(), "cmdline").contains("\0--stripes=" + stripes + "\0"))
+                        .isPresent();
+    }
+
     /** Whether a signal has paused it, so that it will answer nothing until somebody resumes it. */
     boolean isPaused() {
         return process()

@@ -66,6 +66,9 @@ sealed interface Change {
     /** The standing rule for how long results are kept, or 0 for no rule. */
     record Retention(long seconds) implements Change {}
 
+    /** So many stripes are in use, unless more are already. */
+    record StripesInUse(int count) implements Change {}
+
     /** A function's saved results are dropped: see {@link Salts}. */
     record Salt(String function, long number) implements Change {}
 
@@ -78,7 +81,7 @@ sealed interface Change {
             case Details details -> 24 + details.json().length;
             case Name name -> 24 + 3 * (name.address().length() + name.name().length());
             case Salt salt -> 24 + 3 * salt.function().length();
-            case Finished _, Epoch _, CensusBegun _, Retention _ -> 24;
+            case Finished _, Epoch _, CensusBegun _, Retention _, StripesInUse _ -> 24;
         };
     }
 
@@ -110,6 +113,7 @@ sealed interface Change {
                 }
                 case CensusBegun begun -> out.put((byte) 'B').putLong(begun.number());
                 case Retention rule -> out.put((byte) 'R').putLong(rule.seconds());
+                case StripesInUse stripes -> out.put((byte) 'U').putInt(stripes.count());
                 case Epoch epoch -> out.put((byte) 'E').putLong(epoch.number());
             }
         }
@@ -161,6 +165,7 @@ sealed interface Change {
             case 'N' -> new Name(PackedTasks.getText(in), PackedTasks.getText(in));
             case 'B' -> new CensusBegun(in.getLong());
             case 'R' -> new Retention(in.getLong());
+            case 'U' -> new StripesInUse(in.getInt());
             case 'E' -> new Epoch(in.getLong());
             default -> throw new IOException("An entry of the control log holds a change of an unknown kind.");
         };

@@ -53,11 +53,21 @@ public final class Control extends MemberEndpoint<ControlLeader> {
      * Call it on the loop's thread.
      */
     public Optional<CompletableFuture<Boolean>> retain(Duration age) {
-        return Optional.ofNullable(leader()).map(leader -> {
-            CompletableFuture<Boolean> durable = new CompletableFuture<>();
-            leader.retain(age.toSeconds(), () -> durable.complete(true));
-            return durable;
-        });
+        return Optional.ofNullable(leader()).map(leader -> leader.write(new Change.Retention(age.toSeconds())));
+    }
+
+    /** It is empty unless this member believes that it leads. Call it on the loop's thread. */
+    public Optional<Integer> stripesInUse() {
+        return Optional.ofNullable(leader()).map(ControlLeader::stripesInUse);
+    }
+
+    /**
+     * Puts at least so many stripes in use, and gives how many then are. The answer comes after a write, so it is never that
+     * of a deposed leader. Call it on the loop's thread.
+     */
+    public Optional<CompletableFuture<Integer>> useStripes(int count) {
+        return Optional.ofNullable(leader())
+                .map(leader -> leader.write(new Change.StripesInUse(count)).thenApply(_ -> leader.stripesInUse()));
     }
 
     @Override

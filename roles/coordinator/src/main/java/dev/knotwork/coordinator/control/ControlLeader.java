@@ -23,6 +23,7 @@ import dev.knotwork.protocol.WorkMessage.Tasks;
 import dev.knotwork.protocol.relay.Polls;
 import dev.knotwork.replication.Group;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** The control group for one term of leading. It hands each message to the part that it concerns. */
@@ -73,9 +74,15 @@ final class ControlLeader implements Endpoint {
         return ledger.retentionSeconds();
     }
 
-    /** Sets the standing rule, and runs an action once that is durable. */
-    void retain(long seconds, Runnable then) {
-        writer.write(List.of(new Change.Retention(seconds)), then);
+    int stripesInUse() {
+        return ledger.stripesInUse();
+    }
+
+    /** Completes once the change is durable, and never if the lead is lost first. */
+    CompletableFuture<Boolean> write(Change change) {
+        CompletableFuture<Boolean> durable = new CompletableFuture<>();
+        writer.write(List.of(change), () -> durable.complete(true));
+        return durable;
     }
 
     @Override

@@ -180,7 +180,10 @@ final class Fleet {
         Map<Link, Integer> counts = new LinkedHashMap<>();
         List<Link> misplaced = new ArrayList<>();
         hubs.forEach((link, report) -> {
-            if (report.hub().separate() == separate && !report.stranded()) {
+            // The hub on a machine of a stripe that is still being filled is in no directory yet.
+            boolean listed =
+                    separate || plain.hubs().contains(Address.parse(report.hub().address()));
+            if (report.hub().separate() == separate && listed && !report.stranded()) {
                 counts.put(link, report.hub().workers());
             } else {
                 misplaced.addAll(Collections.nCopies(report.hub().workers(), link));

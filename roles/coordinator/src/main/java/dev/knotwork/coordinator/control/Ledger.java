@@ -27,6 +27,7 @@ public final class Ledger {
     private long epoch;
     private long latestCensus;
     private long retentionSeconds;
+    private int stripesInUse = 1;
 
     /** Applies a committed entry, or one of a {@link #snapshot}. */
     public synchronized void apply(ByteBuffer entry) throws IOException {
@@ -49,6 +50,7 @@ public final class Ledger {
                 case Change.Epoch next -> epoch = next.number();
                 case Change.CensusBegun begun -> latestCensus = begun.number();
                 case Change.Retention rule -> retentionSeconds = rule.seconds();
+                case Change.StripesInUse stripes -> stripesInUse = Math.max(stripesInUse, stripes.count());
                 case Change.Added added ->
                     jobs.computeIfAbsent(added.run(), unused -> new LinkedHashMap<>())
                             .put(added.job(), added);
@@ -67,7 +69,8 @@ public final class Ledger {
                         List.of(
                                 new Change.Epoch(epoch()),
                                 new Change.CensusBegun(latestCensus()),
-                                new Change.Retention(retentionSeconds())),
+                                new Change.Retention(retentionSeconds()),
+                                new Change.StripesInUse(stripesInUse())),
                         salts(),
                         names(),
                         contents())
@@ -89,6 +92,10 @@ public final class Ledger {
 
     synchronized long latestCensus() {
         return Math.max(epoch, latestCensus);
+    }
+
+    synchronized int stripesInUse() {
+        return stripesInUse;
     }
 
     synchronized long retentionSeconds() {

@@ -22,7 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
-/** Takes the orders of a {@link Forgetting} to whichever coordinators lead. */
+/** Takes orders, such as those of a {@link Forgetting}, to whichever coordinators lead. It belongs to one thread. */
 public final class Leaders implements Forgetting.Cluster {
     private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -73,10 +73,27 @@ public final class Leaders implements Forgetting.Cluster {
 
     @Override
     public <A> A give(int shard, ShardOrder<A> order) throws IOException {
-        List<String> arguments = List.of("" + shard, JSON.writeValueAsString(order));
+        return askShard(shard, order.getClass().getSimpleName(), order, order.answerType());
+    }
+
+    public Stripes stripes() {
+        return stripes;
+    }
+
+    public <A> A askShard(int shard, String verb, Object order, Class<A> type) throws IOException {
+        List<String> arguments = List.of("" + shard, "" + stripes.shards(), JSON.writeValueAsString(order));
+        return JSON.readValue(ask("shard " + shard, stripes.membersOf(shard), verb, arguments), type);
+    }
+
+    /** Asks the leader of one of a stripe's stores, whatever its number as a shard. */
+    public <A> A askStripe(int stripe, int store, String verb, Object order, Class<A> type) throws IOException {
+        String group = "store " + store + " of stripe " + (stripe + 1);
         return JSON.readValue(
-                ask("shard " + shard, stripes.membersOf(shard), order.getClass().getSimpleName(), arguments),
-                order.answerType());
+                ask(group, stripes.machinesOf(stripe), verb, List.of(JSON.writeValueAsString(order))), type);
+    }
+
+    public <A> A askControl(String verb, Class<A> type) throws IOException {
+        return JSON.readValue(ask(CONTROL, stripes.controlMembers(), verb, List.of()), type);
     }
 
     @Override

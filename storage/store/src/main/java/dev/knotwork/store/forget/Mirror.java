@@ -1,0 +1,29 @@
+package dev.knotwork.store.forget;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Entries that repeat one shard's forgettings in a copy of it. Each is safe to apply twice. */
+public final class Mirror {
+    private Mirror() {}
+
+    /**
+     * Gives a copy these marks. It must hold all that was saved before {@link Marks#retiredBefore} by then.
+     *
+     * @param cut whether the original has dropped all that it retired
+     */
+    public static List<byte[]> of(Marks marks, boolean cut) {
+        return Stream.of(
+                        Directive.retire(marks.epoch(), marks.retiredBefore()),
+                        Directive.fence(marks.epoch()),
+                        Directive.retire(marks.ticket(), marks.retiredBefore()),
+                        Directive.cut(marks.ticket(), cut ? marks.retiredBefore() : 0, marks.sweptBefore()))
+                .map(Directive::toEntry)
+                .toList();
+    }
+
+    /** Gives a shard that has never seen a forgetting the lowest ticket, and retires nothing. */
+    public static byte[] firstTicket() {
+        return Directive.retire(1, 0).toEntry();
+    }
+}

@@ -1,0 +1,85 @@
+package dev.knotwork.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.knotwork.store.slice.Slices;
+import dev.knotwork.values.Key;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A copy that is made in fits and starts, while its source saves and forgets, ends up with the same answers. */
+class SlicesTest {
+    /** The upper half of the source's first shard. */
+    private static final int SLICE = 1;
+
+    private static final int SLICES = 2 * Shards.COUNT;
+
+    private long applied;
+    private long position;
+
+    static IntStream seeds() {
+        return IntStream.range(0, 30);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void theCopyAgreesWithItsSource(int seed, @TempDir Path dir) throws IOException {
+        Random random = new Random(seed);
+        List<Key> keys = Stream.generate(() -> new Key(random.nextLong(), random.nextLong()))
+                .limit(120)
+                .toList();
+        try (Shards source = new Shards();
+                ResultStore copy = ResultStore.open(dir, Samples.TINY)) {
+            source.quiet = random::nextBoolean;
+            // A page may fall between any two entries of a forgetting.
+            source.afterEntry = _ -> {
+                if (random.nextInt(8) == 0) {
+                    var _ = copyPage(source.store(0), copy, random);
+                }
+            };
+            for (int step = 0; step < 1500; step++) {
+                if (random.nextInt(250) == 0) {
+                    source.forget(random.nextInt(200));
+                } else if (random.nextInt(40) == 0) {
+                    var _ = copyPage(source.store(0), copy, random);
+                } else {
+                    source.now -= random.nextInt(2);
+                    source.save(keys.get(random.nextInt(keys.size())), Samples.value(step));
+                }
+            }
+            while (copyPage(source.store(0), copy, random) > 0) {}
+
+            assertThat(copy.marks()).isEqualTo(source.store(0).marks());
+            for (Key key : keys) {
+                assertThat(copy.get(key)).isEqualTo(key.shard(SLICES) == SLICE ? source.get(key) : null);
+            }
+            assertThat(copy.count())
+                    .isEqualTo(keys.stream()
+                            .filter(key -> key.shard(SLICES) == SLICE && source.get(key) != null)
+                            .count());
+        }
+    }
+
+    /** Now and then the copy's leader is lost in the middle of a page, and its position with it. */
+    private long copyPage(ResultStore source, ResultStore copy, Random random) throws IOException {
+        Slices.Page page =
+                source.slices().page(copy.slices().request(SLICE, SLICES, position), random.nextInt(1, 4000));
+        for (byte[] entry : page.entries()) {
+            if (random.nextInt(20) == 0) {
+                position = 0;
+                return Long.MAX_VALUE;
+            }
+            copy.apply(applied++, ByteBuffer.wrap(entry));
+        }
+        position = page.next();
+        return page.bytesLeft();
+    }
+}
