@@ -123,11 +123,8 @@ final class SocketLink implements Link, SocketEvents {
 
     @Override
     public void send(Message message, long patienceNanos) {
-        if (!open) {
-            if (closed) {
-                return;
-            }
-            throw new IllegalStateException("The link to " + peer + " has not opened yet");
+        if (!maySend()) {
+            return;
         }
         int start = frame.size();
         try {
@@ -142,6 +139,27 @@ final class SocketLink implements Link, SocketEvents {
                     "a " + message.getClass().getSimpleName() + " is over the limit of " + MAX_MESSAGE + " bytes");
             return;
         }
+        queued(start, patienceNanos);
+    }
+
+    @Override
+    public void sendEncoded(byte[] bytes, int start, int end, long patienceNanos) {
+        if (maySend()) {
+            int before = frame.size();
+            frame.append(bytes, start, end);
+            queued(before, patienceNanos);
+        }
+    }
+
+    private boolean maySend() {
+        if (!open && !closed) {
+            throw new IllegalStateException("The link to " + peer + " has not opened yet");
+        }
+        return open;
+    }
+
+    /** A message has joined the frame at this offset. */
+    private void queued(int start, long patienceNanos) {
         // A later message with no less patience has a later deadline, so most need no look at the clock.
         if (patienceNanos < framePatience || start == Frames.HEADER) {
             framePatience = Math.max(0, patienceNanos);
@@ -263,6 +281,7 @@ final class SocketLink implements Link, SocketEvents {
         closed = true;
         open = false;
         discardFrame();
+        intake.stop();
         loop.ended(this, reason);
         return true;
     }

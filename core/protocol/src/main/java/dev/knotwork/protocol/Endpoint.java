@@ -19,6 +19,16 @@ public interface Endpoint {
 
     void received(Link link, Message message);
 
+    /** Links deliver through this. A role that can work on the arrays overrides it, and takes the rest one at a time. */
+    default void received(Link link, MessageBatch batch) {
+        if (batch.size() > 1) {
+            expect(batch.keys());
+        }
+        for (int i = 0; i < batch.size(); i++) {
+            received(link, batch.message(i));
+        }
+    }
+
     /** Called once for each link, also for one that never opened. */
     void closed(Link link, String reason);
 

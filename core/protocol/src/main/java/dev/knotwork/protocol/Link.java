@@ -20,6 +20,11 @@ public interface Link {
      */
     void send(Message message, long patienceNanos);
 
+    /** The same, for one message as {@link Wire} has written it. The bytes are not kept. */
+    default void sendEncoded(byte[] bytes, int start, int end, long patienceNanos) {
+        send(Wire.read(new WireReader(bytes, start, end)), patienceNanos);
+    }
+
     /**
      * The least patience of any message in the last frame received: how much of a hurry the other end is in. When it
      * drops, what is queued for that end waits no longer than this.

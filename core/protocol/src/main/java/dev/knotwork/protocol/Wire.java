@@ -10,6 +10,7 @@ import dev.knotwork.protocol.KeyMessage.Release;
 import dev.knotwork.protocol.KeyMessage.Saved;
 import dev.knotwork.protocol.KeyMessage.Wait;
 import dev.knotwork.protocol.KeyMessage.Watch;
+import dev.knotwork.protocol.KeyMessage.Won;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Tasks;
 import dev.knotwork.values.Key;
@@ -19,7 +20,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.zip.CRC32C;
 
 /**
  * Messages as bytes. The frequent ones are coded by hand, each under a tag of one byte. Any other goes through {@link
@@ -31,18 +31,19 @@ public final class Wire {
     private static final long MAGIC = 0x4b6e6f74776f726bL; // "Knotwork"
 
     private static final int RECORD = 0;
-    private static final int CLAIM = 1;
+    static final int CLAIM = 1;
     private static final int WATCH = 2;
     private static final int HOLD = 3;
-    private static final int COMMIT = 4;
+    static final int COMMIT = 4;
     private static final int RELEASE = 5;
     private static final int FAIL = 6;
     private static final int SAVED = 7;
-    private static final int GRANTED = 8;
+    static final int GRANTED = 8;
     private static final int WAIT = 9;
     private static final int FAILED = 10;
     private static final int ANSWER = 11;
     private static final int TASKS = 12;
+    static final int WON = 13;
 
     private static final RecordCodec HELLO = RecordCodec.of(Hello.class);
     private static final Map<Class<?>, Integer> TAGS = new HashMap<>();
@@ -103,16 +104,25 @@ public final class Wire {
     /** Appends a message. */
     public static void write(Message message, WireWriter out) {
         switch (message) {
+            case Won won -> writeWon(won.key().high(), won.key().low(), won.checksum(), out);
             case Saved saved -> keyAndBytes(SAVED, saved.key(), saved.value(), out);
             case Claim claim -> out.tagAndKey(CLAIM, claim.key());
             case Commit commit -> keyAndBytes(COMMIT, commit.key(), commit.value(), out);
-            case Granted granted -> {
-                out.tagAndKey(GRANTED, granted.key());
-                out.number(granted.crashes().ordinal());
-            }
+            case Granted granted ->
+                writeGranted(granted.key().high(), granted.key().low(), granted.crashes(), out);
             case Wait wait -> out.tagAndKey(WAIT, wait.key());
             default -> writeRarer(message, out);
         }
+    }
+
+    public static void writeGranted(long high, long low, CrashCount crashes, WireWriter out) {
+        out.tagAndKey(GRANTED, high, low);
+        out.number(crashes.ordinal());
+    }
+
+    public static void writeWon(long high, long low, int checksum, WireWriter out) {
+        out.tagAndKey(WON, high, low);
+        out.fixedInteger(checksum);
     }
 
     /** Apart from {@link #write}, to keep that small enough to inline. */
@@ -149,7 +159,10 @@ public final class Wire {
 
     /** Reads the next message. It shares no memory with the reader's array. */
     public static Message read(WireReader in) {
-        int tag = in.tag();
+        return read(in.tag(), in);
+    }
+
+    static Message read(int tag, WireReader in) {
         return switch (tag) {
             case CLAIM -> new Claim(in.key());
             case WATCH -> new Watch(in.key());
@@ -159,6 +172,7 @@ public final class Wire {
             case FAIL -> new Fail(in.key(), in.bytes());
             case SAVED -> new Saved(in.key(), in.bytes());
             case GRANTED -> new Granted(in.key(), CrashCount.read(in));
+            case WON -> new Won(in.key(), in.fixedInteger());
             case WAIT -> new Wait(in.key());
             case FAILED -> new Failed(in.key(), in.bytes());
             case ANSWER -> new Answer(in.fixed(), new Ticket(in.number(), in.integer()), in.bytes());
@@ -206,8 +220,6 @@ public final class Wire {
     }
 
     private static int checksum(byte[] bytes, int length) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes, 0, length);
-        return (int) crc.getValue();
+        return Won.checksumOf(bytes, 0, length);
     }
 }

@@ -25,6 +25,19 @@ public final class WireReader {
         return end - position;
     }
 
+    /** A reader of a copy of what remains. */
+    public WireReader copyOfRest() {
+        return new WireReader(Arrays.copyOfRange(array, position, end), 0, remaining());
+    }
+
+    byte[] array() {
+        return array;
+    }
+
+    int position() {
+        return position;
+    }
+
     int tag() {
         return array[take(1)] & 0xff;
     }
@@ -39,6 +52,10 @@ public final class WireReader {
 
     long fixed() {
         return (long) WireWriter.LONG.get(array, take(Long.BYTES));
+    }
+
+    int fixedInteger() {
+        return (int) WireWriter.INT.get(array, take(Integer.BYTES));
     }
 
     Key key() {
@@ -83,6 +100,12 @@ public final class WireReader {
     byte[] bytes() {
         int at = take(count());
         return Arrays.copyOfRange(array, at, position);
+    }
+
+    /** Passes over what {@link #bytes} would read, and returns its length. */
+    int skipBytes() {
+        int at = take(count());
+        return position - at;
     }
 
     String text() {

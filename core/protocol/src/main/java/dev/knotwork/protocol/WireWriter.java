@@ -11,6 +11,7 @@ import java.util.Arrays;
 /** A growing array that {@link Wire} writes messages into. */
 public final class WireWriter {
     static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final int MAX_VARINT_BYTES = 10;
 
     private byte[] array = new byte[256];
@@ -36,18 +37,29 @@ public final class WireWriter {
         size = newSize;
     }
 
+    /** Appends bytes that are encoded already. */
+    public void append(byte[] bytes, int start, int end) {
+        reserve(end - start);
+        System.arraycopy(bytes, start, array, size, end - start);
+        size += end - start;
+    }
+
     void tag(int tag) {
         reserve(1);
         array[size++] = (byte) tag;
     }
 
     void tagAndKey(int tag, Key key) {
+        tagAndKey(tag, key.high(), key.low());
+    }
+
+    void tagAndKey(int tag, long high, long low) {
         reserve(1 + Key.BYTES);
         byte[] bytes = array;
         int at = size;
         bytes[at] = (byte) tag;
-        LONG.set(bytes, at + 1, key.high());
-        LONG.set(bytes, at + 1 + Long.BYTES, key.low());
+        LONG.set(bytes, at + 1, high);
+        LONG.set(bytes, at + 1 + Long.BYTES, low);
         size = at + 1 + Key.BYTES;
     }
 
@@ -66,6 +78,12 @@ public final class WireWriter {
         size += Long.BYTES;
     }
 
+    void fixedInteger(int value) {
+        reserve(Integer.BYTES);
+        INT.set(array, size, value);
+        size += Integer.BYTES;
+    }
+
     /** Seven bits to a byte, lowest first. Negative numbers are rare, and take ten bytes. */
     void number(long value) {
         reserve(MAX_VARINT_BYTES);
@@ -78,9 +96,7 @@ public final class WireWriter {
 
     void bytes(byte[] bytes) {
         number(bytes.length);
-        reserve(bytes.length);
-        System.arraycopy(bytes, 0, array, size, bytes.length);
-        size += bytes.length;
+        append(bytes, 0, bytes.length);
     }
 
     void text(String text) {

@@ -16,6 +16,7 @@ import dev.knotwork.protocol.KeyMessage.Hold;
 import dev.knotwork.protocol.KeyMessage.Release;
 import dev.knotwork.protocol.KeyMessage.Saved;
 import dev.knotwork.protocol.KeyMessage.Watch;
+import dev.knotwork.protocol.KeyMessage.Won;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
@@ -91,6 +92,9 @@ class KeyChaosTest extends Scenario {
                     seen.computeIfAbsent(saved.key(), unused -> new HashSet<>()).add(saved.value()[0]);
                     said.remove(saved.key());
                 }
+                case Won won
+                when last instanceof Commit commit && won.confirms(commit.value()) ->
+                    received(link, new Saved(won.key(), commit.value()));
                 case Granted granted when last == null -> tell(new Release(granted.key(), CrashCount.NONE));
                 case Granted granted when last instanceof Claim || last instanceof Watch -> compute(granted.key());
                 case Failed failed

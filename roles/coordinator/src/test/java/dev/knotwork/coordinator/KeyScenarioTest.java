@@ -358,7 +358,7 @@ class KeyScenarioTest extends Scenario {
     @Test
     void patientCommitsShareAnEntry() {
         for (int i = 0; i < 5; i++) {
-            holder.link.send(new Commit(key(i), ONE), 40 * MILLI);
+            holder.send(new Commit(key(i), ONE), 40 * MILLI);
             network.run(1);
         }
         network.run(2 * 40 + 20);

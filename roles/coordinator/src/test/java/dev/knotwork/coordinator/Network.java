@@ -8,6 +8,10 @@ import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.MessageBatch;
+import dev.knotwork.protocol.Wire;
+import dev.knotwork.protocol.WireReader;
+import dev.knotwork.protocol.WireWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -201,7 +205,11 @@ final class Network {
         private void deliver(Message message, long patienceNanos) {
             if (!closed) {
                 patience = patienceNanos;
-                owner.endpoint.received(this, message);
+                WireWriter frame = new WireWriter(0);
+                Wire.write(message, frame);
+                MessageBatch batch = new MessageBatch();
+                batch.read(new WireReader(frame.array(), 0, frame.size()));
+                owner.endpoint.received(this, batch);
             }
         }
 

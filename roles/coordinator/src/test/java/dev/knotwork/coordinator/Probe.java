@@ -3,6 +3,9 @@ package dev.knotwork.coordinator;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.KeyMessage.Commit;
+import dev.knotwork.protocol.KeyMessage.Saved;
+import dev.knotwork.protocol.KeyMessage.Won;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
@@ -15,11 +18,14 @@ import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage.Tasks;
 import dev.knotwork.values.Key;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** A worker or a client that says what its test tells it to, and keeps what it hears. */
 final class Probe implements Endpoint {
     private final List<Message> heard = new ArrayList<>();
+    private final Map<Key, byte[]> committed = new HashMap<>();
     final Link link;
     boolean closed;
 
@@ -32,8 +38,15 @@ final class Probe implements Endpoint {
 
     void send(Message... messages) {
         for (Message message : messages) {
-            link.send(message, 0);
+            send(message, 0);
         }
+    }
+
+    void send(Message message, long patience) {
+        if (message instanceof Commit commit) {
+            committed.put(commit.key(), commit.value());
+        }
+        link.send(message, patience);
     }
 
     /** Removes and returns the messages of one kind. */
@@ -54,7 +67,11 @@ final class Probe implements Endpoint {
 
     @Override
     public void received(Link link, Message message) {
-        heard.add(message);
+        // As a worker does, it takes the news that its own value won for that value.
+        heard.add(
+                message instanceof Won won && won.confirms(committed.get(won.key()))
+                        ? new Saved(won.key(), committed.remove(won.key()))
+                        : message);
         if (message instanceof Poll poll) {
             send(new Polled(poll.id()));
         } else if (message instanceof Census census && holds != null) {

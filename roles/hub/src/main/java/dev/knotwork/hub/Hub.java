@@ -12,6 +12,7 @@ import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.protocol.NodeMessage.Alarm;
 import dev.knotwork.protocol.NodeMessage.CannotVote;
 import dev.knotwork.protocol.NodeMessage.Census;
@@ -134,8 +135,19 @@ public final class Hub implements Endpoint {
     }
 
     @Override
-    public void expect(List<Key> keys) {
-        claims.expect(keys);
+    public void received(Link link, MessageBatch batch) {
+        claims.expect(batch);
+        boolean worker = link.hello().role() == Role.WORKER;
+        for (int i = 0; i < batch.size(); i++) {
+            if (!(worker ? claims.passUp(link, batch, i) : leadsShard(link) && claims.passDown(batch, i))) {
+                received(link, batch.message(i));
+            }
+        }
+    }
+
+    private boolean leadsShard(Link link) {
+        int service = link.hello().service();
+        return service >= 0 && link == shards.get(service).leader();
     }
 
     @Override

@@ -14,8 +14,11 @@ import dev.knotwork.protocol.KeyMessage.Release;
 import dev.knotwork.protocol.KeyMessage.Saved;
 import dev.knotwork.protocol.KeyMessage.Wait;
 import dev.knotwork.protocol.KeyMessage.Watch;
+import dev.knotwork.protocol.KeyMessage.Won;
 import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.protocol.relay.Claims;
+import dev.knotwork.protocol.relay.LoneClaims;
 import dev.knotwork.protocol.relay.Patience;
 import dev.knotwork.protocol.relay.Pending;
 import dev.knotwork.protocol.relay.Stance;
@@ -68,11 +71,6 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         Merged(Key key) {
             super(key);
         }
-
-        @Override
-        protected long prefetch() {
-            return super.prefetch() + (asker == null ? valueBytes : 0);
-        }
     }
 
     HubClaims(Shards shards, Predicate<Link> isLate, long cacheBytes) {
@@ -96,13 +94,84 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         return unsavedBytes;
     }
 
-    /** Readies the table and the cache for messages about these keys. */
-    void expect(List<Key> keys) {
+    /** Readies the tables and the cache for a batch. */
+    void expect(MessageBatch batch) {
+        prefetch(batch);
         long sum = 0;
-        for (Key key : prefetch(keys)) {
-            sum += cache.get(key) == null ? 0 : 1;
+        for (int i = 0; i < batch.size(); i++) {
+            sum += batch.kind(i) == MessageBatch.CLAIM && cache.get(batch.key(i)) != null ? 1 : 0;
         }
         Prefetch.keep(sum);
+    }
+
+    /** The short cut for a worker's claim or commit of a key that it alone wants. Returns whether it took the message. */
+    boolean passUp(Link worker, MessageBatch batch, int i) {
+        byte kind = batch.kind(i);
+        if ((kind != MessageBatch.CLAIM && kind != MessageBatch.COMMIT) || shards.count() == 0) {
+            return false;
+        }
+        int shard = shardOf(batch.key(i));
+        Link leader = shards.get(shard).leader();
+        if (leader == null
+                || !(kind == MessageBatch.CLAIM
+                        ? claimAlone(worker, batch, i)
+                        : commitAlone(worker, shard, batch, i))) {
+            return false;
+        }
+        batch.forward(i, leader, Patience.upFrom(worker));
+        return true;
+    }
+
+    private boolean claimAlone(Link worker, MessageBatch batch, int i) {
+        boolean alone =
+                cache.get(batch.key(i)) == null && claimAlone(worker, batch.high(i), batch.low(i), LoneClaims.ASKED);
+        forwarded += alone ? 1 : 0;
+        return alone;
+    }
+
+    private boolean commitAlone(Link worker, int shard, MessageBatch batch, int i) {
+        int slot = lone.findToCommit(worker, batch, i);
+        if (slot == LoneClaims.ABSENT || !gates.admitAtOnce(shard, batch.valueLength(i))) {
+            return false;
+        }
+        lone.commit(slot, shard, batch, i);
+        unsavedBytes += batch.valueLength(i);
+        return true;
+    }
+
+    /** The short cut for a leader's answers to those. Returns whether it took the message. */
+    boolean passDown(MessageBatch batch, int i) {
+        Link worker = switch (batch.kind(i)) {
+            case MessageBatch.GRANTED -> grantAlone(batch, i);
+            case MessageBatch.WON -> endAlone(batch, i);
+            default -> null;
+        };
+        if (worker != null) {
+            batch.forward(i, worker, Patience.downTo(worker));
+        }
+        return worker != null;
+    }
+
+    private @Nullable Link grantAlone(MessageBatch batch, int i) {
+        int slot = lone.find(batch.high(i), batch.low(i), LoneClaims.ASKED);
+        if (slot == LoneClaims.ABSENT || isLate(lone.waiter(slot))) {
+            return null;
+        }
+        lone.grant(slot);
+        return lone.waiter(slot);
+    }
+
+    private @Nullable Link endAlone(MessageBatch batch, int i) {
+        int slot = lone.find(batch.high(i), batch.low(i), LoneClaims.COMMITTED);
+        if (slot == LoneClaims.ABSENT || lone.checksum(slot) != batch.checksum(i)) {
+            return null;
+        }
+        Link worker = lone.waiter(slot);
+        int valueBytes = lone.valueLength(slot);
+        lone.remove(slot);
+        unsavedBytes -= valueBytes;
+        gates.endSent(shardOf(batch.key(i)), valueBytes);
+        return worker;
     }
 
     /** Takes a message from a shard's leader. */
@@ -121,6 +190,9 @@ final class HubClaims extends Claims<HubClaims.Merged> {
                 settle(merged, 0);
                 answerAsker(merged);
             }
+            case Won won
+            when merged != null && merged.commit != null && won.confirms(merged.commit.value()) ->
+                saved(new Saved(won.key(), merged.commit.value()));
             case Wait unused when merged != null -> answerAsker(merged);
             case Failed failed
             when merged != null -> {
@@ -135,7 +207,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     /** Tells a shard's new leader all that the old one knew. */
     void repeat(int shard) {
         // The coordinators may have started over on empty disks, and a cached value would then pass for a durable one.
-        cache.clear();
+        cache.removeIf(cached -> shardOf(cached.key()) == shard);
         gates.clear(shard);
         for (Merged merged : all()) {
             if (shardOf(merged.key()) == shard) {
@@ -178,6 +250,14 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     @Override
     protected Merged create(Key key) {
         return new Merged(key);
+    }
+
+    @Override
+    protected void expanded(Merged merged, Link waiter) {
+        merged.told = Stance.CLAIM;
+        merged.granted = merged.holder != null;
+        merged.asker = merged.granted ? null : waiter;
+        merged.valueBytes = merged.commit == null ? 0 : merged.commit.value().length;
     }
 
     @Override

@@ -45,12 +45,20 @@ final class ShardGates {
 
     /** Returns whether the caller should send the key's commit now. If not, it is sent later. */
     boolean admit(int shard, Merged merged) {
-        Gate gate = gate(shard, merged.valueBytes);
+        boolean admitted = admitAtOnce(shard, merged.valueBytes);
+        if (!admitted) {
+            gate(shard, merged.valueBytes).waiting.add(merged);
+        }
+        return admitted;
+    }
+
+    /** Counts a commit as sent, unless it would have to wait. Returns whether it did. */
+    boolean admitAtOnce(int shard, int valueBytes) {
+        Gate gate = gate(shard, valueBytes);
         if (gate.bytes >= limit) {
-            gate.waiting.add(merged);
             return false;
         }
-        gate.bytes += HEAD_BYTES + merged.valueBytes;
+        gate.bytes += HEAD_BYTES + valueBytes;
         return true;
     }
 
@@ -58,8 +66,14 @@ final class ShardGates {
     void end(int shard, Merged merged) {
         Gate gate = gate(shard, merged.valueBytes);
         if (gate.waiting.isEmpty() || !gate.waiting.remove(merged)) {
-            gate.bytes -= HEAD_BYTES + merged.valueBytes;
+            endSent(shard, merged.valueBytes);
         }
+    }
+
+    /** A commit that was sent is saved. */
+    void endSent(int shard, int valueBytes) {
+        Gate gate = gate(shard, valueBytes);
+        gate.bytes -= HEAD_BYTES + valueBytes;
         while (gate.bytes < limit && !gate.waiting.isEmpty()) {
             Merged next = gate.waiting.removeFirst();
             gate.bytes += HEAD_BYTES + next.valueBytes;

@@ -22,6 +22,7 @@ import dev.knotwork.sim.program.Program;
 import dev.knotwork.sim.program.Programs;
 import dev.knotwork.sim.program.Script;
 import dev.knotwork.sim.program.Sum;
+import dev.knotwork.values.Key;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -45,6 +46,7 @@ final class Spread implements Network.Tap {
     private final Map<Long, Long> submitted = new HashMap<>();
     private final Map<Long, Long> accepted = new HashMap<>();
     private final Map<Long, Long> saved = new HashMap<>();
+    private final Map<Key, Long> committed = new HashMap<>();
     private final Map<Long, Long> answered = new HashMap<>();
     private final Set<Machine> withSuspects = new HashSet<>();
 
@@ -116,7 +118,9 @@ final class Spread implements Network.Tap {
 
     @Override
     public void sent(SimLink link, Message message) {
-        if (message instanceof RunMessage.Submit submit) {
+        if (message instanceof KeyMessage.Commit commit) {
+            committed.put(commit.key(), Sum.idOf(commit.value()));
+        } else if (message instanceof RunMessage.Submit submit) {
             jobs.put(new Job(submit.run(), submit.job()), submit.tasks());
         } else if (message instanceof RunMessage.Accepted job) {
             jobs.getOrDefault(new Job(job.run(), job.job()), List.of())
@@ -128,6 +132,7 @@ final class Spread implements Network.Tap {
     public void received(SimLink link, Message message) {
         switch (message) {
             case KeyMessage.Saved value -> mark(saved, Sum.idOf(value.value()));
+            case KeyMessage.Won won -> mark(saved, Objects.requireNonNull(committed.get(won.key())));
             case WorkMessage.Answer answer
             when link.node.name.startsWith("client") -> mark(answered, Sum.idOf(answer.outcome()));
             case KeyMessage.Granted granted

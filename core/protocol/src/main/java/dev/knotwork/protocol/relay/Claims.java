@@ -14,11 +14,14 @@ import dev.knotwork.protocol.KeyMessage.Hold;
 import dev.knotwork.protocol.KeyMessage.Release;
 import dev.knotwork.protocol.KeyMessage.Saved;
 import dev.knotwork.protocol.KeyMessage.Watch;
+import dev.knotwork.protocol.KeyMessage.Won;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loss;
+import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.protocol.NodeMessage.Heat;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyTable;
+import dev.knotwork.values.Prefetch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -30,16 +33,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * Who below waits for each unsaved key, and who computes it: the half of {@link KeyMessage} that a hub and a shard
  * share. They differ in where values come from, and in who may grant.
+ *
+ * <p>Each also has a short cut for the commonest messages, which keeps a key in {@link #lone}. This class sees such a
+ * key only after {@link #get} has moved it into its own table, so nothing here depends on the short cut.
  */
 public abstract class Claims<P extends Pending> {
 
     /** With this much waiting for its disk, a shard cuts off a hub that sends more, which must then repeat itself. */
     public static final long SHARD_FULL_BYTES = 96 << 20;
 
+    private static final long TRIM_NANOS = 10_000_000_000L;
+
+    protected final LoneClaims lone = new LoneClaims();
+
     private final KeyTable<P> table = new KeyTable<>();
     private final ArrayDeque<Reservation<P>> reservations = new ArrayDeque<>();
     private final HotKeys hot = new HotKeys();
     private long requests;
+    private long nextTrim;
 
     /** Keys that a late claimant was passed over for. */
     private final Set<P> passedOver = new LinkedHashSet<>();
@@ -68,12 +79,34 @@ public abstract class Claims<P extends Pending> {
         settle(pending, 0);
     }
 
+    /** The key has just been moved here from {@link #lone}. */
+    protected void expanded(P pending, Link waiter) {}
+
     /** The key was dropped because its holder failed. */
     protected void failed(Fail fail, Link from) {}
 
-    /** Readies the table for messages about these keys, and returns those that are not pending. */
-    public final List<Key> prefetch(List<Key> keys) {
-        return table.prefetch(keys);
+    /** Reads what the messages of a batch will need of the tables, so that the cache misses overlap. */
+    protected final void prefetch(MessageBatch batch) {
+        long sum = 0;
+        for (int i = 0; i < batch.size(); i++) {
+            sum += lone.prefetch(batch.high(i), batch.low(i));
+        }
+        for (int i = 0; i < batch.size(); i++) {
+            if (batch.kind(i) != MessageBatch.NO_KEY) {
+                sum += table.prefetch(batch.key(i));
+            }
+        }
+        Prefetch.keep(sum);
+    }
+
+    /** Takes a claim of a key that is not known to be saved into {@link #lone}, unless anyone waits for the key already. */
+    protected final boolean claimAlone(Link from, long high, long low, int state) {
+        if (lone.find(high, low) != LoneClaims.ABSENT || table.get(new Key(high, low)) != null || isLate(from)) {
+            return false;
+        }
+        requests++;
+        lone.add(high, low, from, state);
+        return true;
     }
 
     /** Takes a message from below. */
@@ -95,6 +128,8 @@ public abstract class Claims<P extends Pending> {
      * @param loss after a death, what the link held is granted at once. Otherwise it is reserved for a moment.
      */
     public final void closed(Link link, Loss loss, long now) {
+        lone.keysOf(link).forEach(this::get);
+        lone.forget(link);
         boolean died = loss.isDeath();
         List<P> touched = new ArrayList<>();
         List<P> reserved = new ArrayList<>();
@@ -121,6 +156,7 @@ public abstract class Claims<P extends Pending> {
 
     /** Grants a late holder's keys to others. It is not told, and its value still counts if it comes first. */
     public final void revoke(Link link, Loss loss) {
+        lone.keysOf(link).forEach(this::get);
         List<P> held = table.values().stream()
                 .filter(pending -> pending.holder == link && pending.commit == null)
                 .toList();
@@ -145,6 +181,10 @@ public abstract class Claims<P extends Pending> {
     /** Ends the reservations that are due. Returns when to call it again. */
     public long tick(long now) {
         hot.tick(now);
+        if (now >= nextTrim) {
+            nextTrim = now + TRIM_NANOS;
+            lone.trim();
+        }
         while (!reservations.isEmpty() && reservations.getFirst().until() <= now) {
             for (P pending : reservations.removeFirst().keys()) {
                 if (pending.reserved && get(pending.key()) == pending) {
@@ -158,7 +198,7 @@ public abstract class Claims<P extends Pending> {
 
     /** How many keys are pending. */
     public final int size() {
-        return table.size();
+        return table.size() + lone.size();
     }
 
     /** How many claims and watches have come. */
@@ -171,10 +211,30 @@ public abstract class Claims<P extends Pending> {
     }
 
     protected final @Nullable P get(Key key) {
-        return table.get(key);
+        int slot = lone.find(key.high(), key.low());
+        return slot == LoneClaims.ABSENT ? table.get(key) : expand(key, slot);
+    }
+
+    /** Makes a lone claim into what the same messages would have made of it here. */
+    private P expand(Key key, int slot) {
+        Link waiter = lone.waiter(slot);
+        int state = lone.state(slot);
+        P pending = create(key);
+        pending.add(waiter, state == LoneClaims.COMMITTED ? Stance.COMMIT : Stance.CLAIM);
+        pending.requests = 1;
+        pending.holder = state == LoneClaims.ASKED ? null : waiter;
+        if (state == LoneClaims.COMMITTED) {
+            pending.commit = new Commit(key, lone.value(slot));
+            pending.committer = waiter;
+        }
+        lone.remove(slot);
+        table.add(pending);
+        expanded(pending, waiter);
+        return pending;
     }
 
     protected final Collection<P> all() {
+        lone.keysOf(null).forEach(this::get);
         return table.values();
     }
 
@@ -207,10 +267,15 @@ public abstract class Claims<P extends Pending> {
 
     /** Gives the saved value to every waiter, and drops the key. Returns what was pending, if anything. */
     protected final @Nullable P deliver(Saved saved) {
-        P pending = table.get(saved.key());
+        P pending = get(saved.key());
         if (pending != null) {
             drop(pending);
-            tellAll(pending, saved);
+            for (int i = 0; i < pending.waiters(); i++) {
+                Link waiter = pending.waiter(i);
+                sendDown(
+                        waiter,
+                        pending.hasComputed(waiter, saved.value()) ? Won.of(saved.key(), saved.value()) : saved);
+            }
         }
         return pending;
     }
@@ -255,6 +320,7 @@ public abstract class Claims<P extends Pending> {
         P pending = join(from, commit.key(), Stance.COMMIT);
         if (pending != null && pending.commit == null) {
             pending.commit = commit;
+            pending.committer = from;
             save(pending, commit, from);
         }
     }
@@ -286,7 +352,7 @@ public abstract class Claims<P extends Pending> {
 
     /** Makes the link a waiter, or else answers it with the saved value and returns null. */
     private @Nullable P join(Link from, Key key, Stance stance) {
-        P pending = table.get(key);
+        P pending = get(key);
         if (pending == null) {
             byte[] value = lookUp(key);
             if (value != null) {

@@ -22,6 +22,11 @@ public final class Patience {
 
     /** Sends a message down, in as much of a hurry as the node below is in. */
     public static void sendDown(Link link, Message message) {
-        link.send(message, link.patience() / 2);
+        link.send(message, downTo(link));
+    }
+
+    /** The patience with which to send down this link. */
+    public static long downTo(Link link) {
+        return link.patience() / 2;
     }
 }

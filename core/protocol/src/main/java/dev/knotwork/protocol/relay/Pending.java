@@ -9,7 +9,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A key that is not saved yet, and its waiters in order of arrival. Most keys have one, which costs no allocation. */
+/** A key that is not saved yet, and its waiters in order of arrival. Most keys never need one: see {@link LoneClaims}. */
 public class Pending extends KeyTable.Entry {
     private static final Link[] NO_LINKS = {};
     private static final Stance[] NO_STANCES = {};
@@ -19,6 +19,10 @@ public class Pending extends KeyTable.Entry {
 
     /** The first value offered, on its way to disk. Nothing is granted after it. */
     public @Nullable Commit commit;
+
+    /** Who sent {@link #commit}, if it has said nothing of the key since, and so still has that value. */
+    @Nullable
+    Link committer;
 
     /** It rises when a holder dies, since this call may be why. */
     public CrashCount crashes = CrashCount.NONE;
@@ -38,12 +42,6 @@ public class Pending extends KeyTable.Entry {
         super(key);
     }
 
-    /** It spans two lines of the processor's cache, and the table reads only the first. */
-    @Override
-    protected long prefetch() {
-        return otherStances == NO_STANCES ? size : 0;
-    }
-
     public final int waiters() {
         return size;
     }
@@ -51,6 +49,11 @@ public class Pending extends KeyTable.Entry {
     /** Whether it is free to be granted: nobody is computing it, has computed it, or is expected back. */
     public final boolean isVacant() {
         return holder == null && commit == null && !reserved;
+    }
+
+    /** Whether a waiter has this very value, so that it need not be sent back. Content has no holder, and is always sent. */
+    final boolean hasComputed(Link waiter, byte[] value) {
+        return waiter == committer && waiter == holder && commit != null && Arrays.equals(commit.value(), value);
     }
 
     /** The earliest waiter with this stance. */
@@ -81,6 +84,9 @@ public class Pending extends KeyTable.Entry {
     }
 
     final void add(Link link, Stance stance) {
+        if (link == committer) {
+            committer = null;
+        }
         int i = indexOf(link);
         if (i < 0) {
             if (size > others.length) {
@@ -100,6 +106,9 @@ public class Pending extends KeyTable.Entry {
             return false;
         }
         size--;
+        if (link == committer) {
+            committer = null;
+        }
         for (int i = at; i < size; i++) {
             set(i, others[i], otherStances[i]);
         }

@@ -7,7 +7,6 @@ import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.CannotVote;
 import dev.knotwork.protocol.NodeMessage.Following;
 import dev.knotwork.protocol.NodeMessage.Leading;
-import dev.knotwork.values.Key;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -53,13 +52,6 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
             hubs.add(link);
             hubsChanged();
             greet(link);
-        }
-    }
-
-    @Override
-    public void expect(List<Key> keys) {
-        if (leader != null) {
-            leader.expect(keys);
         }
     }
 

@@ -1,17 +1,13 @@
 package dev.knotwork.coordinator.shard;
 
 import dev.knotwork.coordinator.member.Appends;
-import dev.knotwork.protocol.Endpoint;
-import dev.knotwork.protocol.KeyMessage.Commit;
-import dev.knotwork.protocol.KeyMessage.Saved;
 import dev.knotwork.replication.Group;
 import dev.knotwork.store.log.Batch;
+import dev.knotwork.values.Key;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Consumer;
-import java.util.stream.Gatherers;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Groups commits into Raft entries. An entry leaves when it is {@linkplain Linger due}, or so large that waiting would
@@ -28,30 +24,63 @@ final class Committer {
     /** What a result adds to an entry beside its value, at most. */
     private static final int HEAD_BYTES = 25;
 
+    interface Listener {
+        /**
+         * An entry is on a majority's disks, and applied here.
+         *
+         * @param keys the high and the low half of each key in turn, up to {@code length}
+         * @param allWon no value lost to an earlier one, as is nearly always so. Then nothing need be read back.
+         */
+        void applied(long[] keys, int length, boolean allWon);
+    }
+
+    /** An entry that is being filled, or is under way. */
+    private static final class Entry {
+        final Batch batch = new Batch();
+        long[] keys = new long[64];
+        int length;
+        int bytes;
+    }
+
     private final Appends appends;
     private final Linger linger;
     private final InstantSource calendar;
     private final Results results;
-    private final Consumer<List<Saved>> onSaved;
-    private final ArrayDeque<Commit> queue = new ArrayDeque<>();
-    private final Batch batch = new Batch();
+    private final Listener listener;
+    private final ArrayDeque<Entry> queue = new ArrayDeque<>();
+
+    /** An entry that has been applied, whose arrays will serve again. */
+    private @Nullable Entry spare;
+
     private long queuedBytes;
     private long sentBytes;
 
     /** The time of this turn. */
     private long now;
 
-    Committer(Appends appends, Linger linger, InstantSource calendar, Results results, Consumer<List<Saved>> onSaved) {
+    Committer(Appends appends, Linger linger, InstantSource calendar, Results results, Listener listener) {
         this.linger = linger;
         this.appends = appends;
         this.calendar = calendar;
         this.results = results;
-        this.onSaved = onSaved;
+        this.listener = listener;
     }
 
-    void add(Commit commit, long patience) {
-        queue.add(commit);
-        queuedBytes += size(commit);
+    void add(Key key, byte[] value, long patience) {
+        Entry entry = queue.peekLast();
+        if (entry == null || entry.bytes >= FULL_BYTES) {
+            entry = spare == null ? new Entry() : spare;
+            spare = null;
+            queue.add(entry);
+        }
+        entry.batch.add(key, value);
+        if (entry.length == entry.keys.length) {
+            entry.keys = Arrays.copyOf(entry.keys, 2 * entry.length);
+        }
+        entry.keys[entry.length++] = key.high();
+        entry.keys[entry.length++] = key.low();
+        entry.bytes += HEAD_BYTES + value.length;
+        queuedBytes += HEAD_BYTES + value.length;
         linger.hurry(patience);
     }
 
@@ -80,40 +109,19 @@ final class Committer {
     }
 
     private void send() {
-        List<Commit> commits = new ArrayList<>(Math.min(queue.size(), FULL_BYTES / HEAD_BYTES));
-        long before = queuedBytes;
-        while (!queue.isEmpty() && before - queuedBytes < FULL_BYTES) {
-            Commit commit = queue.removeFirst();
-            batch.add(commit.key(), commit.value());
-            commits.add(commit);
-            queuedBytes -= size(commit);
-        }
-        long bytes = before - queuedBytes;
-        sentBytes += bytes;
+        Entry entry = queue.removeFirst();
+        queuedBytes -= entry.bytes;
+        sentBytes += entry.bytes;
         long sentAt = now;
         linger.sent(now);
         long losses = results.losses();
-        appends.append(batch.finish(calendar.millis()), () -> {
-            sentBytes -= bytes;
+        appends.append(entry.batch.finish(calendar.millis()), () -> {
+            sentBytes -= entry.bytes;
             linger.took(now - sentAt);
-            // Nearly always no value lost, and then these are the stored ones without reading them back.
-            boolean allWon = results.losses() == losses;
-            commits.stream()
-                    .<Saved>mapMulti((commit, saved) -> {
-                        byte[] value = allWon ? commit.value() : results.get(commit.key());
-                        if (value != null) {
-                            saved.accept(new Saved(commit.key(), value));
-                        } else {
-                            // It lost to a value that has since been forgotten.
-                            add(commit, 0);
-                        }
-                    })
-                    .gather(Gatherers.windowFixed(Endpoint.LOOK_AHEAD))
-                    .forEach(onSaved);
+            listener.applied(entry.keys, entry.length, results.losses() == losses);
+            entry.length = 0;
+            entry.bytes = 0;
+            spare = entry;
         });
-    }
-
-    private static int size(Commit commit) {
-        return HEAD_BYTES + commit.value().length;
     }
 }

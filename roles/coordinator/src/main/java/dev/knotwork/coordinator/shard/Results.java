@@ -30,6 +30,21 @@ public interface Results {
     /** How many applied values have lost to an earlier one for the same key. It counts them as they are applied. */
     long losses();
 
+    /**
+     * Tests up to 64 keys together, which is much cheaper than looking each up.
+     *
+     * @return a bit for each, the first lowest, that is 0 only if the key has no value
+     * @throws UncheckedIOException as {@link #get} does
+     */
+    default long mayHold(List<Key> keys) {
+        prefetch(keys);
+        long found = 0;
+        for (int i = 0; i < keys.size(); i++) {
+            found |= get(keys.get(i)) == null ? 0 : 1L << i;
+        }
+        return found;
+    }
+
     /** A hint that these keys are about to be looked up. */
     default void prefetch(List<Key> keys) {}
 }

@@ -6,6 +6,7 @@ import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.protocol.NodeMessage.Census;
 import dev.knotwork.protocol.NodeMessage.Counted;
 import dev.knotwork.protocol.NodeMessage.Leading;
@@ -103,6 +104,24 @@ public final class Shard extends MemberEndpoint<ShardLeader> {
                 link.close();
             } else {
                 super.received(link, message);
+            }
+        } catch (UncheckedIOException e) {
+            stepAside(e);
+        }
+    }
+
+    @Override
+    public void received(Link link, MessageBatch batch) {
+        ShardLeader leader = link.hello().role() == Hello.Role.HUB ? leader() : null;
+        try {
+            long unsaved = leader == null ? 0 : leader.expect(batch);
+            for (int i = 0; i < batch.size(); i++) {
+                if (leader == null
+                        || leader != leader()
+                        || batch.key(i).shard(count) != number
+                        || !leader.takeAlone(link, batch, i, (unsaved >>> i & 1) != 0)) {
+                    received(link, batch.message(i));
+                }
             }
         } catch (UncheckedIOException e) {
             stepAside(e);

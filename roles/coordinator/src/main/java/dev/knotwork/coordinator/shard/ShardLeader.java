@@ -17,15 +17,22 @@ import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.protocol.NodeMessage.Alarm;
 import dev.knotwork.protocol.NodeMessage.Repeated;
+import dev.knotwork.protocol.Wire;
+import dev.knotwork.protocol.WireWriter;
 import dev.knotwork.protocol.relay.Claims;
+import dev.knotwork.protocol.relay.LoneClaims;
+import dev.knotwork.protocol.relay.Patience;
 import dev.knotwork.protocol.relay.PeerLiveness;
 import dev.knotwork.protocol.relay.Pending;
 import dev.knotwork.replication.Group;
 import dev.knotwork.store.forget.Marks;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.Prefetch;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -58,6 +65,9 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     /** Those that run out soonest come first. */
     private final SequencedMap<Key, Mark> counts = new LinkedHashMap<>();
 
+    /** The one message that a short cut is sending. */
+    private final WireWriter answer = new WireWriter(0);
+
     private boolean heard;
     private boolean orphans;
 
@@ -65,7 +75,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
         this.loop = loop;
         this.results = results;
         this.linger = new Linger(loop.now());
-        this.committer = new Committer(new Appends(loop, group), linger, calendar, results, this::deliverAll);
+        this.committer = new Committer(new Appends(loop, group), linger, calendar, results, this::applied);
         this.hearing = hearing;
     }
 
@@ -88,9 +98,51 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
         peers.opened(link);
     }
 
-    @Override
-    public void expect(List<Key> keys) {
-        results.prefetch(prefetch(keys));
+    /** Readies the tables for a batch. Returns a bit for each of its messages that claims a key which is surely unsaved. */
+    long expect(MessageBatch batch) {
+        prefetch(batch);
+        List<Key> claimed = new ArrayList<>(batch.size());
+        long claims = 0;
+        for (int i = 0; i < batch.size(); i++) {
+            if (batch.kind(i) == MessageBatch.CLAIM) {
+                claimed.add(batch.key(i));
+                claims |= 1L << i;
+            }
+        }
+        return claims == 0 ? 0 : Long.expand(~results.mayHold(claimed), claims);
+    }
+
+    /**
+     * The short cut for a claim or a commit of a key that one hub alone wants. Returns whether it took the message.
+     *
+     * @param unsaved what {@link #expect} said of it. That still holds, since a key stays pending until a tick after it is saved.
+     */
+    boolean takeAlone(Link hub, MessageBatch batch, int i, boolean unsaved) {
+        if (unsaved) {
+            return grantAlone(hub, batch.high(i), batch.low(i));
+        }
+        int slot = batch.kind(i) == MessageBatch.COMMIT ? lone.findToCommit(hub, batch, i) : LoneClaims.ABSENT;
+        if (slot == LoneClaims.ABSENT || committer.bytes() > SHARD_FULL_BYTES) {
+            return false;
+        }
+        lone.commit(slot, 0, batch, i);
+        committer.add(batch.key(i), batch.value(i), hub.patience());
+        return true;
+    }
+
+    private boolean grantAlone(Link hub, long high, long low) {
+        boolean crashed = !counts.isEmpty() && counts.containsKey(new Key(high, low));
+        if (crashed || !mayGrant() || !claimAlone(hub, high, low, LoneClaims.HELD)) {
+            return false;
+        }
+        Wire.writeGranted(high, low, CrashCount.NONE, answer);
+        sendAnswer(hub);
+        return true;
+    }
+
+    private void sendAnswer(Link hub) {
+        hub.sendEncoded(answer.array(), 0, answer.size(), Patience.downTo(hub));
+        answer.truncate(0);
     }
 
     @Override
@@ -184,7 +236,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
 
     @Override
     protected void save(Pending pending, Commit commit, Link from) {
-        committer.add(commit, from.patience());
+        committer.add(commit.key(), commit.value(), from.patience());
     }
 
     @Override
@@ -208,9 +260,41 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
         }
     }
 
-    private void deliverAll(List<Saved> values) {
-        prefetch(values.stream().map(Saved::key).toList());
-        values.forEach(this::deliver);
+    /** Answers those who wait for the keys of an entry. See {@link Committer.Listener}. */
+    private void applied(long[] keys, int length, boolean allWon) {
+        for (int from = 0; from < length; from += 2 * MessageBatch.CAPACITY) {
+            int to = Math.min(length, from + 2 * MessageBatch.CAPACITY);
+            long sum = 0;
+            for (int i = from; i < to; i += 2) {
+                sum += lone.prefetch(keys[i], keys[i + 1]);
+            }
+            Prefetch.keep(sum);
+            for (int i = from; i < to; i += 2) {
+                applied(keys[i], keys[i + 1], allWon);
+            }
+        }
+    }
+
+    private void applied(long high, long low, boolean won) {
+        int slot = won ? lone.find(high, low, LoneClaims.COMMITTED) : LoneClaims.ABSENT;
+        if (slot != LoneClaims.ABSENT) {
+            Wire.writeWon(high, low, lone.checksum(slot), answer);
+            sendAnswer(lone.waiter(slot));
+            lone.remove(slot);
+            return;
+        }
+        Key key = new Key(high, low);
+        Pending pending = get(key);
+        if (pending == null || pending.commit == null) {
+            throw new IllegalStateException("The commit of " + key + " was dropped on its way to disk");
+        }
+        byte[] value = won ? pending.commit.value() : results.get(key);
+        if (value != null) {
+            deliver(new Saved(key, value));
+        } else {
+            // It lost to a value that has since been forgotten.
+            committer.add(key, pending.commit.value(), 0);
+        }
     }
 
     private boolean mayGrant() {

@@ -122,6 +122,12 @@ final class Calls {
         if (call == null) {
             return false;
         }
+        if (message instanceof KeyMessage.Won won) {
+            if (call.state == State.COMMITTING && call.result != null && won.confirms(call.result)) {
+                saved(call, call.result);
+            }
+            return true;
+        }
         if (call.state == State.ASKED || call.state == State.HELD) {
             grantsInARow = message instanceof KeyMessage.Granted ? grantsInARow + 1 : 0;
         }
@@ -135,13 +141,7 @@ final class Calls {
             }
         }
         switch (message) {
-            case KeyMessage.Saved saved -> {
-                Outcome outcome = new Outcome(saved.key(), saved.value());
-                call.callee.remember(outcome);
-                call.run.window.valueCame(saved.value().length);
-                gate.end(call.key());
-                end(call, outcome);
-            }
+            case KeyMessage.Saved saved -> saved(call, saved.value());
             case KeyMessage.Granted granted
             when !ours -> {
                 call.crashes = granted.crashes();
@@ -152,6 +152,14 @@ final class Calls {
             default -> {}
         }
         return true;
+    }
+
+    private void saved(Call call, byte[] value) {
+        Outcome outcome = new Outcome(call.key(), value);
+        call.callee.remember(outcome);
+        call.run.window.valueCame(value.length);
+        gate.end(call.key());
+        end(call, outcome);
     }
 
     private void start(Call call) {

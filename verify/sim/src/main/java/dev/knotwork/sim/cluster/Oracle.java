@@ -144,6 +144,14 @@ public final class Oracle implements Network.Tap {
     public void sent(SimLink link, Message message) {
         switch (message) {
             case KeyMessage.Saved value -> seen(value.key(), value.value());
+            case KeyMessage.Won won -> {
+                byte[] first = saved.get(won.key());
+                Violation.unless(
+                        first != null, () -> "P2: a value of " + won.key() + " was confirmed before it was saved");
+                Violation.unless(
+                        first != null && won.confirms(first),
+                        () -> "P3: a value of " + won.key() + " was confirmed, but it lost");
+            }
             case KeyMessage.Fail fail -> notAbandoned(link, fail.failure());
             case WorkMessage.Answer answer -> notAbandoned(link, answer.outcome());
             default -> {}

@@ -7,6 +7,7 @@ import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.protocol.Wire;
 import dev.knotwork.protocol.WireReader;
 import dev.knotwork.protocol.WireWriter;
@@ -29,6 +30,7 @@ public final class SimLink implements Link {
     private final Hello hello;
     private final Pipe pipe;
     private final WireWriter frame = new WireWriter(0);
+    private final MessageBatch batch = new MessageBatch();
     private @Nullable SimLink peer;
     private long dialLimit = CONNECT_NANOS;
     private boolean open;
@@ -183,12 +185,14 @@ public final class SimLink implements Link {
         peerPatience = patience;
         loop.spendOnFrame();
         for (WireReader in = new WireReader(bytes, 0, bytes.length); open && in.hasMore(); ) {
-            Message message = Wire.read(in);
-            loop.spend(node.machine.costs.message());
-            for (Network.Tap tap : node.network.taps) {
-                tap.received(this, message);
+            batch.read(in);
+            for (int i = 0; i < batch.size(); i++) {
+                loop.spend(node.machine.costs.message());
+                for (Network.Tap tap : node.network.taps) {
+                    tap.received(this, batch.message(i));
+                }
             }
-            loop.endpoint().received(this, message);
+            loop.endpoint().received(this, batch);
         }
     }
 
@@ -240,6 +244,7 @@ public final class SimLink implements Link {
             closed = true;
             open = false;
             discardFrame();
+            batch.clear();
             loop.links.remove(this);
             loop.execute(() -> loop.endpoint().closed(this, reason));
         }

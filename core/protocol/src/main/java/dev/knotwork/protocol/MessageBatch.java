@@ -1,0 +1,168 @@
+package dev.knotwork.protocol;
+
+import dev.knotwork.protocol.KeyMessage.Claim;
+import dev.knotwork.protocol.KeyMessage.Commit;
+import dev.knotwork.protocol.KeyMessage.Granted;
+import dev.knotwork.protocol.KeyMessage.Won;
+import dev.knotwork.values.Key;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A few dozen consecutive messages of one frame, as arrays. The four that every result needs get no object: their keys
+ * are read out, and the rest stays in the frame, from where it can be {@linkplain #forward forwarded} as it is.
+ *
+ * <p>A link refills one batch again and again, so nothing may keep it, or its {@link #bytes}.
+ */
+public final class MessageBatch {
+    /** Enough for the cache misses of the keys to overlap, and few enough for a {@code long} to have a bit for each. */
+    public static final int CAPACITY = 64;
+
+    public static final byte CLAIM = Wire.CLAIM;
+    public static final byte COMMIT = Wire.COMMIT;
+    public static final byte WON = Wire.WON;
+
+    /** A {@link Granted} of a call that has never been lost with a worker. */
+    public static final byte GRANTED = Wire.GRANTED;
+
+    /** Any other {@link KeyMessage}. */
+    public static final byte OTHER_KEY = -1;
+
+    public static final byte NO_KEY = -2;
+
+    private static final byte[] NO_BYTES = {};
+
+    private final byte[] kinds = new byte[CAPACITY];
+    private final long[] highs = new long[CAPACITY];
+    private final long[] lows = new long[CAPACITY];
+
+    /** The length of a commit's value, or the checksum in a {@link Won}. */
+    private final int[] numbers = new int[CAPACITY];
+
+    /** Message {@code i} lies between bounds {@code i} and {@code i + 1}. */
+    private final int[] bounds = new int[CAPACITY + 1];
+
+    private final @Nullable Message[] others = new Message[CAPACITY];
+    private byte[] bytes = NO_BYTES;
+    private int size;
+
+    /** Replaces its messages with the next ones of a frame. */
+    public void read(WireReader in) {
+        bytes = in.array();
+        bounds[0] = in.position();
+        for (size = 0; size < CAPACITY && in.hasMore(); size++) {
+            readOne(in, size);
+            bounds[size + 1] = in.position();
+        }
+    }
+
+    private void readOne(WireReader in, int i) {
+        int tag = in.tag();
+        if (tag == CLAIM || tag == COMMIT || tag == GRANTED || tag == WON) {
+            kinds[i] = (byte) tag;
+            highs[i] = in.fixed();
+            lows[i] = in.fixed();
+            if (tag == COMMIT) {
+                numbers[i] = in.skipBytes();
+            } else if (tag == WON) {
+                numbers[i] = in.fixedInteger();
+            } else if (tag == GRANTED) {
+                CrashCount crashes = CrashCount.read(in);
+                if (crashes != CrashCount.NONE) {
+                    keep(i, new Granted(key(i), crashes));
+                }
+            }
+        } else {
+            keep(i, Wire.read(tag, in));
+        }
+    }
+
+    private void keep(int i, Message message) {
+        others[i] = message;
+        kinds[i] = NO_KEY;
+        if (message instanceof KeyMessage about) {
+            kinds[i] = OTHER_KEY;
+            highs[i] = about.key().high();
+            lows[i] = about.key().low();
+        }
+    }
+
+    /** Drops its messages. A link does this as it closes, so a loop that tests {@link #size} at each step then ends. */
+    public void clear() {
+        size = 0;
+        bytes = NO_BYTES;
+        Arrays.fill(others, null);
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public byte kind(int i) {
+        return kinds[i];
+    }
+
+    public long high(int i) {
+        return highs[i];
+    }
+
+    public long low(int i) {
+        return lows[i];
+    }
+
+    public Key key(int i) {
+        return new Key(highs[i], lows[i]);
+    }
+
+    /** The frame, in which each commit's value lies. */
+    public byte[] bytes() {
+        return bytes;
+    }
+
+    public int valueStart(int commit) {
+        return bounds[commit + 1] - numbers[commit];
+    }
+
+    public int valueLength(int commit) {
+        return numbers[commit];
+    }
+
+    /** A copy of a commit's value. */
+    public byte[] value(int commit) {
+        return Arrays.copyOfRange(bytes, valueStart(commit), bounds[commit + 1]);
+    }
+
+    public int checksum(int won) {
+        return numbers[won];
+    }
+
+    /** Sends a message on as it came. */
+    public void forward(int i, Link to, long patienceNanos) {
+        to.sendEncoded(bytes, bounds[i], bounds[i + 1], patienceNanos);
+    }
+
+    /** A message as an object, which may be kept. */
+    public Message message(int i) {
+        return switch (kinds[i]) {
+            case CLAIM -> new Claim(key(i));
+            case COMMIT -> new Commit(key(i), value(i));
+            case GRANTED -> new Granted(key(i), CrashCount.NONE);
+            case WON -> new Won(key(i), numbers[i]);
+            default -> Objects.requireNonNull(others[i]);
+        };
+    }
+
+    /** The keys of those messages that have one. */
+    public List<Key> keys() {
+        List<Key> keys = new ArrayList<>(size);
+        for (int i = 0; i < size; i++) {
+            if (kinds[i] != NO_KEY) {
+                keys.add(key(i));
+            }
+        }
+        return keys;
+    }
+}

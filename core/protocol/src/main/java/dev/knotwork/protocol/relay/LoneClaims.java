@@ -1,0 +1,239 @@
+package dev.knotwork.protocol.relay;
+
+import dev.knotwork.protocol.CommitGate;
+import dev.knotwork.protocol.KeyMessage.Won;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.MessageBatch;
+import dev.knotwork.values.Key;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unsaved keys that have one waiter and a plain life: claimed, granted, committed with a small value, saved. That is
+ * nearly all of them, and here each is four numbers in one array, so a step costs one cache miss and no object.
+ *
+ * <p>The moment anything else happens to a key, {@link Claims} moves it from here into a {@link Pending}, for good. So
+ * all the rules for duplicates, losses and elections are written once, there, and a key is never in both places.
+ *
+ * <p>The table is probed in a line. A slot's number holds only until the next {@link #add} or {@link #remove}.
+ */
+public final class LoneClaims {
+    /** A hub has passed the claim on, and the shard has not answered. */
+    public static final int ASKED = 1;
+
+    /** The waiter is computing it. */
+    public static final int HELD = 2;
+
+    /** The waiter's value is on its way to disk. */
+    public static final int COMMITTED = 3;
+
+    /** The slot of a key that is not here. */
+    public static final int ABSENT = -1;
+
+    private static final int HIGH = 0;
+    private static final int LOW = 1;
+
+    /** The waiter's number in the upper half, then the value's length, then the state. It is 0 in an empty slot. */
+    private static final int CLAIM = 2;
+
+    /** The value's checksum in the upper half, and its address in the lower. */
+    private static final int VALUE = 3;
+
+    private static final int WORDS = 4;
+    private static final int STATE_BITS = 2;
+    private static final int STATE_MASK = (1 << STATE_BITS) - 1;
+    private static final int LEAST_SLOTS = 256;
+
+    private final ValuePages values = new ValuePages();
+    private final List<@Nullable Link> waiters = new ArrayList<>();
+    private final Map<Link, Integer> numbers = new HashMap<>();
+    private @Nullable Link lastWaiter;
+    private int lastNumber;
+    private long[] words = new long[LEAST_SLOTS * WORDS];
+    private int size;
+
+    /** The most that it has held since it was last trimmed. */
+    private int peak;
+
+    public int size() {
+        return size;
+    }
+
+    /** Reads the lines that a search will, and returns any number made from that. */
+    public long prefetch(long high, long low) {
+        int slot = home(high, low);
+        return words[slot] + words[next(slot) + VALUE];
+    }
+
+    public int find(long high, long low) {
+        long[] table = words;
+        for (int slot = home(high, low); table[slot + CLAIM] != 0; slot = next(slot)) {
+            if (table[slot + LOW] == low && table[slot + HIGH] == high) {
+                return slot;
+            }
+        }
+        return ABSENT;
+    }
+
+    /** The key's slot if it is here in this state, and otherwise {@link #ABSENT}. */
+    public int find(long high, long low, int state) {
+        int slot = find(high, low);
+        return slot != ABSENT && state(slot) == state ? slot : ABSENT;
+    }
+
+    /** The slot of a batch's commit, if that is small and from the key's holder. Otherwise {@link #ABSENT}. */
+    public int findToCommit(Link from, MessageBatch batch, int commit) {
+        int slot = find(batch.high(commit), batch.low(commit), HELD);
+        return slot != ABSENT && waiter(slot) == from && batch.valueLength(commit) < CommitGate.LARGE_BYTES
+                ? slot
+                : ABSENT;
+    }
+
+    /** Adds a key that is absent. */
+    public void add(long high, long low, Link waiter, int state) {
+        peak = Math.max(peak, ++size);
+        if (size > slots() / 2) {
+            resize(2 * slots());
+        }
+        put(high, low, (long) numberOf(waiter) << Integer.SIZE | state, 0);
+    }
+
+    public void grant(int slot) {
+        words[slot + CLAIM] = (words[slot + CLAIM] & ~STATE_MASK) | HELD;
+    }
+
+    /** Keeps a copy of the value of a batch's commit, beside others that go to the same shard. */
+    public void commit(int slot, int shard, MessageBatch batch, int commit) {
+        int start = batch.valueStart(commit);
+        int length = batch.valueLength(commit);
+        words[slot + CLAIM] |= (long) length << STATE_BITS | COMMITTED;
+        words[slot + VALUE] = (long) Won.checksumOf(batch.bytes(), start, length) << Integer.SIZE
+                | values.add(shard, batch.bytes(), start, length);
+    }
+
+    public int state(int slot) {
+        return (int) words[slot + CLAIM] & STATE_MASK;
+    }
+
+    public Link waiter(int slot) {
+        return Objects.requireNonNull(waiters.get((int) (words[slot + CLAIM] >>> Integer.SIZE)));
+    }
+
+    public int valueLength(int slot) {
+        return (int) words[slot + CLAIM] >>> STATE_BITS;
+    }
+
+    public int checksum(int slot) {
+        return (int) (words[slot + VALUE] >>> Integer.SIZE);
+    }
+
+    byte[] value(int slot) {
+        return values.get((int) words[slot + VALUE], valueLength(slot));
+    }
+
+    /** Empties a slot, and moves back into the gap each later entry whose search would otherwise stop there. */
+    public void remove(int slot) {
+        if (state(slot) == COMMITTED) {
+            values.remove((int) words[slot + VALUE]);
+        }
+        size--;
+        long[] table = words;
+        int mask = table.length - 1;
+        int gap = slot;
+        for (int at = next(gap); table[at + CLAIM] != 0; at = next(at)) {
+            if (((at - home(table[at + HIGH], table[at + LOW])) & mask) >= ((at - gap) & mask)) {
+                set(gap, table[at + HIGH], table[at + LOW], table[at + CLAIM], table[at + VALUE]);
+                gap = at;
+            }
+        }
+        table[gap + CLAIM] = 0;
+    }
+
+    /** The keys of one waiter, or of all for null. */
+    List<Key> keysOf(@Nullable Link waiter) {
+        List<Key> keys = new ArrayList<>();
+        if (waiter == null || numbers.containsKey(waiter)) {
+            for (int slot = 0; slot < words.length; slot += WORDS) {
+                if (words[slot + CLAIM] != 0 && (waiter == null || waiter(slot) == waiter)) {
+                    keys.add(new Key(words[slot + HIGH], words[slot + LOW]));
+                }
+            }
+        }
+        return keys;
+    }
+
+    /** Frees the number of a link that has no keys left here. */
+    void forget(Link waiter) {
+        Integer number = numbers.remove(waiter);
+        if (number != null) {
+            waiters.set(number, null);
+        }
+        lastWaiter = null;
+    }
+
+    /** Shrinks the table if it has been nearly empty since the last call. */
+    void trim() {
+        if (peak < slots() / 16 && slots() > LEAST_SLOTS) {
+            resize(Math.max(LEAST_SLOTS, slots() / 4));
+        }
+        peak = size;
+    }
+
+    private int numberOf(Link waiter) {
+        if (waiter != lastWaiter) {
+            lastWaiter = waiter;
+            lastNumber = numbers.computeIfAbsent(waiter, this::newNumber);
+        }
+        return lastNumber;
+    }
+
+    private int newNumber(Link waiter) {
+        if (!waiters.contains(null)) {
+            waiters.add(null);
+        }
+        int number = waiters.indexOf(null);
+        waiters.set(number, waiter);
+        return number;
+    }
+
+    private void resize(int slots) {
+        long[] old = words;
+        words = new long[slots * WORDS];
+        for (int slot = 0; slot < old.length; slot += WORDS) {
+            if (old[slot + CLAIM] != 0) {
+                put(old[slot + HIGH], old[slot + LOW], old[slot + CLAIM], old[slot + VALUE]);
+            }
+        }
+    }
+
+    private void put(long high, long low, long claim, long value) {
+        int slot = home(high, low);
+        while (words[slot + CLAIM] != 0) {
+            slot = next(slot);
+        }
+        set(slot, high, low, claim, value);
+    }
+
+    private void set(int slot, long high, long low, long claim, long value) {
+        words[slot + HIGH] = high;
+        words[slot + LOW] = low;
+        words[slot + CLAIM] = claim;
+        words[slot + VALUE] = value;
+    }
+
+    private int slots() {
+        return words.length / WORDS;
+    }
+
+    private int home(long high, long low) {
+        return (int) (high ^ low) * WORDS & (words.length - 1);
+    }
+
+    private int next(int slot) {
+        return (slot + WORDS) & (words.length - 1);
+    }
+}
