@@ -51,3 +51,23 @@ A script that starts `knotwork worker` itself has only the supervisor's id. So a
 
 We expected to remove several hundred lines, and were wrong: the product grew by about 700. A child with its own link had nested calls, content and figures for nothing, and each now needs a message.
 What shrank is the number of places that know about children. `FailureTimes` now holds the times of failure detection and checks their order, and a worker that joins a hub after a loss is told of it.
+
+## Results
+
+Each is one run on an otherwise idle machine of 8 cores, with the checks unchanged. The figure is the slowest short call, from acceptance to answer.
+The builds are bd8772dd (first), cf1c95dc (second) and 566b2a45 (third). In the first, other changes made some of the harness's own calls fail, so its runs give times but no verdict.
+
+| Run | 0.1.0 | First | Second | Third |
+| --- | --- | --- | --- | --- |
+| `partitions` | 11.1 to 14.3 s | 7.6 s | 8.6 s, held | |
+| `bin/faults`, with `halting-call` | 16.1 s | 5.7 s, and 6.7 s with three such calls | 5.2 s. Three deep trees were refused for reading a file. | |
+| `hard-cases hubs` | 6.5 s | 5.8 s | 5.9 s, held | |
+| `hard-cases lost`, slowest restart | | 6.0 s | 6.8 s, held | |
+| `hard-cases holder` | 6.2 s | 7.0 s | **11.2 s, broken** | 5.6 s, held |
+| `hard-cases spread`, which asks for 14 cores | 7.3 s, on 14 | 7.2 s | **12.3 s for one call of 47,957, broken** | |
+
+In the broken `holder` run, nothing started for six seconds just after five workers had been restarted on six cores. We infer that they had taken calls and were still loading the program, while their ten spares started.
+A child that had just been taken was also slow, at 6.5 and 7.1 s, beside the start of its replacement. So spares now wait for a run's first execution, and a taken one is replaced 5 s later. The third build's children took 1.4 and 2.0 s,
+though it had other changes too. A new worker still takes calls before it has loaded their program.
+
+The slow call in `spread` met no child. It ran on two workers that were cut off in turn, and started for the third time 8.6 s after the second, once the series had ended in elections. Nothing bounds a series yet.
