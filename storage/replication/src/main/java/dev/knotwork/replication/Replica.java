@@ -15,6 +15,29 @@ public interface Replica extends AutoCloseable {
     @FunctionalInterface
     interface Factory {
         Replica open(Path dir, Group group) throws IOException;
+
+        /** Whether only a majority of the members need keep the state. See {@link #onMajority}. */
+        default boolean allowsWitnesses() {
+            return false;
+        }
+
+        /**
+         * The same, for a state that is only ever read on the leader. Two members of five then as a rule open no replica,
+         * and are sent no data while the other three keep up.
+         */
+        static Factory onMajority(Factory factory) {
+            return new Factory() {
+                @Override
+                public Replica open(Path dir, Group group) throws IOException {
+                    return factory.open(dir, group);
+                }
+
+                @Override
+                public boolean allowsWitnesses() {
+                    return true;
+                }
+            };
+        }
     }
 
     /** The index of the last entry that the state held when it was opened, or -1. Later entries are applied again. */

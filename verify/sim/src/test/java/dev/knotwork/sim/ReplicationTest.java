@@ -22,5 +22,8 @@ class ReplicationTest {
         for (String event : new String[] {"disks lost", "old images restored", "checkpoints installed"}) {
             assertThat(totals.get(event)).as(event).isGreaterThan(SEEDS);
         }
+        for (String event : new String[] {"states dropped", "witnesses that took a state"}) {
+            assertThat(totals.get(event)).as(event).isGreaterThan(SEEDS / 4);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package dev.knotwork.replication.driver;
 
+import dev.knotwork.replication.raft.Placement;
 import dev.knotwork.replication.folder.MemberFolder;
 import dev.knotwork.replication.link.Connection;
 import dev.knotwork.replication.link.Connection.Op;
@@ -11,13 +12,12 @@ import java.util.function.Consumer;
 /**
  * What the parts of one member share.
  *
- * @param preferred the seat that should lead this group when it can
  * @param onFailure takes a failure of the member's own files, from any thread
  */
 public record MemberContext(
         String name,
         Membership seats,
-        int preferred,
+        Placement placement,
         Settings settings,
         Transport transport,
         ThreadGroup threads,

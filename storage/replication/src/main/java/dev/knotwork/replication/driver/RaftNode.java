@@ -1,5 +1,6 @@
 package dev.knotwork.replication.driver;
 
+import dev.knotwork.replication.raft.Position;
 import dev.knotwork.replication.Replica;
 import dev.knotwork.replication.folder.LogFiles;
 import dev.knotwork.replication.folder.MemberFolder;
@@ -66,11 +67,13 @@ public final class RaftNode {
         void run() throws IOException, InterruptedException;
     }
 
-    /** Takes Raft's wishes for a peer's checkpoint. Neither method may block. */
+    /** Takes Raft's wishes for a checkpoint. No method may block. */
     public interface Checkpoints {
         void want(int seat);
 
         void unwant();
+
+        void wantEmpty(Position at);
     }
 
     /** If it fails to start, the log and the replica are the caller's to close. */
@@ -91,7 +94,7 @@ public final class RaftNode {
         raft = new Raft(
                 new Raft.Options(
                         context.seats().own(),
-                        context.preferred(),
+                        context.placement(),
                         patienceMillis,
                         new Random(new SecureRandom().nextLong())),
                 loaded.stored(),
@@ -208,7 +211,7 @@ public final class RaftNode {
                 cached.add(entry);
                 cachedBytes += entry.size;
             }
-            long needless = ask(raft -> raft.isReadyLeader() ? raft.everyoneHas() : Long.MAX_VALUE);
+            long needless = ask(raft -> raft.isReadyLeader() ? raft.settled() : Long.MAX_VALUE);
             while (!cached.isEmpty() && (cached.getFirst().index <= needless || cachedBytes > Settings.CACHED_BYTES)) {
                 cachedBytes -= cached.getFirst().size;
                 cached.removeFirst().data = null;
@@ -305,6 +308,11 @@ public final class RaftNode {
         @Override
         public void unwantCheckpoint() {
             checkpoints.unwant();
+        }
+
+        @Override
+        public void wantEmptyCheckpoint(Position at) {
+            checkpoints.wantEmpty(at);
         }
     }
 }

@@ -66,10 +66,12 @@ final class ReplicaDriver {
     boolean apply(Entry entry) {
         return guard(() -> {
             if (entry.index > openedAt && entry.size > 0) {
-                byte[] data = entry.data;
-                replica.apply(
+                if (!folder.isWitness()) {
+                    byte[] data = entry.data;
+                    replica.apply(
                         entry.index,
                         ByteBuffer.wrap(data != null ? data : log.read(entry)).asReadOnlyBuffer());
+                }
                 idleCheckpointsDue.set(IDLE_CHECKPOINTS);
             }
             applied = entry.position();
@@ -88,7 +90,7 @@ final class ReplicaDriver {
 
     /** Takes a checkpoint for a peer, and opens its files before a later one can remove them. */
     synchronized CheckpointCopy.Offer offerCheckpoint() throws IOException {
-        if (stopped || !hasReplayed()) {
+        if (stopped || !hasReplayed() || folder.isWitness()) {
             throw new RefusedException("The replica is not ready");
         }
         try {

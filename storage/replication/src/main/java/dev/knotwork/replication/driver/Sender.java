@@ -109,7 +109,8 @@ final class Sender {
 
     /** The copies share the data, and keep it even if the log drops it from memory meanwhile. */
     private @Nullable Envelope withData(Envelope envelope) {
-        if (!(envelope.message() instanceof Append append) || append.entries().isEmpty()) {
+        if (!(envelope.message() instanceof Append append) || append.entries().isEmpty()
+                || append.entries().getFirst().headerOnly) {
             return envelope;
         }
         List<Entry> entries = new ArrayList<>();
@@ -120,8 +121,7 @@ final class Sender {
             }
             entries.add(new Entry(entry.term, entry.index, data));
         }
-        Append full = new Append(append.previous(), entries, append.commit(), append.everyoneHas(), append.earliest());
-        return new Envelope(envelope.cluster(), envelope.term(), envelope.incarnations(), full);
+        return new Envelope(envelope.cluster(), envelope.term(), envelope.incarnations(), append.with(entries));
     }
 
     private void hangUp() {

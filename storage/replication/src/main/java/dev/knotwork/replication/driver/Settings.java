@@ -8,16 +8,20 @@ import org.slf4j.LoggerFactory;
  *
  * @param checkpointBytes how much a group applies between checkpoints
  * @param keptBytes how much log a group keeps for a member that lags
+ * @param witnessBytes how much unsettled log makes a witness copy the state. A start reads all of it.
+ * @param steadyMillis how long such a copy is kept once the holders are back
  * @param fatal takes errors that nothing expected
  */
 public record Settings(
         long segmentBytes,
         long checkpointBytes,
         long keptBytes,
+        long witnessBytes,
+        int steadyMillis,
         LogFiles.Sync sync,
         Thread.UncaughtExceptionHandler fatal) {
     public static final Settings DEFAULT =
-            new Settings(8 << 20, 64 << 20, 256 << 20, LogFiles.Sync.DISK, Settings::halt);
+            new Settings(8 << 20, 64 << 20, 256 << 20, 1 << 30, 30_000, LogFiles.Sync.DISK, Settings::halt);
 
     /** Each entry in the log has a header on the heap, so small entries are limited by number. */
     static final int KEPT_ENTRIES = 100_000;

@@ -62,6 +62,10 @@ final class Writer {
                 }
             }
             log.sync();
+            if (folder.isWitness()) {
+                // A witness may wait long to apply these, and has no use for their data until it leads.
+                batch.forEach(write -> write.entries.forEach(entry -> entry.data = null));
+            }
             onSynced.accept(batch.size());
             batch.clear();
         }

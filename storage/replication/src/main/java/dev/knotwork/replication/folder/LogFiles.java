@@ -80,6 +80,19 @@ public final class LogFiles implements Closeable {
         Files.createFile(file(Files.createDirectories(dir), firstIndex));
     }
 
+    /** Gives another folder the files that have this entry and all later ones. Returns false if some are gone. */
+    static boolean link(Path dir, long index, Path other) throws IOException {
+        NavigableMap<Long, Path> files = list(dir);
+        if (files.firstKey() > index + 1) {
+            return false;
+        }
+        Files.createDirectories(other);
+        for (long first : files.tailMap(Objects.requireNonNullElse(files.floorKey(index), index)).keySet()) {
+            Files.createLink(file(other, first), file(dir, first));
+        }
+        return true;
+    }
+
     static Path file(Path dir, long firstIndex) {
         return dir.resolve(PREFIX + firstIndex);
     }

@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * One member's files: the replica's {@code state}, the log's {@code entries}, and a {@code member} file with Raft's
  * hard state and the last checkpoint. A new folder is always built as {@code NAME.incoming} and renamed into place.
+ * A witness's {@code state} is empty.
  */
 public final class MemberFolder {
     private static final Logger LOG = LoggerFactory.getLogger(MemberFolder.class);
@@ -36,18 +37,21 @@ public final class MemberFolder {
 
     private final Path dir;
     private final int members;
+    private final boolean holder;
     private final Path incoming;
     private final Path outgoing;
     private final Path damaged;
     private volatile Facts facts;
     private @Nullable LogFiles lastLog;
 
-    private record Facts(HardState state, Position checkpoint) {}
+    private record Facts(HardState state, Position checkpoint, boolean witness) {}
 
     /** A folder that is ready for Raft. The caller closes the log. */
     public record Loaded(Raft.Stored stored, LogFiles log) {}
 
-    public MemberFolder(Path dir, int members) {
+    /** @param holder whether a blank folder is to keep the state, and not to be that of a witness */
+    public MemberFolder(Path dir, int members, boolean holder) {
+        this.holder = holder;
         this.dir = dir;
         this.members = members;
         facts = blank();
@@ -63,6 +67,7 @@ public final class MemberFolder {
         }
         if (!Disk.exists(dir)) {
             discardIncoming();
+            LogFiles.create(incoming.resolve(ENTRIES), Position.FOUNDING.index() + 1);
             finishIncoming(blank());
             Disk.rename(incoming, dir);
         }
@@ -87,7 +92,7 @@ public final class MemberFolder {
         }
         LogFiles log = new LogFiles(dir.resolve(ENTRIES), scan, checkpoint(), segmentBytes, sync);
         lastLog = log;
-        return new Loaded(new Raft.Stored(facts.state, checkpoint(), scan.entries()), log);
+        return new Loaded(new Raft.Stored(facts.state, checkpoint(), scan.entries(), isWitness()), log);
     }
 
     /** Whether this is the folder of a member that has met its cluster, and so may hold data. In doubt, it is. */
@@ -116,12 +121,16 @@ public final class MemberFolder {
         return facts.checkpoint;
     }
 
+    public boolean isWitness() {
+        return facts.witness;
+    }
+
     public synchronized void save(HardState state) throws IOException {
-        save(new Facts(state, facts.checkpoint));
+        save(new Facts(state, facts.checkpoint, facts.witness));
     }
 
     public synchronized void checkpointed(Position at) throws IOException {
-        save(new Facts(facts.state, at));
+        save(new Facts(facts.state, at, facts.witness));
     }
 
     /** Writes and syncs as much as a vote does. */
@@ -157,15 +166,23 @@ public final class MemberFolder {
         Disk.deleteTree(outgoing);
     }
 
-    /** Replaces the state with the gathered checkpoint and drops the log. The hard state stays. */
-    public void install(Position checkpoint) throws IOException {
-        finishIncoming(new Facts(facts.state, checkpoint));
+    /**
+     * Replaces the state with the gathered checkpoint, or with none for a witness. The hard state stays. Nothing changes
+     * if the log is to be kept, and no longer reaches back to the checkpoint.
+     */
+    public void install(Position checkpoint, boolean witness, boolean keepLog) throws IOException {
+        if (!keepLog) {
+            LogFiles.create(incoming.resolve(ENTRIES), checkpoint.index() + 1);
+        } else if (!LogFiles.link(dir.resolve(ENTRIES), checkpoint.index(), incoming.resolve(ENTRIES))) {
+            return;
+        }
+        finishIncoming(new Facts(facts.state, checkpoint, witness));
         Disk.rename(dir, outgoing);
         Disk.rename(incoming, dir);
     }
 
     private Facts blank() {
-        return new Facts(HardState.blank(members), Position.FOUNDING);
+        return new Facts(HardState.blank(members), Position.FOUNDING, !holder);
     }
 
     /** Brings a folder of format 1 up to date. Until the last step it is still whole in that format. */
@@ -188,14 +205,13 @@ public final class MemberFolder {
                 Position.FOUNDING,
                 HardState.blank(members).incarnations());
         boolean believed = sound && term > 0 && anchorTime(dir).equals(old.getProperty(ANCHOR));
-        write(dir, new Facts(believed ? state : state.inDoubt(), checkpoint));
+        write(dir, new Facts(believed ? state : state.inDoubt(), checkpoint, false));
         LOG.info("{} is now in format {}", dir, DataFolder.FORMAT);
         return Disk.readFields(dir.resolve(MEMBER));
     }
 
     private void finishIncoming(Facts next) throws IOException {
         Files.createDirectories(incomingState());
-        LogFiles.create(incoming.resolve(ENTRIES), next.checkpoint.index() + 1);
         write(incoming, next);
         Disk.syncTree(incoming);
     }
@@ -237,6 +253,7 @@ public final class MemberFolder {
                                         .collect(Collectors.joining(","))),
                         Map.entry("checkpointTerm", facts.checkpoint.term()),
                         Map.entry("checkpointIndex", facts.checkpoint.index()),
+                        Map.entry("witness", facts.witness),
                         Map.entry(ANCHOR, anchorTime(dir))));
     }
 
@@ -250,7 +267,7 @@ public final class MemberFolder {
                 Arrays.stream(fields.getProperty("incarnations").split(","))
                         .map(Long::valueOf)
                         .toList());
-        return new Facts(state, position(fields, "checkpointTerm", "checkpointIndex"));
+        return new Facts(state, position(fields, "checkpointTerm", "checkpointIndex"), Boolean.parseBoolean(fields.getProperty("witness")));
     }
 
     private static String anchorTime(Path dir) throws IOException {

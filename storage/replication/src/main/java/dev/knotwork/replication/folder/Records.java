@@ -7,12 +7,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The form of an entry in a log file: its size, term and index, a CRC32C of its data, a CRC32C of those four, and then
- * the data. The header's own checksum tells a write that was cut short from a size that is corrupt.
+ * the data. The header's own checksum tells a write that was cut short from a size that is corrupt. An entry whose
+ * data was left out has the size 0, and a mark in place of the first checksum.
  */
 final class Records {
     static final int HEADER_BYTES = 28;
 
     private static final int SECTOR_BYTES = 512;
+
+    /** The checksum of no bytes is 0. */
+    private static final int HEADER_ONLY = 1;
 
     private Records() {}
 
@@ -21,7 +25,7 @@ final class Records {
                 .putInt(data.length)
                 .putLong(entry.term)
                 .putLong(entry.index)
-                .putInt(checksum(data, 0, data.length));
+                .putInt(entry.headerOnly ? HEADER_ONLY : checksum(data, 0, data.length));
         return header.putInt(checksum(header.array(), 0, header.position())).array();
     }
 
@@ -29,12 +33,15 @@ final class Records {
     static @Nullable Entry parse(byte[] bytes, int start) {
         int size = soundSize(bytes, start);
         ByteBuffer in = ByteBuffer.wrap(bytes);
+        boolean headerOnly = size == 0 && in.getInt(start + 20) == HEADER_ONLY;
         if (size < 0
                 || size > bytes.length - start - HEADER_BYTES
-                || in.getInt(start + 20) != checksum(bytes, start + HEADER_BYTES, size)) {
+                || (!headerOnly && in.getInt(start + 20) != checksum(bytes, start + HEADER_BYTES, size))) {
             return null;
         }
-        Entry entry = new Entry(in.getLong(start + 4), in.getLong(start + 12), size);
+        long term = in.getLong(start + 4);
+        long index = in.getLong(start + 12);
+        Entry entry = headerOnly ? Entry.headerOnly(term, index) : new Entry(term, index, size);
         entry.offset = start;
         return entry;
     }

@@ -28,6 +28,9 @@ public final class Codec {
     private static final int MAX_APPEND_BYTES = 2 * Group.MAX_ENTRY_BYTES;
     private static final int MAX_APPEND_ENTRIES = 1 << 16;
 
+    /** Takes the place of the size of an entry whose data is left out. */
+    private static final int HEADER_ONLY = -1;
+
     private Codec() {}
 
     /** Writes what follows the start of a request. Every entry must have its data. */
@@ -63,6 +66,7 @@ public final class Codec {
                 out.writeLong(reply.progress().synced());
                 out.writeLong(reply.progress().applied());
                 out.writeBoolean(reply.resting());
+                out.writeBoolean(reply.witness());
             }
             case Rejected reply -> {
                 out.writeByte('-');
@@ -75,13 +79,15 @@ public final class Codec {
                 out.writeInt(append.entries().size());
                 for (Entry entry : append.entries()) {
                     out.writeLong(entry.term);
-                    out.writeInt(entry.size);
+                    out.writeInt(entry.headerOnly ? HEADER_ONLY : entry.size);
                     out.write(Objects.requireNonNull(entry.data));
                     link.touch();
                 }
                 out.writeLong(append.commit());
                 out.writeLong(append.everyoneHas());
                 out.writeBoolean(append.earliest());
+                write(append.settled(), out);
+                out.writeBoolean(append.steady());
             }
         }
     }
@@ -100,7 +106,7 @@ public final class Codec {
             case 'R' -> new Report(readStanding(in), readPosition(in), readPosition(in));
             case 'Q' -> new VoteRequest(in.readBoolean(), readPosition(in));
             case 'V' -> new Vote(in.readBoolean(), in.readBoolean());
-            case '+' -> new Accepted(in.readLong(), new Progress(in.readLong(), in.readLong()), in.readBoolean());
+            case '+' -> new Accepted(in.readLong(), new Progress(in.readLong(), in.readLong()), in.readBoolean(), in.readBoolean());
             case '-' -> new Rejected(in.readLong(), in.readLong());
             case 'A' -> readAppend(link);
             default -> throw new IOException("A message is of an unknown kind");
@@ -124,13 +130,19 @@ public final class Codec {
         List<Entry> entries = new ArrayList<>(count);
         for (int room = MAX_APPEND_BYTES; entries.size() < count; ) {
             long term = in.readLong();
-            byte[] data = new byte[within(in.readInt(), room)];
+            long index = previous.index() + 1 + entries.size();
+            int size = in.readInt();
+            if (size == HEADER_ONLY) {
+                entries.add(Entry.headerOnly(term, index));
+                continue;
+            }
+            byte[] data = new byte[within(size, room)];
             in.readFully(data);
             link.touch();
             room -= data.length;
-            entries.add(new Entry(term, previous.index() + 1 + entries.size(), data));
+            entries.add(new Entry(term, index, data));
         }
-        return new Append(previous, entries, in.readLong(), in.readLong(), in.readBoolean());
+        return new Append(previous, entries, in.readLong(), in.readLong(), in.readBoolean(), readPosition(in), in.readBoolean());
     }
 
     private static Standing readStanding(DataInput in) throws IOException {

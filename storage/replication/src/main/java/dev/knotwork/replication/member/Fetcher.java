@@ -33,6 +33,10 @@ final class Fetcher implements RaftNode.Checkpoints {
     private volatile @Nullable Thread thread;
     private volatile @Nullable Connection link;
     private volatile @Nullable Position fetched;
+    private volatile @Nullable Position empty;
+
+    /** A checkpoint that is ready to install. An empty one makes the member a witness. */
+    record Ready(Position at, boolean empty) {}
 
     /** @param copying lets one group copy at a time, which bounds the extra disk space */
     Fetcher(MemberContext context, Semaphore copying, Runnable onDone) {
@@ -57,13 +61,24 @@ final class Fetcher implements RaftNode.Checkpoints {
         }
     }
 
+    @Override
+    public void wantEmpty(Position at) {
+        empty = at;
+        onDone.run();
+    }
+
     boolean isBusy() {
         return leader >= 0;
     }
 
-    /** Starts a copy if one is wanted, and returns its place in the log once it is ready to install. */
+    /** Starts a copy if one is wanted, and returns a checkpoint once it is ready. */
     @Nullable
-    Position poll() throws InterruptedException {
+    Ready poll() throws InterruptedException {
+        Position at = empty;
+        if (at != null) {
+            cancel();
+            return new Ready(at, true);
+        }
         Thread running = thread;
         if (running == null && leader >= 0) {
             cancelled = false;
@@ -71,7 +86,8 @@ final class Fetcher implements RaftNode.Checkpoints {
         } else if (running != null && !running.isAlive() && fetched == null) {
             cancel();
         }
-        return fetched;
+        at = fetched;
+        return at == null ? null : new Ready(at, false);
     }
 
     /** Stops the copy, and removes whatever of it was not installed. */
@@ -83,6 +99,7 @@ final class Fetcher implements RaftNode.Checkpoints {
         }
         thread = null;
         fetched = null;
+        empty = null;
         leader = -1;
         try {
             context.folder().discardIncoming();
@@ -118,7 +135,7 @@ final class Fetcher implements RaftNode.Checkpoints {
 
     private void copyFrom(int seat) throws IOException, InterruptedException {
         LOG.info(
-                "{} is behind the log. Copying it from {}.",
+                "{} needs the whole state. Copying it from {}.",
                 context.name(),
                 context.seats().address(seat));
         CheckpointCopy copy = new CheckpointCopy(context);

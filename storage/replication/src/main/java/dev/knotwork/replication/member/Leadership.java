@@ -73,40 +73,41 @@ final class Leadership {
                 : Optional.of(new View(
                         raft.term(),
                         seats().stream().map(raft::progress).toList(),
-                        raft.wouldLead(context.preferred())));
+                        raft.wouldLead(context.placement().preferred())));
     }
 
     /** An election needs a majority of quick disks. Without one, the group would be left with no leader at all. */
     private boolean yieldToFaster(RaftNode node, List<Integer> faster) {
         int majority = context.seats().majority();
         List<Integer> quick = faster.size() < majority ? List.of() : probe.quickAmong(faster);
-        if (quick.size() < majority) {
+        List<Integer> able = node.ask(raft -> quick.stream().filter(raft::hasState).toList());
+        if (quick.size() < majority || able.isEmpty()) {
             return false;
         }
         restedNanos = System.nanoTime() + REST_NANOS;
         node.tell(raft -> {
             raft.setResting(true);
-            raft.handOver(quick.getFirst());
+            raft.handOver(able.getFirst());
         });
         LOG.warn(
                 "Giving the lead of {} to {}, since this disk is slower than its followers'",
                 context.name(),
-                context.seats().address(quick.getFirst()));
+                context.seats().address(able.getFirst()));
         return true;
     }
 
     /** This member's own disk is probed too, since the election may need its vote. */
     private void yieldToPreferred(RaftNode node) {
         List<Integer> quick = probe.quickAmong(seats());
-        if (quick.contains(context.preferred())
+        if (quick.contains(context.placement().preferred())
                 && quick.size() >= context.seats().majority()) {
-            node.tell(raft -> raft.handOver(context.preferred()));
+            node.tell(raft -> raft.handOver(context.placement().preferred()));
         }
     }
 
     /** A follower learns of a commit one message late, and tells of applying it in the next. So that gets more time. */
     private boolean preferredHasKeptUp(long now, Progress own, View view) {
-        Progress preferred = view.progress.get(context.preferred());
+        Progress preferred = view.progress.get(context.placement().preferred());
         boolean inStep = view.preferredWouldLead && preferred.synced() >= Math.max(1, appliedBefore);
         boolean due = now - preferredReadyNanos > SETTLE_NANOS;
         boolean keptUp = inStep && due && preferred.applied() >= appliedWhenReady;

@@ -1,5 +1,9 @@
 package dev.knotwork.replication.member;
 
+import dev.knotwork.replication.driver.Settings;
+import dev.knotwork.replication.driver.NoState;
+import dev.knotwork.replication.raft.Raft.Installing;
+import dev.knotwork.replication.raft.Placement;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.replication.Group;
 import dev.knotwork.replication.GroupStatus;
@@ -68,14 +72,17 @@ final class Member implements Group {
     private int patienceMillis = Timing.ALL_PEERS_MILLIS;
 
     Member(String name, int preferred, Replica.Factory factory, Path dir, Replication.Shared shared) {
+        Membership seats = shared.seats();
+        Settings settings = shared.settings();
+        Placement placement = factory.allowsWitnesses()
+                ? Placement.onMajority(seats.count(), preferred, settings.witnessBytes(), settings.steadyMillis())
+                : Placement.everywhere(seats.count(), preferred);
         context = new MemberContext(
                 name,
-                shared.seats(),
-                preferred,
-                shared.settings(),
+seats, placement, settings,
                 shared.transport(),
                 shared.threads(),
-                new MemberFolder(dir.resolve(name), shared.seats().count()),
+                new MemberFolder(dir.resolve(name), seats.count(), placement.isHolder(seats.own())),
                 this::fail);
         this.factory = factory;
         probe = new DiskProbe(context);
@@ -219,7 +226,7 @@ final class Member implements Group {
     /** Runs one node until the process stops, the node fails, or a peer's checkpoint takes its place. */
     private void runNode() throws IOException, InterruptedException {
         RaftNode current = startNode();
-        Position fetched = null;
+        Fetcher.Ready fetched = null;
         try {
             node = current;
             trouble = null;
@@ -239,13 +246,26 @@ final class Member implements Group {
         }
         if (fetched != null) {
             throwIfFailed();
-            if (Raft.mayInstall(fetched, current.ask(raft -> raft.log().last()))) {
-                LOG.info("{} takes a peer's checkpoint at {}", context.name(), fetched);
-                context.folder().install(fetched);
-            }
+            install(current, fetched);
             fetcher.cancel();
             patienceMillis = 0;
         }
+    }
+
+    private void install(RaftNode stopped, Fetcher.Ready checkpoint) throws IOException {
+        Position at = checkpoint.at();
+        Installing how = stopped.ask(raft -> raft.installing(at, checkpoint.empty()));
+        if (how == Installing.REFUSED) {
+            return;
+        }
+        if (!checkpoint.empty()) {
+            LOG.info("{} takes a peer's checkpoint at {}", context.name(), at);
+        } else if (how == Installing.OVER_LOG && !at.reaches(stopped.ask(raft -> raft.log().last()))) {
+            LOG.error("Every holder of {} has lost data. It will go on from the best copy that is left.", context.name());
+        } else {
+            LOG.info("{} goes on as a witness from {}", context.name(), at);
+        }
+        context.folder().install(at, checkpoint.empty(), how == Installing.UNDER_LOG);
     }
 
     private RaftNode startNode() throws IOException {
@@ -256,7 +276,7 @@ final class Member implements Group {
                 .load(context.settings().segmentBytes(), context.settings().sync());
         Replica replica = null;
         try {
-            replica = factory.open(context.folder().state(), this);
+            replica = context.folder().isWitness() ? new NoState(context.folder().checkpoint().index()) : factory.open(context.folder().state(), this);
             return new RaftNode(context, loaded, replica, fetcher, patience);
         } catch (IOException | RuntimeException e) {
             loaded.log().close();
@@ -314,6 +334,14 @@ final class Member implements Group {
     }
 
     private @Nullable String obstacle(Raft raft) {
+        if (raft.isWitness() && raft.leader() == context.seats().own()) {
+            return sentence("is a witness, and has only the latest entries. It is waiting to pass them to one of "
+                    + context.seats().others().stream()
+                            .filter(context.placement()::isHolder)
+                            .map(context.seats()::address)
+                            .toList()
+                    + " that has kept its data");
+        }
         if (raft.leader() != Raft.NOBODY) {
             return null;
         }

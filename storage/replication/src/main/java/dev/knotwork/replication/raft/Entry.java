@@ -11,6 +11,9 @@ public final class Entry {
     public final long index;
     public final int size;
 
+    /** Whether this stands for a settled entry whose data was left out. Only a witness takes such. */
+    public final boolean headerOnly;
+
     /** Null once only the disk has it. */
     public volatile byte @Nullable [] data;
 
@@ -23,6 +26,17 @@ public final class Entry {
     }
 
     public Entry(long term, long index, int size) {
+        this(term, index, size, false);
+    }
+
+    public static Entry headerOnly(long term, long index) {
+        Entry entry = new Entry(term, index, 0, true);
+        entry.data = new byte[0];
+        return entry;
+    }
+
+    private Entry(long term, long index, int size, boolean headerOnly) {
+        this.headerOnly = headerOnly;
         this.term = term;
         this.index = index;
         this.size = size;

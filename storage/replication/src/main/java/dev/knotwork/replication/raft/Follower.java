@@ -12,11 +12,14 @@ final class Follower {
     private long matched;
     private long acknowledged;
     private long repliedAt;
+    private long weighedAt;
+    private boolean wantsState;
 
     Follower(Local local, int leader) {
         this.local = local;
         this.leader = leader;
         repliedAt = local.now();
+        weighedAt = local.now();
     }
 
     void receive(Append append, boolean resting) {
@@ -28,22 +31,27 @@ final class Follower {
                 || (previous >= log.base().index() && !log.position(previous).equals(append.previous()))) {
             local.send(leader, new Message.Rejected(previous, hint(previous)));
             if (append.earliest()) {
-                local.host.wantCheckpoint(leader);
+                skipGap(append);
             }
             return;
         }
-        local.host.unwantCheckpoint();
         List<Entry> entries = append.entries();
         int known = 0;
         while (known < entries.size() && has(entries.get(known))) {
             known++;
         }
         if (known < entries.size()) {
+            if (entries.get(known).headerOnly && !local.witness) {
+                // It was sent while this member was still a witness.
+                return;
+            }
             local.append(entries.subList(known, entries.size()));
         }
         matched = Math.max(matched, previous + entries.size());
         local.commit = Math.max(local.commit, Math.min(append.commit(), matched));
         local.everyoneHas = append.everyoneHas();
+        local.settled = Math.max(local.settled, Math.min(append.settled().index(), matched));
+        reviewState(append);
         // Answering before the sync as well keeps the leader from taking a slow disk for a lost follower.
         if (known == entries.size() || heardAt - repliedAt >= Timing.HEARTBEAT_MILLIS) {
             reply(resting);
@@ -53,6 +61,38 @@ final class Follower {
     void synced(boolean resting) {
         if (safe() > acknowledged) {
             reply(resting);
+        }
+    }
+
+    /** The leader's log does not reach back to this one. A witness need not copy anything to skip what is settled. */
+    private void skipGap(Append append) {
+        Position settled = append.settled();
+        if (!local.placement.isHolder(local.seat)
+                && settled.index() >= append.previous().index()
+                && settled.reaches(local.log.last())) {
+            local.host.wantEmptyCheckpoint(settled);
+        } else {
+            local.host.wantCheckpoint(leader);
+        }
+    }
+
+    /** Has a witness copy the state if its log grows too long, and drop it again when the holders are back. */
+    private void reviewState(Append append) {
+        Placement placement = local.placement;
+        long from = Math.max(local.settled, local.log.base().index());
+        if (local.witness && heardAt - weighedAt >= Timing.HEARTBEAT_MILLIS) {
+            weighedAt = heardAt;
+            wantsState = local.log.weightAfter(from, Placement.ENTRY_WEIGHT) > placement.witnessBytes();
+        }
+        boolean holder = placement.isHolder(local.seat);
+        if (local.witness && (wantsState || holder)) {
+            local.host.wantCheckpoint(leader);
+            return;
+        }
+        local.host.unwantCheckpoint();
+        long at = Math.min(local.settled, local.syncedIndex());
+        if (append.steady() && !holder && !local.witness && at >= local.log.base().index()) {
+            local.host.wantEmptyCheckpoint(local.log.position(at));
         }
     }
 
@@ -83,6 +123,6 @@ final class Follower {
     private void reply(boolean resting) {
         acknowledged = safe();
         repliedAt = local.now();
-        local.send(leader, new Message.Accepted(matched, new Progress(acknowledged, local.applied), resting));
+        local.send(leader, new Message.Accepted(matched, new Progress(acknowledged, local.applied), resting, local.witness));
     }
 }

@@ -22,4 +22,7 @@ public interface Host {
 
     /** A leader's log continues this member's, so any checkpoint that was wanted is not needed. */
     void unwantCheckpoint();
+
+    /** This member should start again as a witness, with an empty checkpoint here. See {@link Raft#installing}. */
+    void wantEmptyCheckpoint(Position at);
 }

@@ -1,5 +1,6 @@
 package dev.knotwork.replication.raft;
 
+import java.util.Comparator;
 import dev.knotwork.replication.raft.Message.Accepted;
 import dev.knotwork.replication.raft.Message.Append;
 import dev.knotwork.replication.raft.Message.Rejected;
@@ -14,6 +15,8 @@ import java.util.List;
  * batches ahead of its answers. A batch costs much the same CPU whatever its size, and a commit waits only for the
  * fastest majority. So a follower whose answer came too late to count gets its next batch after a pause. Those that
  * counted are never held back, and if one of them stalls, the others count again within that pause.
+ *
+ * <p>{@link Placement} says what the witnesses are sent.
  */
 final class Leader {
     private static final int BATCH_BYTES = 1 << 20;
@@ -25,6 +28,7 @@ final class Leader {
 
     private final Local local;
     private final Peer[] followers;
+    private final HolderWatch holders;
     private int successor = Raft.NOBODY;
     private long handOverBy;
 
@@ -38,6 +42,14 @@ final class Leader {
         Progress progress = Progress.NONE;
         boolean probing = true;
         boolean resting;
+        boolean witness;
+
+        /** Whether its log ends before any entry that could be sent to it. */
+        boolean stranded;
+
+        /** Whether it had no log at all when it last rejected an append. */
+        boolean blank;
+
         long heardAt = local.now();
         long sentAt;
         long pausedUntil = local.now();
@@ -49,6 +61,7 @@ final class Leader {
 
     Leader(Local local) {
         this.local = local;
+        holders = new HolderWatch(local.now());
         followers = new Peer[local.members];
         Arrays.setAll(followers, Peer::new);
         local.others.forEach(seat -> send(followers[seat], List.of()));
@@ -63,6 +76,14 @@ final class Leader {
     }
 
     void tick() {
+        holders.review(local.now(), held(), local.log.lastIndex());
+        local.others.stream().filter(seat -> !isAnswering(seat)).forEach(this::lost);
+        if (local.witness && !isHandingOver()) {
+            local.others.stream()
+                    .filter(seat -> hasState(seat) && progress(seat).synced() == local.log.lastIndex())
+                    .min(Comparator.comparing(this::isResting).thenComparing(local.placement::turn))
+                    .ifPresent(this::beginHandOver);
+        }
         for (int seat : local.others) {
             Peer follower = followers[seat];
             replicate(follower);
@@ -76,7 +97,28 @@ final class Leader {
     void forget(int seat) {
         Peer follower = followers[seat];
         follower.progress = Progress.NONE;
+        follower.stranded = false;
+        lost(seat);
         probe(follower, local.log.lastIndex() + 1);
+    }
+
+    /** The seat is not answering, or its link has closed. */
+    void lost(int seat) {
+        if (local.placement.isHolder(seat)) {
+            holders.lagged(local.now());
+        }
+    }
+
+    /**
+     * Whether this is a witness whose log continues nobody's state, though all answer. That takes the loss of data on
+     * every holder, as when a whole cluster is restored from backups and the witnesses' are the newest. If nobody
+     * has any state, the log stays: it is the only sign that the group ever held anything.
+     */
+    boolean isLogUseless() {
+        return local.witness
+                && local.others.stream().filter(local.placement::isHolder).anyMatch(seat -> !followers[seat].blank)
+                && local.others.stream()
+                        .allMatch(seat -> isAnswering(seat) && (followers[seat].stranded || followers[seat].witness));
     }
 
     void receive(int seat, Accepted reply) {
@@ -87,8 +129,11 @@ final class Leader {
         }
         follower.heardAt = local.now();
         follower.resting = reply.resting();
+        follower.witness = reply.witness();
+        follower.stranded = false;
         if (synced > follower.progress.synced()) {
-            boolean late = holders(synced) >= local.majority && follower.next > local.log.lastIndex();
+            boolean needed = local.placement.hasWitnesses() && local.placement.isHolder(seat);
+            boolean late = !needed && copies(synced) >= local.majority && follower.next > local.log.lastIndex();
             follower.pausedUntil = local.now() + (late && !follower.probing ? Timing.LINGER_MILLIS : 0);
         }
         follower.progress = new Progress(
@@ -109,7 +154,9 @@ final class Leader {
         follower.heardAt = local.now();
         if (follower.probing ? reply.previous() == follower.next - 1 : reply.previous() > follower.progress.synced()) {
             probe(follower, Math.max(reply.hint(), follower.progress.synced()) + 1);
-            if (reply.previous() > local.log.base().index()) {
+            follower.blank = reply.hint() == Position.FOUNDING.index();
+            follower.stranded = reply.previous() <= local.log.wholeAfter();
+            if (!follower.stranded) {
                 send(follower, List.of());
             }
         }
@@ -126,6 +173,23 @@ final class Leader {
             local.commit = Math.max(local.commit, majorityHas);
         }
         local.everyoneHas = Math.min(synced[0], local.commit);
+        local.settled = Math.max(local.settled, Math.min(held(), local.commit));
+    }
+
+    /** How far every holder has synced the log. */
+    private long held() {
+        long held = Long.MAX_VALUE;
+        for (int seat = 0; seat < local.members; seat++) {
+            if (local.placement.isHolder(seat)) {
+                long synced = seat == local.seat ? local.syncedIndex() : followers[seat].progress.synced();
+                held = Math.min(held, hasState(seat) ? synced : 0);
+            }
+        }
+        return held;
+    }
+
+    boolean hasState(int seat) {
+        return !(seat == local.seat ? local.witness : followers[seat].witness);
     }
 
     boolean hearsMajority() {
@@ -136,8 +200,11 @@ final class Leader {
     }
 
     Progress progress(int seat) {
-        Peer follower = followers[seat];
-        return local.now() - follower.heardAt < 2 * Timing.HEARTBEAT_MILLIS ? follower.progress : Progress.NONE;
+        return isAnswering(seat) ? followers[seat].progress : Progress.NONE;
+    }
+
+    private boolean isAnswering(int seat) {
+        return local.now() - followers[seat].heardAt < Timing.ANSWER_MILLIS;
     }
 
     boolean isResting(int seat) {
@@ -165,12 +232,12 @@ final class Leader {
     }
 
     /** How many members have an entry, or will without a follower's help. */
-    private int holders(long index) {
-        int holders = 1;
+    private int copies(long index) {
+        int copies = 1;
         for (int seat : local.others) {
-            holders += followers[seat].progress.synced() >= index ? 1 : 0;
+            copies += followers[seat].progress.synced() >= index ? 1 : 0;
         }
-        return holders;
+        return copies;
     }
 
     private void probe(Peer follower, long next) {
@@ -181,27 +248,42 @@ final class Leader {
 
     private void replicate(Peer follower) {
         long last = local.log.lastIndex();
+        if (follower.witness && holders.haveKeptUpFor(Timing.STAND_IN_MILLIS, local.now())) {
+            // The headers go in place of a heartbeat.
+            last = local.now() - follower.sentAt >= Timing.HEARTBEAT_MILLIS ? local.settled : 0;
+        }
         while (!follower.probing
                 && follower.next <= last
-                && follower.next > local.log.base().index()
+                && follower.next > local.log.wholeAfter()
                 && follower.underWay.size() < BATCHES_UNDER_WAY
                 && (local.now() >= follower.pausedUntil || isHandingOver())) {
-            send(
-                    follower,
-                    local.log.slice(follower.next, Math.min(last, follower.next + BATCH_ENTRIES - 1), BATCH_BYTES));
+            send(follower, batch(follower, Math.min(last, follower.next + BATCH_ENTRIES - 1)));
             follower.underWay.add(follower.next - 1);
         }
     }
 
+    private List<Entry> batch(Peer follower, long last) {
+        if (!follower.witness || follower.next > local.settled) {
+            return local.log.slice(follower.next, last, BATCH_BYTES);
+        }
+        return local.log.slice(follower.next, Math.min(last, local.settled), Long.MAX_VALUE).stream()
+                .map(entry -> Entry.headerOnly(entry.term, entry.index))
+                .toList();
+    }
+
     private void send(Peer follower, List<Entry> entries) {
-        long base = local.log.base().index();
+        long base = local.log.wholeAfter();
         if (follower.next <= base) {
             probe(follower, base + 1);
         }
         Position previous = local.log.position(follower.next - 1);
+        // A witness has no checkpoint to give.
+        boolean earliest = previous.index() == base && !local.witness;
+        Position settled = local.settled < local.log.base().index() ? Position.FOUNDING : local.log.position(local.settled);
+        boolean steady = holders.haveKeptUpFor(Timing.STAND_IN_MILLIS + local.placement.steadyMillis(), local.now());
         local.send(
                 follower.seat,
-                new Append(previous, entries, local.commit, local.everyoneHas, previous.index() == base));
+                new Append(previous, entries, local.commit, local.everyoneHas, earliest, settled, steady));
         follower.next += entries.size();
         follower.sentAt = local.now();
     }

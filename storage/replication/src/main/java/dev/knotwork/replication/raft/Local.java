@@ -14,9 +14,16 @@ final class Local {
     final List<Integer> others;
     final Host host;
     final Log log;
+    final Placement placement;
+
+    /** Whether this member has no state. That changes only between one start and the next. */
+    final boolean witness;
     long commit;
     long applied;
     long everyoneHas;
+
+    /** Up to here the log is known to be committed, and to have been synced by every holder. */
+    long settled;
 
     private final ArrayDeque<Write> writes = new ArrayDeque<>();
     private HardState state;
@@ -35,11 +42,18 @@ final class Local {
         }
     }
 
-    Local(int seat, Host host, HardState state, Log log, long checkpoint) {
+    Local(int seat, Placement placement, Host host, Raft.Stored stored) {
+        long checkpoint = stored.checkpoint().index();
+        this.placement = placement;
         this.seat = seat;
         this.host = host;
-        this.state = state;
-        this.log = log;
+        state = stored.state();
+        log = Log.of(stored.checkpoint(), stored.entries());
+        witness = stored.witness();
+        if (!witness && log.wholeAfter() > checkpoint) {
+            throw new IllegalStateException("A member with a state lacks the data of entry " + log.wholeAfter());
+        }
+        settled = witness ? Math.max(checkpoint, log.wholeAfter()) : 0;
         members = state.incarnations().size();
         majority = members / 2 + 1;
         others =
@@ -64,6 +78,11 @@ final class Local {
 
     long syncedIndex() {
         return syncedIndex;
+    }
+
+    /** Whatever is applied may be dropped from the log, so a witness applies only what is settled. */
+    long lastToApply() {
+        return Math.min(Math.min(commit, syncedIndex), witness ? settled : Long.MAX_VALUE);
     }
 
     boolean isTermSynced() {

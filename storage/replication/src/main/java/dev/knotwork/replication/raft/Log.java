@@ -7,10 +7,12 @@ import java.util.List;
 public final class Log {
     private final List<Entry> entries;
     private Position base;
+    private long lastHeaderOnly;
 
     private Log(Position base, List<Entry> entries) {
         this.base = base;
-        this.entries = new ArrayList<>(entries);
+        this.entries = new ArrayList<>();
+        add(entries);
     }
 
     /**
@@ -69,7 +71,31 @@ public final class Log {
 
     void replaceFrom(List<Entry> more) {
         entries.subList(slot(more.getFirst().index), entries.size()).clear();
-        entries.addAll(more);
+        add(more);
+    }
+
+    private void add(List<Entry> more) {
+        for (Entry entry : more) {
+            entries.add(entry);
+            lastHeaderOnly = entry.headerOnly ? entry.index : lastHeaderOnly;
+        }
+    }
+
+    /** The index after which every entry has its data. */
+    long wholeAfter() {
+        return Math.max(base.index(), lastHeaderOnly);
+    }
+
+    boolean contains(Position position) {
+        long index = position.index();
+        return index >= base.index() && index <= lastIndex() && position(index).equals(position);
+    }
+
+    /** The size of the entries after an index, with so much added for each. */
+    long weightAfter(long index, int eachBytes) {
+        return entries.subList(slot(index + 1), entries.size()).stream()
+                .mapToLong(entry -> entry.size + eachBytes)
+                .sum();
     }
 
     private int slot(long index) {

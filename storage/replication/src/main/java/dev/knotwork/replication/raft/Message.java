@@ -21,16 +21,23 @@ public sealed interface Message {
     /**
      * @param everyoneHas the index up to which no member needs the log
      * @param earliest whether the leader has nothing before these entries, so that only a checkpoint could fill a gap
+     * @param settled the last entry that the leader knows to be settled, as {@link Placement} defines it
+     * @param steady whether the holders have kept up for so long that no other member need keep the state
      */
-    record Append(Position previous, List<Entry> entries, long commit, long everyoneHas, boolean earliest)
-            implements Message {}
+    record Append(Position previous, List<Entry> entries, long commit, long everyoneHas, boolean earliest, Position settled, boolean steady)
+            implements Message {
+        public Append with(List<Entry> others) {
+            return new Append(previous, others, commit, everyoneHas, earliest, settled, steady);
+        }
+    }
 
     /**
      * @param matched how far the follower's log is the leader's
      * @param progress how much of that it has synced, and what it has applied
      * @param resting whether it has lately been too slow to lead
+     * @param witness whether it has no state
      */
-    record Accepted(long matched, Progress progress, boolean resting) implements Message {}
+    record Accepted(long matched, Progress progress, boolean resting, boolean witness) implements Message {}
 
     /** The follower does not have the entry before those sent. The logs may agree up to the hint. */
     record Rejected(long previous, long hint) implements Message {}

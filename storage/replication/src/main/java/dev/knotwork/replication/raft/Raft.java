@@ -22,13 +22,13 @@ public final class Raft {
     private final Local local;
     private final Admission admission;
     private final RandomGenerator random;
-    private final int preferred;
     private final BitSet votes = new BitSet();
     private Campaign campaign = Campaign.NONE;
     private @Nullable Leader leading;
     private @Nullable Follower following;
     private long standAt;
     private boolean resting;
+    private boolean logUseless;
 
     private enum Campaign {
         NONE,
@@ -37,14 +37,22 @@ public final class Raft {
     }
 
     /**
-     * @param preferred the seat that stands first when there is no leader
      * @param patienceMillis how long to wait for all the peers. It is 0 if the disk cannot have been swapped since the
      *     member was last admitted, and otherwise {@link Timing#ALL_PEERS_MILLIS}.
      */
-    public record Options(int seat, int preferred, int patienceMillis, RandomGenerator random) {}
+    public record Options(int seat, Placement placement, int patienceMillis, RandomGenerator random) {}
 
     /** What a member's disk holds when it starts. All of it is synced. */
-    public record Stored(HardState state, Position checkpoint, List<Entry> entries) {}
+    public record Stored(HardState state, Position checkpoint, List<Entry> entries, boolean witness) {}
+
+    /** What a stopped member does with a checkpoint. */
+    public enum Installing {
+        REFUSED,
+        /** The checkpoint replaces the state, and the log stays. */
+        UNDER_LOG,
+        /** It replaces both. */
+        OVER_LOG
+    }
 
     /** Why a member cannot help to elect a leader. */
     public enum Obstacle {
@@ -58,25 +66,35 @@ public final class Raft {
     }
 
     public Raft(Options options, Stored stored, Host host) {
-        Position checkpoint = stored.checkpoint();
-        local = new Local(
-                options.seat(), host, stored.state(), Log.of(checkpoint, stored.entries()), checkpoint.index());
+        local = new Local(options.seat(), options.placement(), host, stored);
         random = options.random();
-        preferred = options.preferred();
         admission = new Admission(local, random, options.patienceMillis(), this::restarted);
         standInTurn();
     }
 
-    /** Whether a stopped member may give up its log for a checkpoint. It may have acknowledged more during the copy. */
-    public static boolean mayInstall(Position checkpoint, Position last) {
-        return checkpoint.reaches(last);
+    /**
+     * Judges a checkpoint once this member has stopped. It may have acknowledged later entries during the copy.
+     *
+     * @param empty whether the checkpoint has no state, and so makes the member a witness
+     */
+    public Installing installing(Position checkpoint, boolean empty) {
+        if (checkpoint.reaches(local.log.last()) || (empty && logUseless)) {
+            return Installing.OVER_LOG;
+        }
+        boolean continued = local.log.contains(checkpoint)
+                && checkpoint.index() <= local.syncedIndex()
+                && (empty || checkpoint.index() >= local.log.wholeAfter());
+        return continued && empty != local.witness ? Installing.UNDER_LOG : Installing.REFUSED;
     }
 
     public void tick() {
         admission.tick(leader() == NOBODY);
         if (leading != null) {
             leading.tick();
-            if (!leading.hearsMajority() || leading.finishHandOver()) {
+            if (leading.isLogUseless()) {
+                logUseless = true;
+                local.host.wantEmptyCheckpoint(Position.FOUNDING);
+            } else if (!leading.hearsMajority() || leading.finishHandOver()) {
                 stepDown();
             }
         } else if (!admission.isAdmitted()) {
@@ -126,7 +144,9 @@ public final class Raft {
 
     /** The link from a seat has closed. If the leader's process has ended, that spares the wait for a timeout. */
     public void disconnected(int seat) {
-        if (following != null && following.leader == seat) {
+        if (leading != null) {
+            leading.lost(seat);
+        } else if (following != null && following.leader == seat) {
             following = null;
             standInTurn();
         }
@@ -141,11 +161,11 @@ public final class Raft {
 
     /** The next entries to apply, up to about this size. They are committed, and on the disk here. */
     public List<Entry> toApply(long bytes) {
-        return local.log.slice(local.applied + 1, Math.min(local.commit, local.syncedIndex()), bytes);
+        return local.log.slice(local.applied + 1, local.lastToApply(), bytes);
     }
 
     public boolean hasEntriesToApply() {
-        return local.applied < Math.min(local.commit, local.syncedIndex());
+        return local.applied < local.lastToApply();
     }
 
     public void applied(long index) {
@@ -186,9 +206,9 @@ public final class Raft {
         return leading != null ? local.seat : following != null && hearsLeader() ? following.leader : NOBODY;
     }
 
-    /** Whether this member leads, and has applied all that earlier leaders committed. */
+    /** Whether this member leads, and has applied all that earlier leaders committed. A witness never is. */
     public boolean isReadyLeader() {
-        return leading != null && local.applied >= leading.firstIndex;
+        return leading != null && !local.witness && local.applied >= leading.firstIndex;
     }
 
     public Log log() {
@@ -200,6 +220,20 @@ public final class Raft {
         return local.everyoneHas;
     }
 
+    /** The index up to which every holder has had the log, as far as this member knows. */
+    public long settled() {
+        return local.settled;
+    }
+
+    public boolean isWitness() {
+        return local.witness;
+    }
+
+    /** Whether this member leads, and knows nothing against the seat's having the state. */
+    public boolean hasState(int seat) {
+        return leading != null && leading.hasState(seat);
+    }
+
     /** This member's own progress, or what it knows of a follower that is answering. */
     public Progress progress(int seat) {
         if (seat == local.seat) {
@@ -209,7 +243,7 @@ public final class Raft {
     }
 
     public boolean wouldLead(int seat) {
-        return leading != null && seat != local.seat && !leading.isResting(seat);
+        return leading != null && seat != local.seat && !leading.isResting(seat) && leading.hasState(seat);
     }
 
     public boolean isAdmitted() {
@@ -223,7 +257,7 @@ public final class Raft {
 
     /** Whether it has also applied them. */
     public boolean isCaughtUp() {
-        return isAdmitted() && reachesFloor(local.log.position(local.applied));
+        return local.witness ? holdsAllItAcknowledged() : isAdmitted() && reachesFloor(local.log.position(local.applied));
     }
 
     /** Whether a majority belongs to another cluster. */
@@ -346,13 +380,13 @@ public final class Raft {
 
     private void awaitLeader() {
         standAt = local.now()
-                + (resting
+                + (resting || local.witness
                         ? Timing.ELECTION_MAX_MILLIS
                         : random.nextInt(Timing.ELECTION_MIN_MILLIS, Timing.ELECTION_MAX_MILLIS));
     }
 
     private int turn(int seat) {
-        return Math.floorMod(seat - preferred, local.members);
+        return local.placement.turn(seat);
     }
 
     private void standInTurn() {

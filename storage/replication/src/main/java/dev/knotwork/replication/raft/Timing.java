@@ -6,6 +6,10 @@ public final class Timing {
     public static final int TICK_MILLIS = 25;
 
     public static final int HEARTBEAT_MILLIS = 300;
+
+    /** A follower that has been silent for this long counts as not answering. */
+    static final int ANSWER_MILLIS = 3 * HEARTBEAT_MILLIS;
+
     public static final int ELECTION_MIN_MILLIS = 1500;
 
     /** Also how long a leader stays without word from a majority. */
@@ -16,6 +20,12 @@ public final class Timing {
 
     /** The pause before the next batch to a follower whose last answer came too late to count. */
     static final int LINGER_MILLIS = 100;
+
+    /** Once an entry has waited this long for a holder, the witnesses are sent it. */
+    static final int HOLDER_LAG_MILLIS = 200;
+
+    /** The witnesses get every entry until the holders have kept up for this long. */
+    static final int STAND_IN_MILLIS = 2000;
 
     /** How often a member that waits for its peers asks them again. */
     static final int SURVEY_MILLIS = 100;

@@ -29,7 +29,7 @@ class LogFilesTest {
 
     @BeforeEach
     void makeAnIntactFolder(@TempDir Path dir) throws IOException {
-        folder = new MemberFolder(dir.resolve("g"), 1);
+        folder = new MemberFolder(dir.resolve("g"), 1, true);
         load(LARGE_SEGMENTS).log().close();
         folder.save(new HardState(7, Standing.INTACT, 9, 0, Position.FOUNDING, List.of(1L)));
         first = dir.resolve("g/entries/log_1");

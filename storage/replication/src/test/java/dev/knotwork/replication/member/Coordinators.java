@@ -54,6 +54,9 @@ final class Coordinators implements AutoCloseable {
     /** How many groups the coordinators have that start from now on. */
     int groups;
 
+    /** If it is not 0, the first group has witnesses, which copy the state once they hold so much. */
+    long witnessBytes;
+
     private final Path root;
     private final Map<Integer, Replication> nodes = new ConcurrentHashMap<>();
     private final Map<Integer, Ledger> ledgers = new ConcurrentHashMap<>();
@@ -94,14 +97,15 @@ final class Coordinators implements AutoCloseable {
     void start(int... seats) throws IOException {
         for (int seat : seats) {
             SequencedMap<String, Replica.Factory> factories = new LinkedHashMap<>();
-            factories.put("g0", (dir, group) -> {
+            Replica.Factory first = (dir, group) -> {
                 Ledger ledger = new Ledger(dir, group);
                 ledgers.put(seat, ledger);
                 return ledger;
-            });
+            };
+            factories.put("g0", witnessBytes == 0 ? first : Replica.Factory.onMajority(first));
             IntStream.range(1, groups).forEach(group -> factories.put("g" + group, Ledger::new));
             Settings settings = new Settings(
-                    SEGMENT_BYTES, CHECKPOINT_BYTES, KEPT_BYTES, LogFiles.Sync.DISK, (t, e) -> fatal.add(e));
+                    SEGMENT_BYTES, CHECKPOINT_BYTES, KEPT_BYTES, witnessBytes, 1000, LogFiles.Sync.DISK, (t, e) -> fatal.add(e));
             Address address = addresses.get(seat);
             Address listen = listenInstead.getOrDefault(seat, address);
             nodes.put(
@@ -163,6 +167,10 @@ final class Coordinators implements AutoCloseable {
         awaitAgreement();
     }
 
+    boolean isWitness(int seat) throws IOException {
+        return Boolean.parseBoolean(Disk.readFields(dir(seat).resolve("g0/member")).getProperty("witness"));
+    }
+
     Ledger ledger(int seat) {
         return ledgers.get(seat);
     }
@@ -213,7 +221,7 @@ final class Coordinators implements AutoCloseable {
                 assertThat(status(seat, 0).catchingUp())
                         .as("%d is catching up", seat)
                         .isFalse();
-                assertThat(ledger(seat).numbers().equals(led))
+                assertThat(isWitness(seat) || ledger(seat).numbers().equals(led))
                         .as("%d agrees", seat)
                         .isTrue();
             }

@@ -61,8 +61,35 @@ final class LogOracle {
         }
     }
 
+    /** A checkpoint must not cost a member any acknowledged entry that comes after it. */
+    void checkKept(int seat, SimDisk before, SimDisk after) {
+        for (Entry entry : committed.subList((int) Math.min(committed.size(), after.checkpoint.index()), committed.size())) {
+            Violation.unless(
+                    !before.holds(entry) || after.holds(entry),
+                    () -> "Seat " + seat + " gave up " + entry.position() + " for a checkpoint at " + after.checkpoint);
+        }
+    }
+
+    /** An acknowledged entry's data is on a majority's disks, but for members that have lost data and not caught up. */
+    private void checkCopies(long index) {
+        if (index > 0 && index <= committed.size()) {
+            Entry entry = committed.get((int) index - 1);
+            long copies = members.stream().filter(member -> member.lost || member.disk.holds(entry)).count();
+            Violation.unless(
+                    2 * copies > members.size(),
+                    () -> "The acknowledged " + entry.position() + " has only " + copies + " copies. The disks: "
+                            + members.stream().map(member -> member.disk).toList());
+        }
+    }
+
     /** A majority must refuse its vote to a log without the last acknowledged entry, whatever happens next. */
     void checkProtected() {
+        checkCopies(last.index());
+        for (SimMember member : members) {
+            // An entry has fewest copies just past the end of a log, or just before what a witness keeps.
+            checkCopies(member.disk.last().index() + 1);
+            checkCopies(member.disk.checkpoint.index());
+        }
         long guards = members.stream()
                 .filter(member -> member.rolledBack
                         || member.disk.state.standing() != Standing.INTACT

@@ -1,5 +1,6 @@
 package dev.knotwork.sim.replication;
 
+import dev.knotwork.replication.raft.Placement;
 import static dev.knotwork.sim.net.Clock.MILLIS;
 import static dev.knotwork.sim.net.Clock.SECONDS;
 
@@ -47,7 +48,11 @@ public final class ReplicationChaos {
     private ReplicationChaos(Clock clock, Consumer<String> trace) {
         this.clock = clock;
         this.trace = trace;
-        group = new SimGroup(clock, clock.oneIn(5) ? 3 : 5);
+        int size = clock.oneIn(5) ? 3 : 5;
+        // The limits range so low that witnesses often take a state and drop it again.
+        Placement witnessed =
+                Placement.onMajority(size, 0, clock.spread(50_000, 50_000_000), (int) clock.spread(10, 5000));
+        group = new SimGroup(clock, clock.oneIn(3) ? Placement.everywhere(size, 0) : witnessed);
         members = group.members;
     }
 
@@ -171,7 +176,7 @@ public final class ReplicationChaos {
             member.setClockRate(clock.spread(100, 4000));
         }
         switch (how) {
-            case EMPTY_DISK -> member.disk = new SimDisk(HardState.blank(members.size()));
+            case EMPTY_DISK -> member.disk = member.blankDisk();
             case OLD_COPY -> member.disk = member.backup.copy();
             default ->
                 member.disk.truncate(clock.random.nextLong(
@@ -238,8 +243,13 @@ public final class ReplicationChaos {
                 .filter(member -> member.downUntil != Long.MAX_VALUE)
                 .allMatch(member -> member.raft()
                         .filter(raft ->
-                                raft.isCaughtUp() && raft.progress(member.seat).applied() >= goal)
+                                raft.isCaughtUp() && group.oracle.committed() >= goal && reached(raft, member.seat) >= goal)
                         .isPresent());
+    }
+
+    /** While a holder is away a witness applies nothing. */
+    private static long reached(Raft raft, int seat) {
+        return raft.isWitness() ? raft.progress(seat).synced() : raft.progress(seat).applied();
     }
 
     /** Returns how long it took. */

@@ -9,15 +9,17 @@ import java.util.List;
 /** What one member has synced. The replica's state is its checkpoint's position, since the oracle knows the rest. */
 final class SimDisk {
     HardState state;
+    boolean witness;
     Position checkpoint = Position.FOUNDING;
     final List<Entry> entries = new ArrayList<>();
 
-    SimDisk(HardState state) {
+    SimDisk(HardState state, boolean witness) {
+        this.witness = witness;
         this.state = state;
     }
 
     SimDisk copy() {
-        SimDisk copy = new SimDisk(state);
+        SimDisk copy = new SimDisk(state, witness);
         copy.checkpoint = checkpoint;
         copy.entries.addAll(entries);
         return copy;
@@ -25,6 +27,14 @@ final class SimDisk {
 
     Position last() {
         return entries.isEmpty() ? checkpoint : entries.getLast().position();
+    }
+
+    /** Whether a committed entry's data is here, in the state or in the log. */
+    boolean holds(Entry committed) {
+        long slot = entries.isEmpty() ? -1 : committed.index - entries.getFirst().index;
+        return committed.index <= checkpoint.index()
+                ? !witness
+                : slot >= 0 && slot < entries.size() && entries.get((int) slot) == committed;
     }
 
     /** Replaces the log from the first of these entries on, with so many of them. */
@@ -35,7 +45,7 @@ final class SimDisk {
 
     @Override
     public String toString() {
-        return state.standing() + " to " + last() + " with its floor at " + state.floor();
+        return (witness ? "witness, " : "") + state.standing() + " to " + last() + " with its floor at " + state.floor();
     }
 
     void truncate(long index) {

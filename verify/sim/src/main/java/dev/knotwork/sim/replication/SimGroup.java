@@ -1,5 +1,6 @@
 package dev.knotwork.sim.replication;
 
+import dev.knotwork.replication.raft.Placement;
 import static dev.knotwork.sim.net.Clock.MICROS;
 import static dev.knotwork.sim.net.Clock.MILLIS;
 import static dev.knotwork.sim.net.Clock.SECONDS;
@@ -18,6 +19,7 @@ import java.util.TreeMap;
 /** The members of one group, the links between them, and a steady flow of entries to whoever believes that it leads. */
 final class SimGroup {
     final Clock clock;
+    final Placement placement;
     final List<SimMember> members = new ArrayList<>();
     final LogOracle oracle = new LogOracle(members);
     final Map<String, Integer> counts = new TreeMap<>();
@@ -27,12 +29,14 @@ final class SimGroup {
 
     private final long[][] latency;
 
-    SimGroup(Clock clock, int size) {
+    SimGroup(Clock clock, Placement placement) {
+        int size = placement.members();
+        this.placement = placement;
         this.clock = clock;
         cutUntil = new long[size][size];
         latency = new long[size][size];
         for (int seat = 0; seat < size; seat++) {
-            SimMember member = new SimMember(this, seat, size);
+            SimMember member = new SimMember(this, seat);
             members.add(member);
             Arrays.setAll(latency[seat], _ -> clock.spread(100 * MICROS, 50 * MILLIS));
             clock.after(clock.spread(1, SECONDS), () -> clock.every(Timing.TICK_MILLIS * MILLIS, member::tick));

@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A seat of the group through all its maxCrashes, doing for its {@link Raft} what a coordinator's threads do. */
+/** A seat of the group through all its restarts, doing for its {@link Raft} what a coordinator's threads do. */
 final class SimMember {
     final int seat;
     SimDisk disk;
@@ -41,12 +41,16 @@ final class SimMember {
     private long clockPercent = 100;
     private long clockOffset;
 
-    SimMember(SimGroup group, int seat, int members) {
+    SimMember(SimGroup group, int seat) {
         this.group = group;
         this.seat = seat;
         clock = group.clock;
-        disk = new SimDisk(HardState.blank(members));
+        disk = blankDisk();
         backup = disk.copy();
+    }
+
+    SimDisk blankDisk() {
+        return new SimDisk(HardState.blank(group.placement.members()), !group.placement.isHolder(seat));
     }
 
     /** Makes its clock fast or slow, so that no timeout is sure to be longer than another member's. */
@@ -106,8 +110,8 @@ final class SimMember {
 
         Life(int patienceMillis) {
             raft = new Raft(
-                    new Raft.Options(seat, 0, patienceMillis, clock.random),
-                    new Raft.Stored(disk.state, disk.checkpoint, disk.entries),
+                    new Raft.Options(seat, group.placement, patienceMillis, clock.random),
+                    new Raft.Stored(disk.state, disk.checkpoint, disk.entries, disk.witness),
                     this);
         }
 
@@ -149,13 +153,13 @@ final class SimMember {
 
         @Override
         public void wantCheckpoint(int from) {
-            if (!copying) {
+            if (!copying && !group.members.get(from).disk.witness) {
                 copying = true;
                 int copy = ++copies;
                 Position checkpoint = group.members.get(from).disk.checkpoint;
                 later(clock.spread(MILLIS, SECONDS), () -> {
                     if (copy == copies) {
-                        install(checkpoint);
+                        install(checkpoint, false);
                     }
                 });
             }
@@ -170,12 +174,24 @@ final class SimMember {
             }
         }
 
-        private void install(Position checkpoint) {
+        @Override
+        public void wantEmptyCheckpoint(Position at) {
+            later(clock.spread(10 * MICROS, 50 * MILLIS), () -> install(at, true));
+        }
+
+        private void install(Position checkpoint, boolean empty) {
             crash();
-            if (Raft.mayInstall(checkpoint, raft.log().last())) {
-                group.count("checkpoints installed");
+            Raft.Installing how = raft.installing(checkpoint, empty);
+            if (how != Raft.Installing.REFUSED) {
+                group.count(empty ? "empty checkpoints installed" : "checkpoints installed");
+                if (empty != disk.witness) {
+                    group.count(empty ? "states dropped" : "witnesses that took a state");
+                }
+                SimDisk before = disk.copy();
                 disk.checkpoint = checkpoint;
-                disk.entries.clear();
+                disk.witness = empty;
+                disk.entries.removeIf(old -> how == Raft.Installing.OVER_LOG || old.index <= checkpoint.index());
+                group.oracle.checkKept(seat, before, disk);
                 group.oracle.checkProtected();
             }
             life = new Life(0);
@@ -212,7 +228,9 @@ final class SimMember {
         private void apply() {
             applying = false;
             for (Entry entry : raft.toApply(Long.MAX_VALUE)) {
-                group.oracle.applied(seat, entry);
+                if (!raft.isWitness()) {
+                    group.oracle.applied(seat, entry);
+                }
                 raft.applied(entry.index);
                 if (clock.now() >= stalledUntil && clock.oneIn(20)) {
                     disk.checkpoint = entry.position();

@@ -1,5 +1,6 @@
 package dev.knotwork.sim.replication;
 
+import dev.knotwork.replication.raft.Placement;
 import static dev.knotwork.sim.net.Clock.MILLIS;
 import static dev.knotwork.sim.net.Clock.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /** Schedules that have lost acknowledged entries. The oracle throws as soon as one could be lost. Seat 0 leads at first. */
 class LostEntriesTest {
     private final Clock clock = new Clock(1);
-    private final SimGroup group = new SimGroup(clock, 5);
+    private final SimGroup group = new SimGroup(clock, Placement.everywhere(5, 0));
 
     @BeforeEach
     void form() {
@@ -122,7 +123,7 @@ class LostEntriesTest {
 
     private void wipe(int seat) {
         member(seat).crash();
-        member(seat).disk = new SimDisk(HardState.blank(5));
+        member(seat).disk = member(seat).blankDisk();
     }
 
     private SimMember member(int seat) {
