@@ -1,5 +1,6 @@
 package dev.knotwork.coordinator;
 
+import dev.knotwork.values.content.Envelope;
 import com.sun.management.OperatingSystemMXBean;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.coordinator.control.Control;
@@ -45,7 +46,7 @@ public final class Coordinator implements AutoCloseable {
 
     /** Coordinators copy entries and checkpoints from each other, so they link only if this is the same. */
     private static final String FORMATS =
-            "store format " + Format.VERSION + " and control log format " + Control.FORMAT;
+            "store format " + Format.VERSION + ", values format " + Envelope.FORMAT + " and control log format " + Control.FORMAT;
 
     private final CoordinatorConfig config;
     private final Stripes stripes;

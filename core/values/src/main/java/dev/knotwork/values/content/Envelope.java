@@ -13,6 +13,9 @@ import java.util.List;
  * names. An encoding that is too long is stored as content, and its envelope has only its length and that name.
  */
 public final class Envelope {
+    /** The version in every header. */
+    public static final int FORMAT = 1;
+
     public static final int VALUE = 0;
     public static final int THROWN = 1;
 
@@ -28,7 +31,7 @@ public final class Envelope {
     static final int MAX_NAMES = 64;
 
     private static final int VERSION_BITS = 0xe0;
-    private static final int VERSION = 0x20;
+    private static final int VERSION = FORMAT << 5;
     private static final int KIND = 0x07;
     static final int NAMES = 0x08;
     private static final int SPILLED = 0x10;

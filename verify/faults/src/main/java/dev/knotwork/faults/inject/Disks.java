@@ -88,7 +88,10 @@ public final class Disks {
         return done;
     }
 
-    /** The segments of a running coordinator's shards' logs, each named by its folder and its first entry. */
+    /**
+     * The segments of a running coordinator's shards' logs, each named by its folder and its first entry. A witness's are
+     * left out, since new results do not move its log on.
+     */
     static List<String> logSegments(LocalNode node) {
         List<String> segments = new ArrayList<>();
         addLogSegments(new File(node.dir()), segments);
@@ -99,11 +102,15 @@ public final class Disks {
     private static void addLogSegments(File folder, List<String> segments) {
         for (File file : requireNonNullElse(folder.listFiles(), new File[0])) {
             Matcher segment = LOG_SEGMENT.matcher(file.getName());
-            if (segment.matches() && folder.getPath().contains("/shard")) {
+            if (segment.matches() && folder.getPath().contains("/shard") && hasStore(folder)) {
                 segments.add(folder + "/" + segment.group(1));
             }
             addLogSegments(file, segments);
         }
+    }
+
+    private static boolean hasStore(File log) {
+        return requireNonNullElse(new File(log.getParentFile(), "state").list(), new String[0]).length > 0;
     }
 
     public static void delete(Path dir) throws IOException {
