@@ -1,6 +1,8 @@
 package dev.knotwork.coordinator;
 
 import dev.knotwork.coordinator.growth.ShardCopy;
+import dev.knotwork.store.log.Source;
+import java.nio.file.Path;
 import dev.knotwork.coordinator.shard.Results;
 import dev.knotwork.coordinator.shard.Shard;
 import dev.knotwork.protocol.Loop;
@@ -108,6 +110,11 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
     @Override
     public void apply(long index, ByteBuffer entry) throws IOException {
         losses.addAndGet(store.apply(index, entry).size());
+    }
+
+    @Override
+    public void apply(long index, ByteBuffer entry, Path file, long offset) throws IOException {
+        losses.addAndGet(store.apply(index, entry, new Source(file, offset)).size());
     }
 
     @Override

@@ -47,6 +47,14 @@ public interface Replica extends AutoCloseable {
     void apply(long index, ByteBuffer entry) throws IOException;
 
     /**
+     * The same, with the place where the entry lies synced in the log. That file never changes up to the entry's end, so
+     * a replica may make a hard link to it in place of writing the bytes again.
+     */
+    default void apply(long index, ByteBuffer entry, Path file, long offset) throws IOException {
+        apply(index, entry);
+    }
+
+    /**
      * Makes all that is applied durable, as of this index, so that the log up to it can go. It never overlaps
      * {@link #apply}, and may repeat the last index.
      *

@@ -110,7 +110,7 @@ final class Checkpoints {
 
     private List<Part> dataParts(Manifest manifest) {
         List<Part> parts = new ArrayList<>();
-        manifest.segments().forEach(segment -> parts.add(new Part(folder.segment(segment.start()), segment.length())));
+        manifest.segments().forEach(segment -> parts.add(new Part(segment.file(folder), segment.length())));
         manifest.runs().forEach(run -> parts.add(new Part(folder.run(run.id()), run.fileBytes())));
         return parts;
     }

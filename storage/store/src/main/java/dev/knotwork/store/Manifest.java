@@ -38,8 +38,8 @@ record Manifest(
         List<SegmentInfo> segments,
         List<RunInfo> runs,
         long forgottenTo) {
-    /** Format 3 has another kind of filter in its runs, and lacks the two fields that opening it fills in. */
-    static final byte VERSION = 4;
+    /** Format 3 has another kind of filter in its runs, and lacks the two fields that opening it fills in. Format 4 has no shared files. */
+    static final byte VERSION = 5;
 
     static final Manifest EMPTY = new Manifest(-1, 0, 0, 0, 0, 0, 0, Marks.NONE, List.of(), List.of(), 0);
 
@@ -52,7 +52,7 @@ record Manifest(
     }
 
     byte[] encode() {
-        int longs = 12 + 5 * segments.size() + 5 * runs.size();
+        int longs = 12 + 6 * segments.size() + 5 * runs.size();
         ByteBuffer out = ByteBuffer.allocate(1 + longs * Long.BYTES + 3 * Integer.BYTES);
         out.put(VERSION)
                 .putLong(index)
@@ -68,6 +68,7 @@ record Manifest(
         for (SegmentInfo segment : segments) {
             out.putLong(segment.start()).putLong(segment.length());
             out.putLong(segment.count()).putLong(segment.newest()).putLong(segment.names() ? 1 : 0);
+            out.putLong(segment.shared() ? 1 : 0);
         }
         out.putInt(runs.size());
         for (RunInfo run : runs) {
@@ -85,7 +86,7 @@ record Manifest(
             throw new CorruptStoreException(file + " is damaged");
         }
         byte version = in.get();
-        if (version != 3) {
+        if (version != 3 && version != 4) {
             Format.requireVersion(version, VERSION, file);
         }
         return new Manifest(
@@ -98,7 +99,7 @@ record Manifest(
                 in.getLong(),
                 new Marks(in.getLong(), in.getLong(), in.getLong(), in.getLong()),
                 Stream.generate(() -> new SegmentInfo(
-                                in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getLong() != 0))
+                                in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getLong() != 0, version > 4 && in.getLong() != 0))
                         .limit(in.getInt())
                         .toList(),
                 Stream.generate(() -> new RunInfo(

@@ -1,5 +1,6 @@
 package dev.knotwork.store;
 
+import dev.knotwork.store.log.Source;
 import dev.knotwork.store.base.CorruptStoreException;
 import dev.knotwork.store.base.Disk;
 import dev.knotwork.store.base.FailedSyncException;
@@ -67,7 +68,7 @@ public final class ResultStore implements Closeable {
         index = new Index(guard, limits, log, manifest.indexedTo());
         sieve = new FirstWinsFilter(index);
         retirement = new Retirement(
-                guard, log, index, this::save, manifest.marks(), manifest.retiredTo(), manifest.traceTo());
+                guard, log, index, batch -> save(batch, null), manifest.marks(), manifest.retiredTo(), manifest.traceTo());
         merger = new Merger(folder, guard, log, index, manifest.nextRunId(), limits.filterBytes());
         merging = new Background("store-merge", this::merge, this::fail);
         syncing = new Background("store-sync", log::sync, this::fail);
@@ -181,12 +182,17 @@ public final class ResultStore implements Closeable {
      * @return the key of each record that lost to an earlier value, which {@link #get} gives
      */
     public List<Key> apply(long entryIndex, ByteBuffer entry) throws IOException {
+        return apply(entryIndex, entry, null);
+    }
+
+    /** The same, where the store may keep the entry's file in place of writing the results again. */
+    public List<Key> apply(long entryIndex, ByteBuffer entry, @Nullable Source source) throws IOException {
         requireAtLeast(entryIndex, applied + 1);
         return write(() -> {
             Frame frame = Frame.read(entry.slice(), Frame.IN_ENTRY);
             applied = entryIndex;
             return switch (frame.kind()) {
-                case RESULTS, NAMING_RESULTS -> save(frame);
+                case RESULTS, NAMING_RESULTS -> save(frame, source);
                 case RETIRE, FENCE, KEEP, CUT -> follow(frame);
             };
         });
@@ -202,12 +208,12 @@ public final class ResultStore implements Closeable {
         return List.of();
     }
 
-    private List<Key> save(Frame batch) throws IOException {
+    private List<Key> save(Frame batch, @Nullable Source source) throws IOException {
         long position = log.end();
         makeRoom(batch, position);
         FirstWinsFilter.Sifted sifted = sieve.sift(batch, position, retirement.end());
         if (sifted.winners().count() > 0) {
-            log.append(sifted.winners());
+            log.append(sifted.winners(), sifted.lost().isEmpty() ? source : null);
         }
         if (position - syncRequestedAt >= Disk.SYNC_BYTES) {
             syncRequestedAt = position;

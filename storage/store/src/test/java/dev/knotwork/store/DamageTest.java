@@ -81,7 +81,7 @@ class DamageTest {
     void applyDoesNotOverwriteAResultThatItCannotRead() throws IOException {
         Path log = copyOf(parts.getFirst());
         byte[] bytes = Files.readAllBytes(log);
-        bytes[Frame.HEADER_BYTES + 5] ^= 1;
+        bytes[Frame.HEADER_BYTES + Frame.PADDING_BYTES + 5] ^= 1;
         try (ResultStore store = ResultStore.open(Files.write(log, bytes).getParent(), TINY)) {
             assertThatThrownBy(() -> store.apply(RESULTS + 1, entry(0, 1, 0)))
                     .isInstanceOf(CorruptStoreException.class);

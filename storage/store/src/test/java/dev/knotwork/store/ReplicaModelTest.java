@@ -37,7 +37,7 @@ class ReplicaModelTest {
     private long clock;
     private long retired;
 
-    @Property(tries = 8, seed = "1", shrinking = ShrinkingMode.OFF)
+    @Property(tries = 16, seed = "1", shrinking = ShrinkingMode.OFF)
     void answersAsAPlainMap(@ForAll long seed) throws IOException {
         model.clear();
         entries.clear();
@@ -50,6 +50,7 @@ class ReplicaModelTest {
         try {
             long checkpoint = -1;
             int applied = 0;
+            EntryFiles files = new EntryFiles(root.resolve("entries"));
             for (int step = 0; step < 120; step++) {
                 switch (random.nextInt(20)) {
                     case 0 -> forget(random);
@@ -74,7 +75,11 @@ class ReplicaModelTest {
                 }
                 for (; applied < entries.size(); applied++) {
                     Entry entry = entries.get(applied);
-                    assertThat(store.apply(applied, ByteBuffer.wrap(entry.bytes)))
+                    if (random.nextInt(3) == 0) {
+                        files.beginFile();
+                    }
+                    ByteBuffer bytes = ByteBuffer.wrap(entry.bytes);
+                    assertThat(store.apply(applied, bytes, files.write(bytes)))
                             .isEqualTo(entry.lost);
                 }
                 if (step % 20 == 19) {
@@ -101,8 +106,13 @@ class ReplicaModelTest {
     private void save(SplittableRandom random, long time) {
         Batch batch = new Batch();
         List<Key> lost = new ArrayList<>();
+        // Only a batch with no loser can stay in the file that it came in.
+        boolean allWin = random.nextBoolean();
         for (int left = random.nextInt(150); left > 0; left--) {
             Key key = key(random.nextInt(KEYS));
+            if (allWin && model.containsKey(key)) {
+                continue;
+            }
             byte[] value = new byte[random.nextInt(1_000) == 0 ? 256 * 1024 : random.nextInt(600)];
             random.nextBytes(value);
             batch.add(key, value);

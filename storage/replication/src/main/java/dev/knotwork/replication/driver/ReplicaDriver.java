@@ -70,7 +70,7 @@ final class ReplicaDriver {
                     byte[] data = entry.data;
                     replica.apply(
                         entry.index,
-                        ByteBuffer.wrap(data != null ? data : log.read(entry)).asReadOnlyBuffer());
+                        ByteBuffer.wrap(data != null ? data : log.read(entry)).asReadOnlyBuffer(), log.fileOf(entry), LogFiles.dataOffset(entry));
                 }
                 idleCheckpointsDue.set(IDLE_CHECKPOINTS);
             }

@@ -21,7 +21,7 @@ public record Settings(
         LogFiles.Sync sync,
         Thread.UncaughtExceptionHandler fatal) {
     public static final Settings DEFAULT =
-            new Settings(8 << 20, 64 << 20, 256 << 20, 1 << 30, 30_000, LogFiles.Sync.DISK, Settings::halt);
+            new Settings(32 << 20, 64 << 20, 256 << 20, 1 << 30, 30_000, LogFiles.Sync.DISK, Settings::halt);
 
     /** Each entry in the log has a header on the heap, so small entries are limited by number. */
     static final int KEPT_ENTRIES = 100_000;

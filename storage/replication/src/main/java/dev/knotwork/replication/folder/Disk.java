@@ -1,5 +1,8 @@
 package dev.knotwork.replication.folder;
 
+import java.nio.channels.Channels;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.knotwork.values.DamagedDataException;
@@ -89,10 +92,11 @@ public final class Disk {
     }
 
     /** Replaces a file with a new one, all or nothing. */
-    static void replace(Path file, byte[] content) throws IOException {
+    static void replace(Path file, ByteBuffer content) throws IOException {
         Path draft = file.resolveSibling(file.getFileName() + ".new");
-        try {
-            sync(Files.write(draft, content));
+        try (OutputStream out = Files.newOutputStream(draft)) {
+            Channels.newChannel(out).write(content.duplicate());
+            sync(draft);
         } catch (IOException e) {
             // On a full disk the draft would hold the last free bytes.
             if (Files.isRegularFile(draft)) {
@@ -123,7 +127,7 @@ public final class Disk {
     public static void writeFields(Path file, Map<String, Object> fields) throws IOException {
         StringBuilder text = new StringBuilder();
         new TreeMap<>(fields).forEach((name, value) -> text.append(name + "=" + value + "\n"));
-        replace(file, sealed(text.toString()).getBytes(UTF_8));
+        replace(file, UTF_8.encode(sealed(text.toString())));
     }
 
     public static Properties readFields(Path file) throws IOException {

@@ -36,6 +36,9 @@ public final class LogFiles implements Closeable {
     private static final String PREFIX = "log_";
     private static final int BUFFER_BYTES = 512 * 1024;
 
+    /** A file ends at so many entries however small they are, since the heap has a header for each until it goes. */
+    private static final int SEGMENT_ENTRIES = 25_000;
+
     private final Path dir;
     private final long segmentBytes;
     private final Sync sync;
@@ -70,7 +73,7 @@ public final class LogFiles implements Closeable {
                 Files.delete(file.getValue());
             }
         }
-        size = scan.tail().length;
+        size = scan.tail().limit();
         syncedSize = size;
         open = FileChannel.open(segments.lastEntry().getValue(), WRITE).position(size);
     }
@@ -114,7 +117,7 @@ public final class LogFiles implements Closeable {
             truncate(entries.getFirst().index);
         }
         for (Entry entry : entries) {
-            if (size >= segmentBytes) {
+            if (size >= segmentBytes || nextIndex - segments.lastKey() >= SEGMENT_ENTRIES) {
                 roll();
             }
             byte[] data = Objects.requireNonNull(entry.data);
@@ -150,23 +153,33 @@ public final class LogFiles implements Closeable {
         return syncFailed;
     }
 
-    /** Reads the data of a synced entry. It fails if the entry has been trimmed or replaced meanwhile. */
-    public byte[] read(Entry entry) throws IOException {
+    /** The file that has a written entry. */
+    public Path fileOf(Entry entry) throws IOException {
         var segment = segments.floorEntry(entry.index);
         if (segment == null) {
             throw new IOException("The log no longer has " + entry.position());
         }
+        return segment.getValue();
+    }
+
+    public static long dataOffset(Entry entry) {
+        return entry.offset + Records.HEADER_BYTES;
+    }
+
+    /** Reads the data of a synced entry. It fails if the entry has been trimmed or replaced meanwhile. */
+    public byte[] read(Entry entry) throws IOException {
+        Path file = fileOf(entry);
         ByteBuffer record = ByteBuffer.allocate(Records.HEADER_BYTES + entry.size);
-        try (FileChannel channel = FileChannel.open(segment.getValue()).position(entry.offset)) {
+        try (FileChannel channel = FileChannel.open(file).position(entry.offset)) {
             for (int read = 0; record.hasRemaining() && read >= 0; ) {
                 read = channel.read(record);
             }
         } catch (NoSuchFileException e) {
-            throw new DamagedDataException(segment.getValue() + " is missing");
+            throw new DamagedDataException(file + " is missing");
         }
         Entry found = Records.parse(record.array(), 0);
         if (found == null || !found.position().equals(entry.position())) {
-            throw new DamagedDataException(segment.getValue() + " has a corrupt record for " + entry.position());
+            throw new DamagedDataException(file + " has a corrupt record for " + entry.position());
         }
         return Arrays.copyOfRange(record.array(), Records.HEADER_BYTES, record.capacity());
     }

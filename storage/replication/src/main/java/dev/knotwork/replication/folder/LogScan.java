@@ -1,5 +1,6 @@
 package dev.knotwork.replication.folder;
 
+import java.nio.ByteBuffer;
 import dev.knotwork.replication.raft.Entry;
 import dev.knotwork.replication.raft.Position;
 import dev.knotwork.values.DamagedDataException;
@@ -7,7 +8,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 record LogScan(
         List<Entry> entries,
         NavigableMap<Long, Path> kept,
-        byte[] tail,
+        ByteBuffer tail,
         @Nullable Path cut) {
 
     static LogScan of(Path dir, Position checkpoint) throws IOException {
@@ -57,12 +57,12 @@ record LogScan(
         }
         Path last = files.lastEntry().getValue();
         if (next <= checkpoint.index()) {
-            return new LogScan(List.of(), new TreeMap<>(), new byte[0], last);
+            return new LogScan(List.of(), new TreeMap<>(), ByteBuffer.allocate(0), last);
         }
         long at = checkpoint.index() - kept.firstKey();
         if (at >= 0 && entries.get((int) at).term != checkpoint.term()) {
             throw new DamagedDataException("The log in " + dir + " does not hold its checkpoint, " + checkpoint);
         }
-        return new LogScan(entries, kept, Arrays.copyOf(bytes, end), Records.isUnfinished(bytes, end) ? null : last);
+        return new LogScan(entries, kept, ByteBuffer.wrap(bytes, 0, end), Records.isUnfinished(bytes, end) ? null : last);
     }
 }

@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 public final class Folder {
     public static final String MANIFEST = "manifest-";
 
-    private static final Pattern NAME = Pattern.compile("(manifest|log|run)-[0-9a-f]{16}");
+    private static final Pattern NAME = Pattern.compile("(manifest|log|run)-[0-9a-f]{16}|log-[0-9a-f]{16}\\.shared");
 
     private final Path dir;
     private Set<Path> pinned = Set.of();
@@ -37,6 +37,11 @@ public final class Folder {
 
     public Path segment(long start) {
         return file("log-", start);
+    }
+
+    /** A second name for a file of the replicated log. */
+    public Path sharedSegment(long start) {
+        return dir.resolve(segment(start).getFileName() + ".shared");
     }
 
     public Path run(long id) {

@@ -7,7 +7,10 @@ import java.util.zip.CRC32C;
 /** The version and the checksum that all of the store's formats share. */
 public final class Format {
     /** That of batches and entries. A manifest has its own, which stands for the whole folder. */
-    public static final byte VERSION = 3;
+    public static final byte VERSION = 4;
+
+    /** The same, but for the padding of a batch in the log. */
+    public static final byte UNPADDED_VERSION = 3;
 
     private Format() {}
 

@@ -37,7 +37,7 @@ public final class FirstWinsFilter {
         int count = batch.count();
         parse(batch.body(), count);
         boolean[] mayBeOld = index.screen(hashes, count);
-        Pass pass = new Pass(batch, position + Frame.HEADER_BYTES, since);
+        Pass pass = new Pass(batch, position + batch.bodyOffset(), since);
         for (int from = 0; from < count; from += Index.WINDOW) {
             int to = Math.min(count, from + Index.WINDOW);
             index.prefetchRecent(hashes, from, to);
@@ -121,7 +121,7 @@ public final class FirstWinsFilter {
         Sifted outcome() {
             int count = batch.count() - lost.size();
             return new Sifted(
-                    lost.isEmpty() ? batch : Frame.of(batch.kind(), count, batch.time(), winners.limit(kept)), lost);
+                    lost.isEmpty() ? batch : batch.withRecords(count, winners.limit(kept)), lost);
         }
     }
 }

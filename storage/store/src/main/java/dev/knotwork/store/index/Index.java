@@ -153,7 +153,7 @@ public final class Index implements Closeable {
     public void add(Frame batch, long position) {
         ByteBuffer body = batch.body();
         for (int at = 0; at < body.limit(); at += Records.size(body, at)) {
-            add(Records.hash(body, at), position + Frame.HEADER_BYTES + at);
+            add(Records.hash(body, at), position + batch.bodyOffset() + at);
         }
     }
 

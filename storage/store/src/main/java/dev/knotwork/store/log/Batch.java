@@ -38,7 +38,7 @@ public final class Batch {
      * @param nowMillis the leader's wall clock, by which the results are later forgotten
      */
     public byte[] finish(long nowMillis) {
-        return finishFrame(nowMillis).toEntry();
+        return finishFrame(nowMillis).withPadding(true).toEntry();
     }
 
     /** The frame shares the batch's memory until the next {@link #add}. */

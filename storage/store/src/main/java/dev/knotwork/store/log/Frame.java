@@ -10,10 +10,15 @@ import java.nio.ByteBuffer;
  *
  * @param count how many records or keys the body holds
  * @param time in milliseconds since 1970
+ * @param padded whether it takes as much room in the log as it does in a file of the replicated log. Its position is
+ *     then the same on a replica that shares that file and on one that has copied it.
  */
-public record Frame(Kind kind, int count, long time, ByteBuffer body, int bodyChecksum) {
+public record Frame(Kind kind, int count, long time, ByteBuffer body, int bodyChecksum, boolean padded) {
     /** Version (1), kind (1), count (4), time (8), body length (4), body checksum (4), header checksum (4). */
     public static final int HEADER_BYTES = 26;
+
+    /** The replicated log's header. It comes first in a shared file, and elsewhere zeros follow the frame's header. */
+    public static final int PADDING_BYTES = 28;
 
     /** The place of a frame that travels as an entry. In the log, its place is its position. */
     public static final long IN_ENTRY = -1;
@@ -38,7 +43,16 @@ public record Frame(Kind kind, int count, long time, ByteBuffer body, int bodyCh
     }
 
     public static Frame of(Kind kind, int count, long time, ByteBuffer body) {
-        return new Frame(kind, count, time, body, Format.checksum(body, 0, body.limit()));
+        return new Frame(kind, count, time, body, Format.checksum(body, 0, body.limit()), false);
+    }
+
+    Frame withPadding(boolean wanted) {
+        return new Frame(kind, count, time, body, bodyChecksum, wanted);
+    }
+
+    /** The same batch with other records. */
+    public Frame withRecords(int newCount, ByteBuffer newBody) {
+        return of(kind, newCount, time, newBody).withPadding(padded);
     }
 
     /** Checks the header that starts the buffer, and gives the size of its whole frame. */
@@ -47,8 +61,14 @@ public record Frame(Kind kind, int count, long time, ByteBuffer body, int bodyCh
                 || bytes.getInt(HEADER_CHECKSUM) != Format.checksum(bytes, 0, HEADER_CHECKSUM, place)) {
             throw damaged(place);
         }
-        Format.requireVersion(bytes.get(0), Format.VERSION, "A batch");
-        return HEADER_BYTES + bytes.getInt(BODY_LENGTH);
+        if (bytes.get(0) != Format.UNPADDED_VERSION) {
+            Format.requireVersion(bytes.get(0), Format.VERSION, "A batch");
+        }
+        return headerBytes(bytes.get(0) == Format.VERSION, place) + bytes.getInt(BODY_LENGTH);
+    }
+
+    private static int headerBytes(boolean padded, long place) {
+        return HEADER_BYTES + (padded && place != IN_ENTRY ? PADDING_BYTES : 0);
     }
 
     /** Checks and reads the frame that fills the buffer. The body shares the buffer's bytes. */
@@ -56,12 +76,14 @@ public record Frame(Kind kind, int count, long time, ByteBuffer body, int bodyCh
         if (size(bytes, place) != bytes.limit()) {
             throw damaged(place);
         }
-        ByteBuffer body = bytes.slice(HEADER_BYTES, bytes.limit() - HEADER_BYTES);
+        boolean padded = bytes.get(0) == Format.VERSION;
+        int start = headerBytes(padded, place);
+        ByteBuffer body = bytes.slice(start, bytes.limit() - start);
         Frame frame = of(Kind.values()[bytes.get(1)], bytes.getInt(2), bytes.getLong(6), body);
         if (frame.bodyChecksum != bytes.getInt(BODY_LENGTH + Integer.BYTES)) {
             throw damaged(place);
         }
-        return frame;
+        return frame.withPadding(padded);
     }
 
     private static CorruptStoreException damaged(long place) {
@@ -70,26 +92,32 @@ public record Frame(Kind kind, int count, long time, ByteBuffer body, int bodyCh
     }
 
     Frame withTime(long newTime) {
-        return new Frame(kind, count, newTime, body, bodyChecksum);
+        return new Frame(kind, count, newTime, body, bodyChecksum, padded);
     }
 
+    /** How far into the frame its body starts, in the log. */
+    public int bodyOffset() {
+        return headerBytes(padded, 0);
+    }
+
+    /** How much of the log it takes. */
     public int size() {
-        return HEADER_BYTES + body.limit();
+        return bodyOffset() + body.limit();
     }
 
     ByteBuffer header(long place) {
-        ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES)
-                .put(Format.VERSION)
+        ByteBuffer header = ByteBuffer.allocate(headerBytes(padded, place))
+                .put(padded ? Format.VERSION : Format.UNPADDED_VERSION)
                 .put((byte) kind.ordinal())
                 .putInt(count)
                 .putLong(time)
                 .putInt(body.limit())
                 .putInt(bodyChecksum);
-        return header.putInt(Format.checksum(header, 0, HEADER_CHECKSUM, place)).flip();
+        return header.putInt(Format.checksum(header, 0, HEADER_CHECKSUM, place)).clear();
     }
 
     public byte[] toEntry() {
-        return ByteBuffer.allocate(size())
+        return ByteBuffer.allocate(HEADER_BYTES + body.limit())
                 .put(header(IN_ENTRY))
                 .put(body.duplicate())
                 .array();

@@ -1,5 +1,7 @@
 package dev.knotwork.store.log;
 
+import java.nio.file.Path;
+import java.nio.file.Files;
 import static java.util.Objects.requireNonNull;
 
 import dev.knotwork.store.base.CorruptStoreException;
@@ -19,7 +21,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The results, in the order they were applied. It holds no record that lost, so all that is in it is true. Times never
- * fall along it, so forgetting by age cuts off its start. Its bytes and positions are the same on every replica.
+ * fall along it, so forgetting by age cuts off its start. Its records and positions are the same on every replica.
+ *
+ * <p>Nearly every entry goes into it unchanged, and the replicated log has synced those bytes already. So the store takes
+ * that log's file for its own, by a hard link, and writes nothing. Only committed entries are applied, so what the store
+ * names of the file is never taken back. A file is shared whole or not at all. If it turns out to hold anything else,
+ * such as a record that lost, the part before is copied and the rest is written as it comes. So no disk is wasted, and at
+ * worst the results are written twice.
  */
 public final class Log implements Closeable {
     /** Receives the results of a {@link #scan}. */
@@ -48,6 +56,9 @@ public final class Log implements Closeable {
     private volatile long floor;
     private volatile long end;
     private long clock;
+
+    /** The replicated log's name for the file that was shared last, since the store was opened. */
+    private @Nullable Path lastShared;
 
     /** It is empty until {@link #load}. */
     public Log(Folder folder, Guard guard, Limits limits, long end, long clock) {
@@ -107,12 +118,16 @@ public final class Log implements Closeable {
         return segments.stream().map(Segment::info).toList();
     }
 
-    public void append(Frame frame) throws IOException {
+    /** @param source where the frame lies as an entry, if it does */
+    public void append(Frame frame, @Nullable Source source) throws IOException {
         if (end + frame.size() > POSITION_LIMIT) {
             throw new IOException("This shard has saved 256 TiB in its life, which is the most that it can");
         }
-        if (segments.isEmpty() || segments.getLast().info().length() >= segmentBytes) {
-            add(Segment.create(folder, end));
+        if (source == null || !frame.padded() || frame.time() < clock || !share(source)) {
+            endSharing();
+            if (segments.isEmpty() || isLastShared() || segments.getLast().info().length() >= segmentBytes) {
+                add(Segment.create(folder, end));
+            }
         }
         // A new leader's clock may be behind the last one's.
         raiseClock(frame.time());
@@ -121,6 +136,44 @@ public final class Log implements Closeable {
         tail.append(stamped.header(end));
         tail.append(stamped.body());
         end = segments.getLast().info().end();
+    }
+
+    /** Returns whether the last segment is now a shared file in which this entry comes next. */
+    private boolean share(Source source) throws IOException {
+        long before = source.offset() - Frame.PADDING_BYTES;
+        if (before == 0) {
+            endSharing();
+            add(Segment.share(folder, end, source.file()));
+            lastShared = source.file();
+        }
+        return isLastShared() && source.file().equals(lastShared) && segments.getLast().info().length() == before;
+    }
+
+    private boolean isLastShared() {
+        return !segments.isEmpty() && segments.getLast().info().shared();
+    }
+
+    /**
+     * Copies the last segment if its file is shared and holds more than that. One from before the store was opened is
+     * always copied, since a later sync of that file may have failed, and harmed the block that they have in common.
+     */
+    private void endSharing() throws IOException {
+        if (!isLastShared()) {
+            return;
+        }
+        Segment last = segments.getLast();
+        if (lastShared == null || Files.size(last.file()) != last.info().length()) {
+            List<Segment> changed = new ArrayList<>(segments);
+            changed.set(changed.size() - 1, copy(Math.max(floor, last.info().start()), end));
+            guard.swap(() -> segments = List.copyOf(changed));
+            drop(last);
+        }
+    }
+
+    private void drop(Segment segment) throws IOException {
+        segment.close();
+        files.close(segment.file());
+        folder.retire(segment.file());
     }
 
     /** The value at a position where the index has this key's hash, or null if another key with that hash is there. */
@@ -235,9 +288,7 @@ public final class Log implements Closeable {
             floor = cut;
         });
         for (Segment segment : dropped) {
-            segment.close();
-            files.close(segment.file());
-            folder.retire(segment.file());
+            drop(segment);
         }
     }
 

@@ -23,6 +23,7 @@ public final class LogReader implements Closeable {
     private final long end;
     private InputStream in = InputStream.nullInputStream();
     private long segmentEnd;
+    private boolean shared;
     private long position;
 
     LogReader(Log log, Guard guard, long from) {
@@ -45,11 +46,13 @@ public final class LogReader implements Closeable {
         if (position >= end) {
             return null;
         }
+        long place = shared ? Frame.IN_ENTRY : position;
+        in.skipNBytes(shared ? Frame.PADDING_BYTES : 0);
         byte[] header = in.readNBytes(Frame.HEADER_BYTES);
-        byte[] bytes = Arrays.copyOf(header, Frame.size(ByteBuffer.wrap(header), position));
+        byte[] bytes = Arrays.copyOf(header, Frame.size(ByteBuffer.wrap(header), place));
         int length = header.length + in.readNBytes(bytes, header.length, bytes.length - header.length);
-        Frame frame = Frame.read(ByteBuffer.wrap(bytes, 0, length), position);
-        position += length;
+        Frame frame = Frame.read(ByteBuffer.wrap(bytes, 0, length), place);
+        position += frame.size();
         return frame;
     }
 
@@ -62,6 +65,7 @@ public final class LogReader implements Closeable {
                 Segment segment = log.segmentAt(position);
                 SegmentInfo info = segment.info();
                 segmentEnd = info.end();
+                shared = info.shared();
                 in = new BufferedInputStream(
                         Channels.newInputStream(Disk.openExisting(segment.file(), info.length(), READ)
                                 .position(position - info.start())),

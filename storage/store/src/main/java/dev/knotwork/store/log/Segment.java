@@ -1,5 +1,7 @@
 package dev.knotwork.store.log;
 
+import static java.nio.file.StandardOpenOption.READ;
+import java.nio.file.Files;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -12,16 +14,19 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
-/** One file of the log: whole {@link Frame}s, and nothing else. It stays open only while it may have unsynced bytes. */
+/**
+ * One file of the log: whole {@link Frame}s, and nothing else. It stays open only while it may have unsynced bytes. A
+ * shared one is written and synced by the replicated log alone.
+ */
 final class Segment implements Closeable {
     private final Path file;
-    private final FileChannel channel;
+    private final @Nullable FileChannel channel;
     private volatile SegmentInfo info;
     private volatile boolean sealed;
     private long syncedLength;
     private @Nullable IOException syncFailure;
 
-    private Segment(Path file, FileChannel channel, SegmentInfo info) {
+    private Segment(Path file, @Nullable FileChannel channel, SegmentInfo info) {
         this.file = file;
         this.channel = channel;
         this.info = info;
@@ -30,12 +35,23 @@ final class Segment implements Closeable {
 
     static Segment create(Folder folder, long start) throws IOException {
         Path file = folder.segment(start);
-        return new Segment(file, FileChannel.open(file, CREATE_NEW, WRITE), new SegmentInfo(start, 0, 0, 0, false));
+        return new Segment(file, FileChannel.open(file, CREATE_NEW, WRITE), new SegmentInfo(start, 0, 0, 0, false, false));
+    }
+
+    /** The next checkpoint makes the new name durable. */
+    static Segment share(Folder folder, long start, Path source) throws IOException {
+        Path file = Files.createLink(folder.sharedSegment(start), source);
+        return new Segment(file, null, new SegmentInfo(start, 0, 0, 0, false, true));
     }
 
     /** Opens it as a checkpoint left it, dropping what was written later. */
     static Segment open(Folder folder, SegmentInfo info) throws IOException {
-        Path file = folder.segment(info.start());
+        Path file = info.file(folder);
+        if (info.shared()) {
+            // What follows may be entries that the replicated log still needs.
+            Disk.openExisting(file, info.length(), READ).close();
+            return new Segment(file, null, info);
+        }
         FileChannel channel = Disk.openExisting(file, info.length(), WRITE);
         return new Segment(file, channel.truncate(info.length()).position(info.length()), info);
     }
@@ -55,16 +71,18 @@ final class Segment implements Closeable {
 
     void append(Frame frame) throws IOException {
         SegmentInfo old = info;
-        Disk.write(channel, frame.header(old.end()), frame.body().duplicate());
+        if (channel != null) {
+            Disk.write(channel, frame.header(old.end()), frame.body().duplicate());
+        }
         boolean names = old.names() || frame.kind() == Frame.Kind.NAMING_RESULTS;
         info = new SegmentInfo(
-                old.start(), old.length() + frame.size(), old.count() + frame.count(), frame.time(), names);
+                old.start(), old.length() + frame.size(), old.count() + frame.count(), frame.time(), names, old.shared());
     }
 
     /** So many of its first records are forgotten. */
     void uncount(long records) {
         SegmentInfo old = info;
-        info = new SegmentInfo(old.start(), old.length(), old.count() - records, old.newest(), old.names());
+        info = new SegmentInfo(old.start(), old.length(), old.count() - records, old.newest(), old.names(), old.shared());
     }
 
     /** Reads up to {@code length} bytes, stopping at the segment's end. */
@@ -76,6 +94,9 @@ final class Segment implements Closeable {
 
     /** A failure is remembered, because Linux reports lost writes to one sync and then lets the next succeed. */
     synchronized void sync() throws IOException {
+        if (channel == null) {
+            return;
+        }
         boolean last = sealed;
         long length = info.length();
         if (syncFailure == null && syncedLength < length && channel.isOpen()) {
@@ -96,6 +117,8 @@ final class Segment implements Closeable {
 
     @Override
     public synchronized void close() throws IOException {
-        channel.close();
+        if (channel != null) {
+            channel.close();
+        }
     }
 }
