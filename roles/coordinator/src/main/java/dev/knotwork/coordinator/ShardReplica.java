@@ -1,6 +1,7 @@
 package dev.knotwork.coordinator;
 
 import dev.knotwork.coordinator.growth.ShardCopy;
+import java.time.Duration;
 import dev.knotwork.store.log.Source;
 import java.nio.file.Path;
 import dev.knotwork.coordinator.shard.Results;
@@ -32,6 +33,7 @@ import org.slf4j.LoggerFactory;
 final class ShardReplica implements Replica, Results, Forget.Leader {
     private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
     private static final long SCRUB_BYTES_PER_SECOND = 10 << 20;
+    private static final Duration FIRST_SCRUB = Duration.ofSeconds(5);
     private static final long FORGET_STEP_BYTES = 256 << 20;
 
     private final ResultStore store;
@@ -190,10 +192,13 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
         CompletableFuture.runAsync(shard::shutOutOldHubs, loop).join();
     }
 
-    /** Finds damage to results that nobody reads, while the other members still have them. */
+    /**
+     * Finds damage to results that nobody reads, while the other two holders still have them. The first pass comes soon,
+     * since files are most often harmed while their coordinator is down, and one that restarts daily would have none.
+     */
     private void scrubDaily() {
         try {
-            while (!closed.await(1, TimeUnit.DAYS)) {
+            for (Duration pause = FIRST_SCRUB; !closed.await(pause.toMillis(), TimeUnit.MILLISECONDS); pause = Duration.ofDays(1)) {
                 store.verify(SCRUB_BYTES_PER_SECOND);
             }
         } catch (IOException e) {
