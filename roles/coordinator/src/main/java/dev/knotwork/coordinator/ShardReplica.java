@@ -2,8 +2,6 @@ package dev.knotwork.coordinator;
 
 import dev.knotwork.coordinator.growth.ShardCopy;
 import java.time.Duration;
-import dev.knotwork.store.log.Source;
-import java.nio.file.Path;
 import dev.knotwork.coordinator.shard.Results;
 import dev.knotwork.coordinator.shard.Shard;
 import dev.knotwork.protocol.Loop;
@@ -112,11 +110,6 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
     @Override
     public void apply(long index, ByteBuffer entry) throws IOException {
         losses.addAndGet(store.apply(index, entry).size());
-    }
-
-    @Override
-    public void apply(long index, ByteBuffer entry, Path file, long offset) throws IOException {
-        losses.addAndGet(store.apply(index, entry, new Source(file, offset)).size());
     }
 
     @Override
