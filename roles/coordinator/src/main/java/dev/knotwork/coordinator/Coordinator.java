@@ -1,6 +1,5 @@
 package dev.knotwork.coordinator;
 
-import dev.knotwork.values.content.Envelope;
 import com.sun.management.OperatingSystemMXBean;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.coordinator.control.Control;
@@ -22,6 +21,7 @@ import dev.knotwork.replication.link.Membership;
 import dev.knotwork.replication.member.Replication;
 import dev.knotwork.store.ResultStore;
 import dev.knotwork.store.base.Format;
+import dev.knotwork.values.content.Envelope;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.FileStore;
@@ -45,8 +45,8 @@ public final class Coordinator implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
 
     /** Coordinators copy entries and checkpoints from each other, so they link only if this is the same. */
-    private static final String FORMATS =
-            "store format " + Format.VERSION + ", values format " + Envelope.FORMAT + " and control log format " + Control.FORMAT;
+    private static final String FORMATS = "store format " + Format.VERSION + ", values format " + Envelope.FORMAT
+            + " and control log format " + Control.FORMAT;
 
     private final CoordinatorConfig config;
     private final Stripes stripes;

@@ -1,7 +1,6 @@
 package dev.knotwork.coordinator;
 
 import dev.knotwork.coordinator.growth.ShardCopy;
-import java.time.Duration;
 import dev.knotwork.coordinator.shard.Results;
 import dev.knotwork.coordinator.shard.Shard;
 import dev.knotwork.protocol.Loop;
@@ -15,6 +14,7 @@ import dev.knotwork.values.Key;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
@@ -191,7 +191,9 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
      */
     private void scrubDaily() {
         try {
-            for (Duration pause = FIRST_SCRUB; !closed.await(pause.toMillis(), TimeUnit.MILLISECONDS); pause = Duration.ofDays(1)) {
+            for (Duration pause = FIRST_SCRUB;
+                    !closed.await(pause.toMillis(), TimeUnit.MILLISECONDS);
+                    pause = Duration.ofDays(1)) {
                 store.verify(SCRUB_BYTES_PER_SECOND);
             }
         } catch (IOException e) {

@@ -99,7 +99,12 @@ record Manifest(
                 in.getLong(),
                 new Marks(in.getLong(), in.getLong(), in.getLong(), in.getLong()),
                 Stream.generate(() -> new SegmentInfo(
-                                in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getLong() != 0, version > 4 && in.getLong() != 0))
+                                in.getLong(),
+                                in.getLong(),
+                                in.getLong(),
+                                in.getLong(),
+                                in.getLong() != 0,
+                                version > 4 && in.getLong() != 0))
                         .limit(in.getInt())
                         .toList(),
                 Stream.generate(() -> new RunInfo(

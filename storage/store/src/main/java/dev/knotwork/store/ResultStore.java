@@ -1,6 +1,5 @@
 package dev.knotwork.store;
 
-import dev.knotwork.store.log.Source;
 import dev.knotwork.store.base.CorruptStoreException;
 import dev.knotwork.store.base.Disk;
 import dev.knotwork.store.base.FailedSyncException;
@@ -21,6 +20,7 @@ import dev.knotwork.store.log.Frame;
 import dev.knotwork.store.log.Log;
 import dev.knotwork.store.log.LogReader;
 import dev.knotwork.store.log.SegmentInfo;
+import dev.knotwork.store.log.Source;
 import dev.knotwork.store.slice.Slices;
 import dev.knotwork.values.Key;
 import java.io.Closeable;
@@ -68,7 +68,13 @@ public final class ResultStore implements Closeable {
         index = new Index(guard, limits, log, manifest.indexedTo());
         sieve = new FirstWinsFilter(index);
         retirement = new Retirement(
-                guard, log, index, batch -> save(batch, null), manifest.marks(), manifest.retiredTo(), manifest.traceTo());
+                guard,
+                log,
+                index,
+                batch -> save(batch, null),
+                manifest.marks(),
+                manifest.retiredTo(),
+                manifest.traceTo());
         merger = new Merger(folder, guard, log, index, manifest.nextRunId(), limits.filterBytes());
         merging = new Background("store-merge", this::merge, this::fail);
         syncing = new Background("store-sync", log::sync, this::fail);

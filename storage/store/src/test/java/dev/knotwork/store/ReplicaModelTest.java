@@ -79,8 +79,7 @@ class ReplicaModelTest {
                         files.beginFile();
                     }
                     ByteBuffer bytes = ByteBuffer.wrap(entry.bytes);
-                    assertThat(store.apply(applied, bytes, files.write(bytes)))
-                            .isEqualTo(entry.lost);
+                    assertThat(store.apply(applied, bytes, files.write(bytes))).isEqualTo(entry.lost);
                 }
                 if (step % 20 == 19) {
                     compare(store);

@@ -46,7 +46,8 @@ class SharedFileTest {
         save(200, 300);
 
         assertThat(shared()).containsExactly(true, true);
-        assertThat(Files.isSameFile(store.checkpoint(index).getFirst().file(), first.file())).isTrue();
+        assertThat(Files.isSameFile(store.checkpoint(index).getFirst().file(), first.file()))
+                .isTrue();
         Samples.delete(root.resolve("entries"));
         reopen();
         assertHolds(300);

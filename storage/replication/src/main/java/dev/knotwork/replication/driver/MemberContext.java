@@ -1,11 +1,11 @@
 package dev.knotwork.replication.driver;
 
-import dev.knotwork.replication.raft.Placement;
 import dev.knotwork.replication.folder.MemberFolder;
 import dev.knotwork.replication.link.Connection;
 import dev.knotwork.replication.link.Connection.Op;
 import dev.knotwork.replication.link.Membership;
 import dev.knotwork.replication.link.Transport;
+import dev.knotwork.replication.raft.Placement;
 import java.io.IOException;
 import java.util.function.Consumer;
 

@@ -1,6 +1,5 @@
 package dev.knotwork.replication.driver;
 
-import dev.knotwork.replication.raft.Position;
 import dev.knotwork.replication.Replica;
 import dev.knotwork.replication.folder.LogFiles;
 import dev.knotwork.replication.folder.MemberFolder;
@@ -9,6 +8,7 @@ import dev.knotwork.replication.raft.Entry;
 import dev.knotwork.replication.raft.HardState;
 import dev.knotwork.replication.raft.Host;
 import dev.knotwork.replication.raft.Message.Envelope;
+import dev.knotwork.replication.raft.Position;
 import dev.knotwork.replication.raft.Raft;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -69,8 +69,11 @@ final class ReplicaDriver {
                 if (!folder.isWitness()) {
                     byte[] data = entry.data;
                     replica.apply(
-                        entry.index,
-                        ByteBuffer.wrap(data != null ? data : log.read(entry)).asReadOnlyBuffer(), log.fileOf(entry), LogFiles.dataOffset(entry));
+                            entry.index,
+                            ByteBuffer.wrap(data != null ? data : log.read(entry))
+                                    .asReadOnlyBuffer(),
+                            log.fileOf(entry),
+                            LogFiles.dataOffset(entry));
                 }
                 idleCheckpointsDue.set(IDLE_CHECKPOINTS);
             }

@@ -109,7 +109,8 @@ final class Sender {
 
     /** The copies share the data, and keep it even if the log drops it from memory meanwhile. */
     private @Nullable Envelope withData(Envelope envelope) {
-        if (!(envelope.message() instanceof Append append) || append.entries().isEmpty()
+        if (!(envelope.message() instanceof Append append)
+                || append.entries().isEmpty()
                 || append.entries().getFirst().headerOnly) {
             return envelope;
         }

@@ -1,13 +1,13 @@
 package dev.knotwork.replication.folder;
 
-import java.nio.channels.Channels;
-import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.knotwork.values.DamagedDataException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.StringReader;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;

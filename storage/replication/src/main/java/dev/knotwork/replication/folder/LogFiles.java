@@ -90,7 +90,8 @@ public final class LogFiles implements Closeable {
             return false;
         }
         Files.createDirectories(other);
-        for (long first : files.tailMap(Objects.requireNonNullElse(files.floorKey(index), index)).keySet()) {
+        for (long first : files.tailMap(Objects.requireNonNullElse(files.floorKey(index), index))
+                .keySet()) {
             Files.createLink(file(other, first), file(dir, first));
         }
         return true;

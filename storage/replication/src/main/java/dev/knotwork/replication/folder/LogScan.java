@@ -1,10 +1,10 @@
 package dev.knotwork.replication.folder;
 
-import java.nio.ByteBuffer;
 import dev.knotwork.replication.raft.Entry;
 import dev.knotwork.replication.raft.Position;
 import dev.knotwork.values.DamagedDataException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -63,6 +63,7 @@ record LogScan(
         if (at >= 0 && entries.get((int) at).term != checkpoint.term()) {
             throw new DamagedDataException("The log in " + dir + " does not hold its checkpoint, " + checkpoint);
         }
-        return new LogScan(entries, kept, ByteBuffer.wrap(bytes, 0, end), Records.isUnfinished(bytes, end) ? null : last);
+        return new LogScan(
+                entries, kept, ByteBuffer.wrap(bytes, 0, end), Records.isUnfinished(bytes, end) ? null : last);
     }
 }

@@ -267,7 +267,10 @@ public final class MemberFolder {
                 Arrays.stream(fields.getProperty("incarnations").split(","))
                         .map(Long::valueOf)
                         .toList());
-        return new Facts(state, position(fields, "checkpointTerm", "checkpointIndex"), Boolean.parseBoolean(fields.getProperty("witness")));
+        return new Facts(
+                state,
+                position(fields, "checkpointTerm", "checkpointIndex"),
+                Boolean.parseBoolean(fields.getProperty("witness")));
     }
 
     private static String anchorTime(Path dir) throws IOException {

@@ -106,7 +106,9 @@ public final class Codec {
             case 'R' -> new Report(readStanding(in), readPosition(in), readPosition(in));
             case 'Q' -> new VoteRequest(in.readBoolean(), readPosition(in));
             case 'V' -> new Vote(in.readBoolean(), in.readBoolean());
-            case '+' -> new Accepted(in.readLong(), new Progress(in.readLong(), in.readLong()), in.readBoolean(), in.readBoolean());
+            case '+' ->
+                new Accepted(
+                        in.readLong(), new Progress(in.readLong(), in.readLong()), in.readBoolean(), in.readBoolean());
             case '-' -> new Rejected(in.readLong(), in.readLong());
             case 'A' -> readAppend(link);
             default -> throw new IOException("A message is of an unknown kind");
@@ -142,7 +144,8 @@ public final class Codec {
             room -= data.length;
             entries.add(new Entry(term, index, data));
         }
-        return new Append(previous, entries, in.readLong(), in.readLong(), in.readBoolean(), readPosition(in), in.readBoolean());
+        return new Append(
+                previous, entries, in.readLong(), in.readLong(), in.readBoolean(), readPosition(in), in.readBoolean());
     }
 
     private static Standing readStanding(DataInput in) throws IOException {

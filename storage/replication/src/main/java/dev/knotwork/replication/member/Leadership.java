@@ -80,7 +80,8 @@ final class Leadership {
     private boolean yieldToFaster(RaftNode node, List<Integer> faster) {
         int majority = context.seats().majority();
         List<Integer> quick = faster.size() < majority ? List.of() : probe.quickAmong(faster);
-        List<Integer> able = node.ask(raft -> quick.stream().filter(raft::hasState).toList());
+        List<Integer> able =
+                node.ask(raft -> quick.stream().filter(raft::hasState).toList());
         if (quick.size() < majority || able.isEmpty()) {
             return false;
         }

@@ -1,15 +1,13 @@
 package dev.knotwork.replication.member;
 
-import dev.knotwork.replication.driver.Settings;
-import dev.knotwork.replication.driver.NoState;
-import dev.knotwork.replication.raft.Raft.Installing;
-import dev.knotwork.replication.raft.Placement;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.replication.Group;
 import dev.knotwork.replication.GroupStatus;
 import dev.knotwork.replication.Replica;
 import dev.knotwork.replication.driver.MemberContext;
+import dev.knotwork.replication.driver.NoState;
 import dev.knotwork.replication.driver.RaftNode;
+import dev.knotwork.replication.driver.Settings;
 import dev.knotwork.replication.folder.MemberFolder;
 import dev.knotwork.replication.link.Codec;
 import dev.knotwork.replication.link.Connection;
@@ -18,8 +16,10 @@ import dev.knotwork.replication.link.Connection.RefusedException;
 import dev.knotwork.replication.link.Membership;
 import dev.knotwork.replication.raft.HardState;
 import dev.knotwork.replication.raft.Message.Envelope;
+import dev.knotwork.replication.raft.Placement;
 import dev.knotwork.replication.raft.Position;
 import dev.knotwork.replication.raft.Raft;
+import dev.knotwork.replication.raft.Raft.Installing;
 import dev.knotwork.replication.raft.Timing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -79,7 +79,9 @@ final class Member implements Group {
                 : Placement.everywhere(seats.count(), preferred);
         context = new MemberContext(
                 name,
-seats, placement, settings,
+                seats,
+                placement,
+                settings,
                 shared.transport(),
                 shared.threads(),
                 new MemberFolder(dir.resolve(name), seats.count(), placement.isHolder(seats.own())),
@@ -260,8 +262,10 @@ seats, placement, settings,
         }
         if (!checkpoint.empty()) {
             LOG.info("{} takes a peer's checkpoint at {}", context.name(), at);
-        } else if (how == Installing.OVER_LOG && !at.reaches(stopped.ask(raft -> raft.log().last()))) {
-            LOG.error("Every holder of {} has lost data. It will go on from the best copy that is left.", context.name());
+        } else if (how == Installing.OVER_LOG
+                && !at.reaches(stopped.ask(raft -> raft.log().last()))) {
+            LOG.error(
+                    "Every holder of {} has lost data. It will go on from the best copy that is left.", context.name());
         } else {
             LOG.info("{} goes on as a witness from {}", context.name(), at);
         }
@@ -276,7 +280,9 @@ seats, placement, settings,
                 .load(context.settings().segmentBytes(), context.settings().sync());
         Replica replica = null;
         try {
-            replica = context.folder().isWitness() ? new NoState(context.folder().checkpoint().index()) : factory.open(context.folder().state(), this);
+            replica = context.folder().isWitness()
+                    ? new NoState(context.folder().checkpoint().index())
+                    : factory.open(context.folder().state(), this);
             return new RaftNode(context, loaded, replica, fetcher, patience);
         } catch (IOException | RuntimeException e) {
             loaded.log().close();

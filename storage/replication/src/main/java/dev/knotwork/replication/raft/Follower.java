@@ -91,7 +91,10 @@ final class Follower {
         }
         local.host.unwantCheckpoint();
         long at = Math.min(local.settled, local.syncedIndex());
-        if (append.steady() && !holder && !local.witness && at >= local.log.base().index()) {
+        if (append.steady()
+                && !holder
+                && !local.witness
+                && at >= local.log.base().index()) {
             local.host.wantEmptyCheckpoint(local.log.position(at));
         }
     }
@@ -123,6 +126,8 @@ final class Follower {
     private void reply(boolean resting) {
         acknowledged = safe();
         repliedAt = local.now();
-        local.send(leader, new Message.Accepted(matched, new Progress(acknowledged, local.applied), resting, local.witness));
+        local.send(
+                leader,
+                new Message.Accepted(matched, new Progress(acknowledged, local.applied), resting, local.witness));
     }
 }

@@ -1,11 +1,11 @@
 package dev.knotwork.replication.raft;
 
-import java.util.Comparator;
 import dev.knotwork.replication.raft.Message.Accepted;
 import dev.knotwork.replication.raft.Message.Append;
 import dev.knotwork.replication.raft.Message.Rejected;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -279,7 +279,8 @@ final class Leader {
         Position previous = local.log.position(follower.next - 1);
         // A witness has no checkpoint to give.
         boolean earliest = previous.index() == base && !local.witness;
-        Position settled = local.settled < local.log.base().index() ? Position.FOUNDING : local.log.position(local.settled);
+        Position settled =
+                local.settled < local.log.base().index() ? Position.FOUNDING : local.log.position(local.settled);
         boolean steady = holders.haveKeptUpFor(Timing.STAND_IN_MILLIS + local.placement.steadyMillis(), local.now());
         local.send(
                 follower.seat,

@@ -18,6 +18,7 @@ final class Local {
 
     /** Whether this member has no state. That changes only between one start and the next. */
     final boolean witness;
+
     long commit;
     long applied;
     long everyoneHas;

@@ -24,7 +24,14 @@ public sealed interface Message {
      * @param settled the last entry that the leader knows to be settled, as {@link Placement} defines it
      * @param steady whether the holders have kept up for so long that no other member need keep the state
      */
-    record Append(Position previous, List<Entry> entries, long commit, long everyoneHas, boolean earliest, Position settled, boolean steady)
+    record Append(
+            Position previous,
+            List<Entry> entries,
+            long commit,
+            long everyoneHas,
+            boolean earliest,
+            Position settled,
+            boolean steady)
             implements Message {
         public Append with(List<Entry> others) {
             return new Append(previous, others, commit, everyoneHas, earliest, settled, steady);

@@ -257,7 +257,9 @@ public final class Raft {
 
     /** Whether it has also applied them. */
     public boolean isCaughtUp() {
-        return local.witness ? holdsAllItAcknowledged() : isAdmitted() && reachesFloor(local.log.position(local.applied));
+        return local.witness
+                ? holdsAllItAcknowledged()
+                : isAdmitted() && reachesFloor(local.log.position(local.applied));
     }
 
     /** Whether a majority belongs to another cluster. */

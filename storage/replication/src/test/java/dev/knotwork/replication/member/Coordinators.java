@@ -105,7 +105,13 @@ final class Coordinators implements AutoCloseable {
             factories.put("g0", witnessBytes == 0 ? first : Replica.Factory.onMajority(first));
             IntStream.range(1, groups).forEach(group -> factories.put("g" + group, Ledger::new));
             Settings settings = new Settings(
-                    SEGMENT_BYTES, CHECKPOINT_BYTES, KEPT_BYTES, witnessBytes, 1000, LogFiles.Sync.DISK, (t, e) -> fatal.add(e));
+                    SEGMENT_BYTES,
+                    CHECKPOINT_BYTES,
+                    KEPT_BYTES,
+                    witnessBytes,
+                    1000,
+                    LogFiles.Sync.DISK,
+                    (t, e) -> fatal.add(e));
             Address address = addresses.get(seat);
             Address listen = listenInstead.getOrDefault(seat, address);
             nodes.put(
@@ -168,7 +174,8 @@ final class Coordinators implements AutoCloseable {
     }
 
     boolean isWitness(int seat) throws IOException {
-        return Boolean.parseBoolean(Disk.readFields(dir(seat).resolve("g0/member")).getProperty("witness"));
+        return Boolean.parseBoolean(
+                Disk.readFields(dir(seat).resolve("g0/member")).getProperty("witness"));
     }
 
     Ledger ledger(int seat) {

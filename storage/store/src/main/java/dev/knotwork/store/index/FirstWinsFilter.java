@@ -120,8 +120,7 @@ public final class FirstWinsFilter {
 
         Sifted outcome() {
             int count = batch.count() - lost.size();
-            return new Sifted(
-                    lost.isEmpty() ? batch : batch.withRecords(count, winners.limit(kept)), lost);
+            return new Sifted(lost.isEmpty() ? batch : batch.withRecords(count, winners.limit(kept)), lost);
         }
     }
 }

@@ -1,7 +1,5 @@
 package dev.knotwork.store.log;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
 import static java.util.Objects.requireNonNull;
 
 import dev.knotwork.store.base.CorruptStoreException;
@@ -14,6 +12,8 @@ import dev.knotwork.values.Key;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -125,7 +125,9 @@ public final class Log implements Closeable {
         }
         if (source == null || !frame.padded() || frame.time() < clock || !share(source)) {
             endSharing();
-            if (segments.isEmpty() || isLastShared() || segments.getLast().info().length() >= segmentBytes) {
+            if (segments.isEmpty()
+                    || isLastShared()
+                    || segments.getLast().info().length() >= segmentBytes) {
                 add(Segment.create(folder, end));
             }
         }
@@ -146,7 +148,9 @@ public final class Log implements Closeable {
             add(Segment.share(folder, end, source.file()));
             lastShared = source.file();
         }
-        return isLastShared() && source.file().equals(lastShared) && segments.getLast().info().length() == before;
+        return isLastShared()
+                && source.file().equals(lastShared)
+                && segments.getLast().info().length() == before;
     }
 
     private boolean isLastShared() {

@@ -1,8 +1,7 @@
 package dev.knotwork.store.log;
 
-import static java.nio.file.StandardOpenOption.READ;
-import java.nio.file.Files;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.knotwork.store.base.Disk;
@@ -11,6 +10,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +35,8 @@ final class Segment implements Closeable {
 
     static Segment create(Folder folder, long start) throws IOException {
         Path file = folder.segment(start);
-        return new Segment(file, FileChannel.open(file, CREATE_NEW, WRITE), new SegmentInfo(start, 0, 0, 0, false, false));
+        return new Segment(
+                file, FileChannel.open(file, CREATE_NEW, WRITE), new SegmentInfo(start, 0, 0, 0, false, false));
     }
 
     /** The next checkpoint makes the new name durable. */
@@ -76,13 +77,19 @@ final class Segment implements Closeable {
         }
         boolean names = old.names() || frame.kind() == Frame.Kind.NAMING_RESULTS;
         info = new SegmentInfo(
-                old.start(), old.length() + frame.size(), old.count() + frame.count(), frame.time(), names, old.shared());
+                old.start(),
+                old.length() + frame.size(),
+                old.count() + frame.count(),
+                frame.time(),
+                names,
+                old.shared());
     }
 
     /** So many of its first records are forgotten. */
     void uncount(long records) {
         SegmentInfo old = info;
-        info = new SegmentInfo(old.start(), old.length(), old.count() - records, old.newest(), old.names(), old.shared());
+        info = new SegmentInfo(
+                old.start(), old.length(), old.count() - records, old.newest(), old.names(), old.shared());
     }
 
     /** Reads up to {@code length} bytes, stopping at the segment's end. */

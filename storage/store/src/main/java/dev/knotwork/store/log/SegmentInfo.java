@@ -1,4 +1,5 @@
 package dev.knotwork.store.log;
+
 import dev.knotwork.store.base.Folder;
 import java.nio.file.Path;
 

@@ -63,7 +63,8 @@ final class LogOracle {
 
     /** A checkpoint must not cost a member any acknowledged entry that comes after it. */
     void checkKept(int seat, SimDisk before, SimDisk after) {
-        for (Entry entry : committed.subList((int) Math.min(committed.size(), after.checkpoint.index()), committed.size())) {
+        for (Entry entry :
+                committed.subList((int) Math.min(committed.size(), after.checkpoint.index()), committed.size())) {
             Violation.unless(
                     !before.holds(entry) || after.holds(entry),
                     () -> "Seat " + seat + " gave up " + entry.position() + " for a checkpoint at " + after.checkpoint);
@@ -74,7 +75,9 @@ final class LogOracle {
     private void checkCopies(long index) {
         if (index > 0 && index <= committed.size()) {
             Entry entry = committed.get((int) index - 1);
-            long copies = members.stream().filter(member -> member.lost || member.disk.holds(entry)).count();
+            long copies = members.stream()
+                    .filter(member -> member.lost || member.disk.holds(entry))
+                    .count();
             Violation.unless(
                     2 * copies > members.size(),
                     () -> "The acknowledged " + entry.position() + " has only " + copies + " copies. The disks: "

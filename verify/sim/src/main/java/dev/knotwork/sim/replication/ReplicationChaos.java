@@ -1,10 +1,9 @@
 package dev.knotwork.sim.replication;
 
-import dev.knotwork.replication.raft.Placement;
 import static dev.knotwork.sim.net.Clock.MILLIS;
 import static dev.knotwork.sim.net.Clock.SECONDS;
 
-import dev.knotwork.replication.raft.HardState;
+import dev.knotwork.replication.raft.Placement;
 import dev.knotwork.replication.raft.Raft;
 import dev.knotwork.sim.net.Clock;
 import dev.knotwork.sim.net.Violation;
@@ -242,14 +241,17 @@ public final class ReplicationChaos {
         return () -> members.stream()
                 .filter(member -> member.downUntil != Long.MAX_VALUE)
                 .allMatch(member -> member.raft()
-                        .filter(raft ->
-                                raft.isCaughtUp() && group.oracle.committed() >= goal && reached(raft, member.seat) >= goal)
+                        .filter(raft -> raft.isCaughtUp()
+                                && group.oracle.committed() >= goal
+                                && reached(raft, member.seat) >= goal)
                         .isPresent());
     }
 
     /** While a holder is away a witness applies nothing. */
     private static long reached(Raft raft, int seat) {
-        return raft.isWitness() ? raft.progress(seat).synced() : raft.progress(seat).applied();
+        return raft.isWitness()
+                ? raft.progress(seat).synced()
+                : raft.progress(seat).applied();
     }
 
     /** Returns how long it took. */

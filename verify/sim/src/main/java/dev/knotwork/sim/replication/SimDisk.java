@@ -45,7 +45,8 @@ final class SimDisk {
 
     @Override
     public String toString() {
-        return (witness ? "witness, " : "") + state.standing() + " to " + last() + " with its floor at " + state.floor();
+        return (witness ? "witness, " : "") + state.standing() + " to " + last() + " with its floor at "
+                + state.floor();
     }
 
     void truncate(long index) {

@@ -1,11 +1,11 @@
 package dev.knotwork.sim.replication;
 
-import dev.knotwork.replication.raft.Placement;
 import static dev.knotwork.sim.net.Clock.MICROS;
 import static dev.knotwork.sim.net.Clock.MILLIS;
 import static dev.knotwork.sim.net.Clock.SECONDS;
 
 import dev.knotwork.replication.raft.Message.Envelope;
+import dev.knotwork.replication.raft.Placement;
 import dev.knotwork.replication.raft.Raft;
 import dev.knotwork.replication.raft.Timing;
 import dev.knotwork.sim.net.Clock;

@@ -1,11 +1,10 @@
 package dev.knotwork.sim.replication;
 
-import dev.knotwork.replication.raft.Placement;
 import static dev.knotwork.sim.net.Clock.MILLIS;
 import static dev.knotwork.sim.net.Clock.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.knotwork.replication.raft.HardState;
+import dev.knotwork.replication.raft.Placement;
 import dev.knotwork.replication.raft.Raft;
 import dev.knotwork.sim.net.Clock;
 import java.util.List;
@@ -53,6 +52,7 @@ class LostEntriesTest {
         commitOnTheFirstThreeAndCrash();
         for (int seat = 0; seat < 2; seat++) {
             member(seat).disk = images.get(seat);
+            member(seat).lost = true;
             member(seat).rolledBack = true;
         }
         while (member(0).rolledBack || member(1).rolledBack) {
@@ -76,6 +76,7 @@ class LostEntriesTest {
         for (int seat = 0; seat < 2; seat++) {
             member(seat).disk = copies.get(seat);
             member(seat).disk.state = copies.get(seat).state.inDoubt();
+            member(seat).lost = true;
         }
         stop(2, 4 * SECONDS);
         cut(0, 10 * SECONDS, 2);
@@ -124,6 +125,7 @@ class LostEntriesTest {
     private void wipe(int seat) {
         member(seat).crash();
         member(seat).disk = member(seat).blankDisk();
+        member(seat).lost = true;
     }
 
     private SimMember member(int seat) {
