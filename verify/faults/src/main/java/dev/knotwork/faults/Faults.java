@@ -65,7 +65,7 @@ public final class Faults implements Callable<Integer> {
             names = "--faults",
             paramLabel = "NAME",
             split = ",",
-            description = "Any of: ${COMPLETION-CANDIDATES}. Default: all that fit --drives.")
+            description = "Any of: ${COMPLETION-CANDIDATES}. Default: all that fit --drives and --stripes.")
     List<Fault> faults = new ArrayList<>();
 
     @Option(
@@ -82,6 +82,12 @@ public final class Faults implements Callable<Integer> {
     @Nullable
     Path dir;
 
+    @Option(
+            names = "--stripes",
+            paramLabel = "N",
+            description = "Processes that each coordinator spans. Default: ${DEFAULT-VALUE}.")
+    int stripes = 1;
+
     @Option(names = "--hubs", paramLabel = "N", description = "Separate hubs. Default: ${DEFAULT-VALUE}.")
     int hubs = 2;
 
@@ -91,7 +97,7 @@ public final class Faults implements Callable<Integer> {
             description = "Workers, which share " + SLOTS + " slots or have one each. Default: ${DEFAULT-VALUE}.")
     int workers = 3;
 
-    @Option(names = "--base-port", paramLabel = "P", description = "The first of 14 ports. Default: free ones.")
+    @Option(names = "--base-port", paramLabel = "P", description = "The first port, as for `up`. Default: free ones.")
     @Nullable
     Integer basePort;
 
@@ -115,8 +121,13 @@ public final class Faults implements Callable<Integer> {
             throw new KnotworkException(dir + " exists. Name a new folder, since the harness damages what is in it.");
         }
         ClusterShape.requireRange("--workers", workers, 2, 100);
+        if (drives && stripes > 1) {
+            throw new KnotworkException("--drives cannot go with --stripes.");
+        }
         if (faults.isEmpty()) {
-            Stream.of(Fault.values()).filter(it -> it.needsDrives() == drives).forEach(faults::add);
+            Stream.of(Fault.values())
+                    .filter(it -> it.needsDrives() == drives && (stripes > 1 || !it.needsStripes()))
+                    .forEach(faults::add);
         }
         for (Fault fault : faults) {
             if (fault.needsDrives() != drives) {
@@ -182,7 +193,8 @@ public final class Faults implements Callable<Integer> {
 
     private ClusterShape shape() {
         List<String> options = new ArrayList<>(List.of(
-                "--shards=5",
+                "--stripes=" + stripes,
+                "--shards=" + Math.ceilDiv(5, Math.max(1, stripes)),
                 "--hubs=" + hubs,
                 "--workers=" + workers,
                 "--slots=" + Math.max(1, SLOTS / workers),

@@ -20,9 +20,10 @@ final class Chaos {
 
     private Chaos() {}
 
-    static void play(Trial trial, boolean faulty) {
+    static void play(Trial trial, boolean faulty, int stripes) {
         Clock clock = trial.clock;
-        Shape shape = Shape.random(clock, trial.workers((int) clock.spread(1, 40)));
+        Shape shape =
+                Shape.random(clock, trial.workers((int) clock.spread(1, 40))).withStripes(stripes);
         long span = clock.spread(100 * MILLIS, 10 * SECONDS);
         int calls = (int) clock.spread(20 + shape.workers(), 2000 + 10L * shape.workers());
         RandomProgram graph = new RandomProgram(clock, calls, span * shape.workers() * shape.slots());

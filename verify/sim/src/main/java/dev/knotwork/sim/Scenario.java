@@ -11,6 +11,7 @@ import java.util.Locale;
 enum Scenario {
     CALM,
     CHAOS,
+    STRIPES,
     REPLICATION,
     HOT_KEY,
     DEEP,
@@ -39,8 +40,9 @@ enum Scenario {
 
     void play(Trial trial) {
         switch (this) {
-            case CALM -> Chaos.play(trial, false);
-            case CHAOS -> Chaos.play(trial, true);
+            case CALM -> Chaos.play(trial, false, 1);
+            case CHAOS -> Chaos.play(trial, true, 1);
+            case STRIPES -> Chaos.play(trial, true, trial.clock.random.nextInt(2, 5));
             case REPLICATION -> ReplicationChaos.play(trial.clock, trial::log).forEach(trial::note);
             case HOT_KEY -> Scale.hotKey(trial);
             case DEEP -> Scale.deep(trial);

@@ -42,6 +42,11 @@ class SimulatorTest {
     }
 
     @Test
+    void promisesHoldUnderFaultsWithSeveralStripes() {
+        assertThat(total(Scenario.STRIPES, FULL ? 500 : 15, "faults")).isGreaterThan(50);
+    }
+
+    @Test
     void twentyThousandCallersOnEightHundredWorkersCauseOneExecution() {
         assertThat(play(Scenario.HOT_KEY, 1, 0).figures)
                 .containsEntry("executions of the key", 1)

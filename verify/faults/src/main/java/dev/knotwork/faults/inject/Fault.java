@@ -45,6 +45,15 @@ public enum Fault {
     /** What was saved before the load, or before the last time, is forgotten, and a leader is killed meanwhile. */
     FORGET,
 
+    // These need several stripes.
+    /** Every machine of two coordinators, one of which leads. */
+    KILL_COORDINATORS,
+    FREEZE_COORDINATORS,
+    /** The same, and all of them return with nothing. */
+    WIPE_COORDINATORS,
+    /** In each stripe one machine loses its disk while another is frozen, whichever coordinators they belong to. */
+    TWO_IN_EACH_STRIPE,
+
     // The rest need each coordinator on a drive of its own.
     /** Two coordinators, one of them a leader, lose power and fall silent. */
     POWER_TWO,
@@ -81,6 +90,10 @@ public enum Fault {
     LOW_DISK,
     /** Two coordinators' disks have no room at all. */
     FULL_DISKS;
+
+    public boolean needsStripes() {
+        return compareTo(KILL_COORDINATORS) >= 0 && !needsDrives();
+    }
 
     public boolean needsDrives() {
         return compareTo(POWER_TWO) >= 0;

@@ -22,6 +22,7 @@ import java.util.Random;
 import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /** Injects one fault at a time, and undoes it. */
@@ -81,7 +82,10 @@ public final class Injector {
             case LEAVE_MINIMUM ->
                 kill(
                         fault,
-                        Stream.of(coordinators.subList(0, 2), shuffled("hub"), workers.subList(1, workers.size()))
+                        Stream.of(
+                                        wholeOf(coordinators.subList(0, 2), status),
+                                        shuffled("hub"),
+                                        workers.subList(1, workers.size()))
                                 .flatMap(List::stream)
                                 .toList(),
                         LOST);
@@ -95,6 +99,10 @@ public final class Injector {
             }
             case NO_MAJORITY -> removeMajority(fault, coordinators.subList(0, 3));
             case FORGET -> forget(leader, "0s");
+            case KILL_COORDINATORS -> kill(fault, wholeOf(coordinators.subList(0, 2), status), LOST);
+            case FREEZE_COORDINATORS -> freeze(fault, wholeOf(coordinators.subList(0, 2), status), LOST);
+            case WIPE_COORDINATORS -> damage(fault, wholeOf(coordinators.subList(0, 2), status));
+            case TWO_IN_EACH_STRIPE -> wipeAndFreezeInEachStripe(fault, status);
             default -> new DriveFaults(nodes, load, random, notes).inject(fault, coordinators, status);
         }
         nodes.restart();
@@ -131,6 +139,21 @@ public final class Injector {
                 default -> Disks.wipe(victim);
             }
         }
+    }
+
+    private void wipeAndFreezeInEachStripe(Fault fault, Status status) throws IOException, InterruptedException {
+        List<LocalNode> wiped = new ArrayList<>();
+        List<LocalNode> frozen = new ArrayList<>();
+        for (List<LocalNode> stripe : stripes(status)) {
+            int first = random.nextInt(stripe.size());
+            wiped.add(stripe.get(first));
+            frozen.add(stripe.get((first + random.nextInt(1, stripe.size())) % stripe.size()));
+        }
+        note(FAULT, fault, frozen);
+        nodes.signal("STOP", frozen);
+        damage(fault, wiped);
+        Thread.sleep(LOST);
+        nodes.signal("CONT", frozen);
     }
 
     /** The copy is taken while the node is frozen, as a snapshot of its disk would be. */
@@ -191,14 +214,37 @@ public final class Injector {
                         output.stream().filter(line -> line.startsWith("F")).toList()));
     }
 
-    /** The coordinators in a random order, but for the first, which leads control or a shard. */
+    /** The machines of one stripe in a random order, but for the first, which leads control or a shard. */
     private List<LocalNode> leaderFirst(Status status) {
         Status.Shard shard = status.shards().get(random.nextInt(status.shards().size()));
         String leader = random.nextBoolean() ? status.controlLeader() : shard.leader();
         List<LocalNode> coordinators = shuffled("coordinator");
+        stripes(status).stream()
+                .filter(stripe -> stripe.stream().anyMatch(node -> node.name().equals(leader)))
+                .findFirst()
+                .ifPresentOrElse(
+                        coordinators::retainAll,
+                        () -> coordinators.retainAll(stripes(status).getFirst()));
         coordinators.sort(
                 (a, b) -> Boolean.compare(b.name().equals(leader), a.name().equals(leader)));
         return coordinators;
+    }
+
+    private List<List<LocalNode>> stripes(Status status) {
+        int machines = status.coordinators().size();
+        return nodes.all().stream()
+                .limit(machines)
+                .gather(Gatherers.windowFixed(machines / status.stripes()))
+                .toList();
+    }
+
+    /** All the machines of the coordinators that these belong to. */
+    private List<LocalNode> wholeOf(List<LocalNode> some, Status status) {
+        List<List<LocalNode>> stripes = stripes(status);
+        return some.stream()
+                .map(node -> nodes.all().indexOf(node) % stripes.getFirst().size())
+                .flatMap(place -> stripes.stream().map(stripe -> stripe.get(place)))
+                .toList();
     }
 
     private LocalNode hubOf(LocalNode worker, Status status) {

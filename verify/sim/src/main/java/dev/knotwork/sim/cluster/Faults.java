@@ -83,7 +83,17 @@ public final class Faults {
     public Runnable strikeForGood() {
         Kind kind = clock.pick(LASTING);
         Set<Machine> victims = new LinkedHashSet<>();
-        clock.random.ints(2, 0, world.coordinators.size()).forEach(i -> victims.add(world.coordinators.get(i)));
+        int coordinators = world.stripes.coordinators();
+        int[] lost = clock.random.ints(2, 0, coordinators).toArray();
+        for (int stripe = 0; stripe < world.stripes.count(); stripe++) {
+            // Mostly two whole coordinators, but each stripe can do without any two.
+            if (stripe > 0 && clock.oneIn(4)) {
+                lost = clock.random.ints(2, 0, coordinators).toArray();
+            }
+            for (int i : lost) {
+                victims.add(world.stripe(stripe).get(i));
+            }
+        }
         world.hubs.stream().filter(_ -> clock.oneIn(2)).forEach(victims::add);
         world.workerMachines.stream().skip(1).filter(_ -> clock.oneIn(2)).forEach(victims::add);
         return strike(kind, List.copyOf(victims));

@@ -82,7 +82,7 @@ public final class Orphans implements Network.Tap {
         wanted.keySet().removeIf(link -> !link.isOpen());
         Map<Key, Long> before = since;
         since = new HashMap<>();
-        if (2 * world.coordinators.stream().filter(Machine::isSound).count() < world.coordinators.size()
+        if (!world.hasMajorities()
                 || world.servers().stream().anyMatch(server -> server.delay > 0 || !server.cutFrom.isEmpty())) {
             return;
         }

@@ -8,18 +8,28 @@ import dev.knotwork.sim.net.Clock;
 /**
  * A cluster's size and settings. It always has five coordinators.
  *
+ * @param stripes how many machines each coordinator has
  * @param hubs how many separate ones
  * @param budgetBytes each worker's memory for calls in flight
  * @param cachedResults how many each worker keeps
  */
-public record Shape(int workers, int slots, int hubs, long roundTrip, long budgetBytes, int cachedResults) {
+public record Shape(
+        int workers, int slots, int hubs, long roundTrip, long budgetBytes, int cachedResults, int stripes) {
+    public Shape(int workers, int slots, int hubs, long roundTrip, long budgetBytes, int cachedResults) {
+        this(workers, slots, hubs, roundTrip, budgetBytes, cachedResults, 1);
+    }
+
     /** One-slot workers on separate machines, with a hub for every eighty. */
     public static Shape of(int workers) {
         return new Shape(workers, 1, workers / 80, 1500 * MICROS, 300 << 20, 10_000);
     }
 
     public Shape withBudget(long bytes) {
-        return new Shape(workers, slots, hubs, roundTrip, bytes, cachedResults);
+        return new Shape(workers, slots, hubs, roundTrip, bytes, cachedResults, stripes);
+    }
+
+    public Shape withStripes(int count) {
+        return new Shape(workers, slots, hubs, roundTrip, budgetBytes, cachedResults, count);
     }
 
     public static Shape random(Clock clock, int workers) {

@@ -38,11 +38,14 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A simulated cluster that runs one program. */
 public final class World {
     private static final int COORDINATORS = 5;
+
+    /** In each stripe. */
     public static final int SHARDS = 5;
 
     public final Clock clock;
@@ -51,7 +54,11 @@ public final class World {
     public final Network network;
     public final Oracle oracle;
     public final Orphans orphans;
+
+    /** The machines of the first stripe, then those of the second, and so on. */
     public final List<Machine> coordinators;
+
+    final Stripes stripes;
     public final List<Machine> hubs;
     public final List<Machine> workerMachines;
     public final List<Client> clients = new ArrayList<>();
@@ -74,14 +81,16 @@ public final class World {
         oracle = new Oracle(program);
         orphans = new Orphans(this);
         network.taps.addAll(List.of(oracle, orphans, new ShardReports()));
-        coordinators = machines("coordinator", COORDINATORS, this::bootCoordinator);
+        coordinators = machines("coordinator", COORDINATORS * shape.stripes(), this::bootCoordinator);
+        stripes = new Stripes(
+                coordinators.stream().map(machine -> machine.address).toList(), shape.stripes(), SHARDS);
         hubs = machines("hub", shape.hubs(), machine -> startHub(new Node(network, machine, machine.name), true));
         workerMachines = machines("worker", shape.workers(), machine -> new ScriptedWorker(this, machine));
-        for (int shard = 0; shard < SHARDS; shard++) {
+        for (int shard = 0; shard < stripes.shards(); shard++) {
             shardLogs.add(new ShardLog(oracle::saved));
-            groups.add(new Raft(network, shard, coordinators, shardLogs.getLast()::commit));
+            groups.add(new Raft(network, shard, stripe(stripes.stripeOf(shard)), shardLogs.getLast()::commit));
         }
-        groups.add(new Raft(network, Hello.CONTROL, coordinators, _ -> {}));
+        groups.add(new Raft(network, Hello.CONTROL, stripe(0), _ -> {}));
     }
 
     /** Starts every machine, and lets the workers spread over the hubs. */
@@ -107,7 +116,18 @@ public final class World {
     }
 
     List<Address> seeds() {
-        return coordinators.stream().map(machine -> machine.address).toList();
+        return stripes.controlMembers();
+    }
+
+    List<Machine> stripe(int number) {
+        return coordinators.subList(number * COORDINATORS, (number + 1) * COORDINATORS);
+    }
+
+    /** Whether most of the machines of every stripe are sound. */
+    boolean hasMajorities() {
+        return IntStream.range(0, stripes.count())
+                .allMatch(number ->
+                        2 * stripe(number).stream().filter(Machine::isSound).count() > COORDINATORS);
     }
 
     public List<Machine> servers() {
@@ -186,12 +206,13 @@ public final class World {
     private void bootCoordinator(Machine machine) {
         Node node = new Node(network, machine, machine.name);
         startHub(node, false);
-        for (int shard = 0; shard < SHARDS; shard++) {
-            startShard(node, shard);
+        int stripe = stripes.stripeOf(machine.address);
+        stripes.shardsOf(stripe).forEach(shard -> startShard(node, shard));
+        if (stripe > 0) {
+            return;
         }
         node.start(Hello.CONTROL, loop -> {
-            Control control =
-                    new Control(loop, new ControlConfig(node.name, Stripes.single(seeds(), SHARDS), 1L << 30));
+            Control control = new Control(loop, new ControlConfig(node.name, stripes, 1L << 30));
             groups.getLast().join(loop, term -> control.lead(term.number, term, ledger(term)), control::follow);
             return control;
         });
@@ -201,7 +222,7 @@ public final class World {
         Status.Coordinator host =
                 new Status.Coordinator(node.name, node.machine.address.toString(), true, false, 1L << 40, 1L << 40);
         node.start(number, loop -> {
-            Shard shard = new Shard(loop, number, SHARDS, () -> host, InstantSource.fixed(Instant.EPOCH));
+            Shard shard = new Shard(loop, number, stripes.shards(), () -> host, InstantSource.fixed(Instant.EPOCH));
             ShardLog log = shardLogs.get(number);
             groups.get(number).join(loop, term -> shard.lead(term.number, term, log.seenIn(term)), shard::follow);
             return shard;
