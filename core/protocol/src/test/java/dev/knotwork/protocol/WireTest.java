@@ -13,6 +13,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -138,6 +139,14 @@ class WireTest {
         Class<?> kind = (Class<?>) type;
         if (kind == Task.class) {
             return anyTask(random);
+        } else if (kind == Stripes.class) {
+            int count = random.nextInt(1, 4);
+            return new Stripes(
+                    IntStream.range(0, 3 * count)
+                            .mapToObj(port -> new Address("host", port))
+                            .toList(),
+                    count,
+                    random.nextInt(1, 17));
         } else if (kind.isEnum()) {
             return kind.getEnumConstants()[random.nextInt(kind.getEnumConstants().length)];
         } else if (kind.isRecord()) {

@@ -22,7 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -64,7 +64,7 @@ class ReleasedFolderTest {
     @Test
     void itOpensWithAllItsResultsAndRuns() throws IOException {
         for (int start = 0; start < 2; start++) {
-            runUntilCaughtUp();
+            runUntilCaughtUp(1);
             assertAllIsThere();
         }
     }
@@ -78,31 +78,57 @@ class ReleasedFolderTest {
                 Files.createDirectory(root.resolve("coordinator-3/control/entries"))
                         .resolve("log_9"),
                 "half");
-        runUntilCaughtUp();
+        runUntilCaughtUp(1);
         assertAllIsThere();
     }
 
-    private void runUntilCaughtUp() throws IOException {
+    @Test
+    void itGainsStripesWithAllItsResults() throws IOException {
+        for (int count = 2; count <= 4; count *= 2) {
+            Stripes stripes = runUntilCaughtUp(count);
+            for (String line : Files.readAllLines(root.resolve("results.txt"))) {
+                String[] row = line.split(" ");
+                int shard = keyOf(row).shard(stripes.shards());
+                List<Long> checksums = new ArrayList<>();
+                for (int place = 0; place < NAMES.size(); place++) {
+                    Path folder = root.resolve(Stripes.name(place, stripes.stripeOf(shard)))
+                            .resolve("shard-" + stripes.storeOf(shard));
+                    try (ResultStore store = ResultStore.open(folder.resolve("state"), 1 << 20)) {
+                        checksumOf(store, keyOf(row)).ifPresent(checksums::add);
+                    }
+                }
+                // A follower may have stopped before it applied the last entries.
+                assertThat(checksums).containsOnly(Long.parseLong(row[3]));
+            }
+        }
+    }
+
+    private Stripes runUntilCaughtUp(int count) throws IOException {
         Credentials credentials = Credentials.create(
                 Files.createTempDirectory(root, "credentials").resolve("new"));
         // Loopback has addresses to spare, so no other test can have these.
         String subnet = "127." + ThreadLocalRandom.current().nextInt(1, 255) + "."
                 + ThreadLocalRandom.current().nextInt(256) + ".";
-        List<Address> all = IntStream.rangeClosed(1, NAMES.size())
+        List<Address> all = IntStream.rangeClosed(1, count * NAMES.size())
                 .mapToObj(host -> new Address(subnet + host, 9500))
                 .toList();
+        Stripes stripes = new Stripes(all, count, SHARDS);
         List<Coordinator> coordinators = new ArrayList<>();
         try (SocketLoop hub = SocketLoop.start("hub", credentials, _ -> new NoHub())) {
-            for (String name : NAMES) {
-                Address own = all.get(coordinators.size());
+            for (Address own : all) {
+                String name = Stripes.name(coordinators.size() % NAMES.size(), stripes.stripeOf(own));
                 coordinators.add(Coordinator.start(
-                        new CoordinatorConfig(
-                                name, own, own, Stripes.single(all, SHARDS), root.resolve(name), credentials),
-                        hub));
+                        new CoordinatorConfig(name, own, own, stripes, root.resolve(name), credentials), hub));
             }
             await().atMost(Duration.ofSeconds(60))
                     .until(() -> coordinators.stream()
                             .noneMatch(each -> each.status().catchingUp()));
+            for (int stripe = 1; stripe < count; stripe++) {
+                Path dir = root.resolve(Stripes.name(0, stripe));
+                int number = stripe;
+                await().atMost(Duration.ofSeconds(60)).until(() -> new StripeFile(dir, number, count).isInUse());
+            }
+            return stripes;
         } finally {
             for (Coordinator coordinator : coordinators) {
                 coordinator.close();
@@ -134,13 +160,22 @@ class ReleasedFolderTest {
         try (ResultStore store = ResultStore.open(shard.resolve("state"), 1 << 24)) {
             assertThat(store.count()).isEqualTo(rows.size());
             for (String[] row : rows) {
-                Key key = new Key(Long.parseLong(row[1]), Long.parseLong(row[2]));
-                byte[] result = store.get(key);
-                CRC32C checksum = new CRC32C();
-                checksum.update(Objects.requireNonNull(result != null ? result : store.content(key), key::toString));
-                assertThat(checksum.getValue()).isEqualTo(Long.parseLong(row[3]));
+                assertThat(checksumOf(store, keyOf(row))).contains(Long.parseLong(row[3]));
             }
         }
+    }
+
+    private static Key keyOf(String[] row) {
+        return new Key(Long.parseLong(row[1]), Long.parseLong(row[2]));
+    }
+
+    private static Optional<Long> checksumOf(ResultStore store, Key key) throws IOException {
+        byte[] result = store.get(key);
+        return Optional.ofNullable(result != null ? result : store.content(key)).map(value -> {
+            CRC32C checksum = new CRC32C();
+            checksum.update(value);
+            return checksum.getValue();
+        });
     }
 
     /** The file with the shortest name that begins so. */

@@ -42,9 +42,11 @@ public final class CoordinatorCommand extends NodeCommand {
 
     @Option(
             names = "--stripes",
+            defaultValue = "${env:KNOTWORK_STRIPES:-1}",
             paramLabel = "N",
-            description = "How many machines each coordinator has. Give them all the same. Default: 1.")
-    int stripeCount = 1;
+            description =
+                    "How many machines each coordinator has. Give them all the same. Default: KNOTWORK_STRIPES, or 1.")
+    int stripeCount;
 
     @Mixin
     ListenOptions place = new ListenOptions(7400);

@@ -57,6 +57,22 @@ class ClusterFileTest {
                 .containsExactly("hub-1", "worker-1", "worker-2", "worker-3");
     }
 
+    @Test
+    void aFileFromBeforeStripesGainsThemAndNoNodeMoves() throws IOException {
+        ClusterFile first = plan(null, "--base-port=7400", "--coordinators=3", "--hubs=1", "--workers=0");
+        first.write(dir);
+        Path file = dir.resolve("cluster.json");
+        Files.writeString(file, Files.readString(file).replace("\"stripes\" : 1,", ""));
+        assertThat(file).content().doesNotContain("\"stripes\"");
+
+        ClusterFile grown = plan(ClusterFile.read(dir), "--stripes=2");
+
+        assertThat(grown.address()).isEqualTo(first.address());
+        assertThat(grown.nodes()).containsAll(first.nodes());
+        assertThat(grown.count(Role.COORDINATOR)).isEqualTo(6);
+        assertThat(grown.nodes()).map(LocalNode::address).doesNotHaveDuplicates();
+    }
+
     @ParameterizedTest
     @CsvSource({"2, 1", "12, 1", "13, 2", "32, 3", "128, 5"})
     void theShardsSuitTheFirstMachineAndStayOnAnother(int cores, int shards) throws IOException {

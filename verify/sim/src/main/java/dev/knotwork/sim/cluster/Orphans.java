@@ -5,7 +5,6 @@ import static dev.knotwork.sim.net.Clock.SECONDS;
 
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Message;
-import dev.knotwork.sim.net.Machine;
 import dev.knotwork.sim.net.Network;
 import dev.knotwork.sim.net.SimLink;
 import dev.knotwork.sim.net.Violation;
