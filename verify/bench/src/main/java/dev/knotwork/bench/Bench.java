@@ -25,6 +25,8 @@ public final class Bench {
         shapes.put("warm-up", seed -> Graphs.direct(new Graph.Lopsided(seed, 20_000 * cores, 100)));
         shapes.put("mixed", seed -> Graphs.direct(new Graph.Mixed(seed, 4500 * cores)));
         shapes.put("tree", seed -> Graphs.direct(new Graph.Lopsided(seed, 10_000 * cores, 1000)));
+        shapes.put("big-tree", seed -> Graphs.direct(new Graph.Lopsided(seed, 36_000 * cores, 300)));
+        shapes.put("skewed", seed -> Graphs.inRows(new Graph.Skewed(seed, 1_000_000, 7 * cores), 1000));
         shapes.put("grid", seed -> Graphs.direct(new Graph.Grid(seed, (int) Math.sqrt(1000.0 * cores), 10_000)));
         shapes.put("chain", seed -> Graphs.direct(new Graph.Chain(seed, 2000, 5000)));
         shapes.put("hop", seed -> Graphs.direct(new Graph.Chain(seed, 5000, 0)));

@@ -47,6 +47,32 @@ sealed interface Graph {
         }
     }
 
+    /**
+     * Nine calls in ten take a microsecond, and the others milliseconds. Each root asks for eight calls of a pool half
+     * as large as the roots are many, which makes six requests for each distinct call.
+     */
+    record Skewed(long seed, int width, int meanMicros) implements Graph {
+        @Override
+        public List<Long> roots() {
+            return range(-width, 0);
+        }
+
+        @Override
+        public List<Long> children(long node) {
+            return node >= 0
+                    ? List.of()
+                    : LongStream.range(0, 8)
+                            .mapToObj(i -> (long) below(hash(seed + node, i), width / 2))
+                            .toList();
+        }
+
+        @Override
+        public long micros(long node) {
+            int draw = below(hash(seed, node), 100);
+            return draw < 1 ? 55L * meanMicros : draw < 10 ? 5L * meanMicros : 1;
+        }
+    }
+
     /** One root over a tree that splits very unevenly. A node's number holds the size of its subtree and a tag. */
     record Lopsided(long seed, int size, int callMicros) implements Graph {
         @Override

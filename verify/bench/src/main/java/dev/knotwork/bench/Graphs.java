@@ -36,6 +36,17 @@ final class Graphs {
         return trial(graph, roots -> Knotwork.map(roots, root -> value(graph, root)));
     }
 
+    /** Its roots are called from {@code main}, in a {@code map} over rows that each have a {@code map} of their own. */
+    static Trial inRows(Graph graph, int rows) {
+        return trial(graph, roots -> {
+            int each = roots.size() / rows;
+            List<List<Long>> values = Knotwork.map(
+                    Work.upTo(rows),
+                    row -> Knotwork.map(roots.subList(row * each, (row + 1) * each), root -> value(graph, root)));
+            return values.stream().flatMap(List::stream).toList();
+        });
+    }
+
     static Trial through(Cluster cluster, Graph graph) {
         return trial(graph, roots -> cluster.map(roots, root -> value(graph, root)));
     }
