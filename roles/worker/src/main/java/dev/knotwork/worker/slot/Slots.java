@@ -233,7 +233,10 @@ public final class Slots {
         Slot(int index) {
             this.index = index;
             fairShare = new FairShare(index);
-            thread = Restart.essential("slot-" + index).stackSize(STACK_BYTES).unstarted(this::run);
+            thread = Restart.essential("slot-" + index)
+                    .stackSize(STACK_BYTES)
+                    .inheritInheritableThreadLocals(false)
+                    .unstarted(this::run);
         }
 
         /** The bytes that its strands have allocated since it last asked. Only its own thread may. */

@@ -10,8 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Virtual threads with a scheduler of our own, which JDK 25 can make but does not export. */
 final class VirtualThreads {
-    /** {@code Thread.NO_INHERIT_THREAD_LOCALS}. */
-    private static final int INHERIT_NOTHING = 1 << 2;
+    /**
+     * A new thread takes after the slot that makes it, which has no thread-locals to pass on. A thread that inherited
+     * nothing would ask for the system class loader, and the patched JDK walks the stack to answer that.
+     */
+    private static final int INHERIT_FROM_SLOT = 0;
 
     private static final String NAME = "knot";
 
@@ -47,7 +50,7 @@ final class VirtualThreads {
     /** Makes a thread that, whenever it can run, hands the scheduler a task that runs it until it next parks. */
     static Thread create(Executor scheduler, Runnable body) {
         try {
-            return (Thread) CREATE.invokeExact(scheduler, NAME, INHERIT_NOTHING, body);
+            return (Thread) CREATE.invokeExact(scheduler, NAME, INHERIT_FROM_SLOT, body);
         } catch (RuntimeException | Error e) {
             throw e;
         } catch (Throwable e) {
