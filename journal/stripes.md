@@ -61,6 +61,10 @@ to 7.3 million results, about 500 MB of log. A client made one call after anothe
 The new shards read their sources at 80 to 200 MB/s in all. The wait is JVMs stopping and starting and two rounds of elections, and has no part that grows with the store.
 After a restart of all nodes, the client's 1,835 random results were the same, and the stress run executed nothing.
 
+**Cores.** With five coordinators, two stripes and five shards in each, 3.8 million results cost a machine of the second stripe about 1.0 s on the thread of the shard that it led. Applying
+took 0.6 s, Raft's links 0.5, writing 0.5 and sending 0.3. When the leader's thread is full, such a machine therefore uses only about three cores, and eight want two leaders each.
+This is arithmetic from a busy machine at 180,000 results a second. The default stays at one leader, because existing clusters that leave out `--shards` rely on it.
+
 ## Left as it is
 
 - Keys that moved stay in the old stores until they are forgotten. A log is cut only by time, and its positions are the same on every replica, so dropping them means rewriting it

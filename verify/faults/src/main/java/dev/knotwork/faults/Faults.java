@@ -126,6 +126,7 @@ public final class Faults implements Callable<Integer> {
         }
         if (faults.isEmpty()) {
             Stream.of(Fault.values())
+                    .filter(it -> it != Fault.GAIN_STRIPES)
                     .filter(it -> it.needsDrives() == drives && (stripes > 1 || !it.needsStripes()))
                     .forEach(faults::add);
         }

@@ -45,6 +45,9 @@ public enum Fault {
     /** What was saved before the load, or before the last time, is forgotten, and a leader is killed meanwhile. */
     FORGET,
 
+    /** The stripes double, which pauses the cluster. It comes only when it is named, since it lasts. */
+    GAIN_STRIPES,
+
     // These need several stripes.
     /** Every machine of two coordinators, one of which leads. */
     KILL_COORDINATORS,

@@ -11,6 +11,7 @@ import dev.knotwork.cli.local.LocalNode;
 import dev.knotwork.faults.load.Load;
 import dev.knotwork.faults.record.Event;
 import dev.knotwork.protocol.Status;
+import dev.knotwork.protocol.Stripes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -99,6 +100,11 @@ public final class Injector {
             }
             case NO_MAJORITY -> removeMajority(fault, coordinators.subList(0, 3));
             case FORGET -> forget(leader, "0s");
+            case GAIN_STRIPES -> {
+                note(OUTAGE, fault, List.of());
+                nodes.gainStripes(Math.min(2 * status.stripes(), Stripes.MAX_COUNT));
+                note(HEALED, fault, List.of());
+            }
             case KILL_COORDINATORS -> kill(fault, wholeOf(coordinators.subList(0, 2), status), LOST);
             case FREEZE_COORDINATORS -> freeze(fault, wholeOf(coordinators.subList(0, 2), status), LOST);
             case WIPE_COORDINATORS -> damage(fault, wholeOf(coordinators.subList(0, 2), status));

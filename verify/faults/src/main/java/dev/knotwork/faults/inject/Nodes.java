@@ -92,6 +92,10 @@ public final class Nodes implements AutoCloseable {
         cluster.up(ClusterShape.of());
     }
 
+    synchronized void gainStripes(int count) throws IOException {
+        cluster.up(ClusterShape.of("--stripes=" + count));
+    }
+
     /** Sends a signal to all at once. A worker's child processes are on its machine, so they get it too. */
     void signal(String signal, List<LocalNode> nodes) throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(List.of("sh", "-c", "kill -s \"$0\" -- \"$@\"", signal));
