@@ -31,12 +31,14 @@ public final class Chunks implements ChunkStore {
     private final Loop loop;
     private final Uplink uplink;
     private final CommitGate gate;
+    private final ChunkSources sources;
     private final Map<Key, Transfer> transfers = new LinkedHashMap<>();
 
     public Chunks(Loop loop, Uplink uplink) {
         this.loop = loop;
         this.uplink = uplink;
         this.gate = new CommitGate(commit -> uplink.send(commit, 0));
+        this.sources = new ChunkSources(loop, uplink);
     }
 
     /**
@@ -86,6 +88,9 @@ public final class Chunks implements ChunkStore {
         transfer.asked = true;
         transfer.giveUpAt = Long.MAX_VALUE;
         byte[] upload = transfer.upload;
+        if (upload == null && transfer.read && sources.take(key)) {
+            return;
+        }
         KeyMessage message = upload == null ? new KeyMessage.Watch(key) : new KeyMessage.Commit(key, upload);
         if (!(message instanceof KeyMessage.Commit commit) || gate.admit(commit)) {
             uplink.send(message, 0);
@@ -102,6 +107,9 @@ public final class Chunks implements ChunkStore {
         if (message instanceof KeyMessage.Saved saved) {
             transfers.remove(key);
             gate.end(key);
+            if (transfer.read) {
+                sources.end(key, saved.value().length);
+            }
             transfer.found.complete(true);
             transfer.saved.complete(saved.value());
         } else if (message instanceof KeyMessage.Wait && transfer.upload == null) {
@@ -114,6 +122,32 @@ public final class Chunks implements ChunkStore {
         return true;
     }
 
+    /** Lets it read from the hubs that have no workers, too. Their links must then be passed to the next three methods. */
+    public void learn(NodeMessage.Directory directory) {
+        sources.learn(directory);
+    }
+
+    public void sourceOpened(Link link) {
+        sources.opened(link);
+    }
+
+    /** Such a hub's word counts only if it is the chunk itself. */
+    public void fromSource(Message message) {
+        if (message instanceof KeyMessage.Saved saved
+                && transfers.get(saved.key()) instanceof Transfer transfer
+                && transfer.read) {
+            if (transfer.upload == null) {
+                received(saved);
+            } else {
+                sources.end(saved.key(), 0);
+            }
+        }
+    }
+
+    public void sourceClosed(Link link) {
+        sources.closed(link);
+    }
+
     /** Repeats every transfer on a new link. */
     public void repeat() {
         gate.clear();
@@ -122,6 +156,7 @@ public final class Chunks implements ChunkStore {
 
     /** Fails the reads of chunks that the cluster lacks. Call it about once a second. */
     public void expire(long now) {
+        sources.expire(now);
         for (var entry : List.copyOf(transfers.entrySet())) {
             if (uplink.isOpen() && now >= entry.getValue().giveUpAt) {
                 fail(entry.getKey(), new KnotworkException("The cluster does not hold the content " + entry.getKey()));
@@ -141,6 +176,7 @@ public final class Chunks implements ChunkStore {
     private void forget(Key key) {
         transfers.remove(key);
         gate.end(key);
+        sources.end(key, 0);
         uplink.send(new KeyMessage.Release(key, CrashCount.NONE), 0);
     }
 }

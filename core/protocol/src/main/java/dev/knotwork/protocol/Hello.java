@@ -17,6 +17,8 @@ public record Hello(Role role, String name, int service) {
         CLIENT,
         WORKER,
         HUB,
-        COORDINATOR
+        COORDINATOR,
+        /** A worker that only reads chunks here, and has its claims at another hub. See {@link ChunkSources}. */
+        READER
     }
 }

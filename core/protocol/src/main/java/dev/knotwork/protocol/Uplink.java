@@ -44,6 +44,10 @@ public final class Uplink {
         known.addAll(seeds);
     }
 
+    String name() {
+        return hello.name();
+    }
+
     public boolean isOpen() {
         return open;
     }

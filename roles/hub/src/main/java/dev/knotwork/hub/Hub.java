@@ -63,13 +63,17 @@ public final class Hub implements Endpoint {
     /** The most keys that may be pending before clients get to add no more. Workers bound their own. */
     private static final int MAX_KEYS = 2_000_000;
 
+    /** What a large heap can spare for the cache: 1.5 GB of the default 8, which is enough for many hot values. */
+    private static final long SPARE_BYTES =
+            Math.min((Runtime.getRuntime().maxMemory() - (2L << 30)) / 4, 1536L << 20);
+
     private final Loop loop;
     private final HubConfig config;
     private final long memoryBytes = Math.min(Runtime.getRuntime().maxMemory() / 8, 512L << 20);
     private final Upstream control;
     private final Shards shards = new Shards();
     private final Workers workers = new Workers(this::reconsider, this::quiet);
-    private final HubClaims claims = new HubClaims(shards, workers::isLate, memoryBytes);
+    private final HubClaims claims = new HubClaims(shards, workers::isLate, Math.max(memoryBytes, SPARE_BYTES));
     private final Polls polls = new Polls(workers::staying, POLL_NANOS);
     private final NoLeaderReason noLeaderReason = new NoLeaderReason();
     private final Clients clients;
@@ -116,6 +120,10 @@ public final class Hub implements Endpoint {
             upstream(link.hello()).opened(link);
             return;
         }
+        if (link.hello().role() == Role.READER) {
+            // It answers each census through its own hub.
+            return;
+        }
         gate.opened(link);
         census.opened(link);
         if (directory != null) {
@@ -155,6 +163,10 @@ public final class Hub implements Endpoint {
         Hello hello = link.hello();
         if (hello.service() != Hello.HUB) {
             fromAbove(link, upstream(hello), message);
+        } else if (hello.role() == Role.READER) {
+            if (message instanceof Watch watch) {
+                claims.received(link, watch);
+            }
         } else if (message instanceof Epoch theirs) {
             if (!gate.admits(theirs, census.awaits(link))) {
                 workers.leaving(link);

@@ -6,7 +6,6 @@ import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage;
-import dev.knotwork.protocol.Uplink;
 import dev.knotwork.worker.call.Heap;
 import dev.knotwork.worker.call.Programs;
 import dev.knotwork.worker.call.Stopped;
@@ -54,11 +53,11 @@ final class SlotEngine implements Engine, RunLane.Owner {
     private long executionsOfClosedRuns;
     private long choresAt;
 
-    SlotEngine(Loop loop, Uplink uplink, Scheduler scheduler, WorkerConfig config) {
+    SlotEngine(Loop loop, Chunks chunks, Scheduler scheduler, WorkerConfig config) {
         this.loop = loop;
         this.scheduler = scheduler;
         name = config.name();
-        chunks = new Chunks(loop, uplink);
+        this.chunks = chunks;
         programs = new Programs(chunks);
         Restart.standBy();
         inbox = new Inbox(config.slots() + Slots.RESERVES, this::wakeScheduler);

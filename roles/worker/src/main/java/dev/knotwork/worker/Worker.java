@@ -2,6 +2,7 @@ package dev.knotwork.worker;
 
 import dev.knotwork.protocol.Absence;
 import dev.knotwork.protocol.CensusResponder;
+import dev.knotwork.protocol.Chunks;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.KeyMessage;
@@ -30,6 +31,7 @@ public final class Worker implements Endpoint {
 
     private final Loop loop;
     private final Uplink uplink;
+    private final Chunks chunks;
     private final Scheduler scheduler;
     private final CensusResponder census;
     private long lastWorkAt;
@@ -42,7 +44,8 @@ public final class Worker implements Endpoint {
         Hello hello = new Hello(Hello.Role.WORKER, config.name(), Hello.HUB);
         uplink = new Uplink(
                 loop, hello, config.cluster(), ThreadLocalRandom.current().nextLong());
-        scheduler = new Scheduler(loop, uplink, config.batching(), made -> new SlotEngine(loop, uplink, made, config));
+        chunks = new Chunks(loop, uplink);
+        scheduler = new Scheduler(loop, uplink, config.batching(), made -> new SlotEngine(loop, chunks, made, config));
         Printing.capture();
     }
 
@@ -53,6 +56,10 @@ public final class Worker implements Endpoint {
 
     @Override
     public void opened(Link link) {
+        if (isForReading(link)) {
+            chunks.sourceOpened(link);
+            return;
+        }
         hub.present(loop.now());
         scheduler.opened(link);
     }
@@ -64,10 +71,16 @@ public final class Worker implements Endpoint {
 
     @Override
     public void received(Link link, Message message) {
+        if (isForReading(link)) {
+            chunks.fromSource(message);
+            return;
+        }
         census.received(message);
         hasWork |= message instanceof KeyMessage;
         if (message instanceof NodeMessage.Census round) {
             census.answer(link, round, !hasWork && loop.now() - lastWorkAt >= IDLE_NANOS);
+        } else if (message instanceof NodeMessage.Directory directory) {
+            chunks.learn(directory);
         } else if (message instanceof NodeMessage.Outdated) {
             // Names of content are in caches, in running calls and in the programs' static fields.
             LOG.info("Starting again with empty memory, because content was freed while this worker was out of reach");
@@ -80,9 +93,17 @@ public final class Worker implements Endpoint {
 
     @Override
     public void closed(Link link, String reason) {
+        if (isForReading(link)) {
+            chunks.sourceClosed(link);
+            return;
+        }
         census.stop();
         hub.missing(loop.now(), reason);
         scheduler.closed(link, reason);
+    }
+
+    private static boolean isForReading(Link link) {
+        return link.hello().role() == Hello.Role.READER;
     }
 
     @Override

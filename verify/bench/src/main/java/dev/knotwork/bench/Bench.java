@@ -33,6 +33,7 @@ public final class Bench {
         shapes.put("fork-join", seed -> Recursions.forkJoin(seed, 10_000 * cores, 1000));
         shapes.put("lambdas", seed -> Recursions.lambdas(seed, 10_000 * cores, 1000));
         shapes.put("hot", seed -> LargeValues.hotResults(seed, 20 * cores, 5000));
+        shapes.put("hot-many", seed -> LargeValues.manyHotResults(seed, 40 * cores, 5000));
         shapes.put("vectors", seed -> LargeValues.vectors(seed, 50 * cores, 2000));
         shapes.put("ref", seed -> LargeValues.sharedRef(seed, 100 * cores, 1000));
         shapes.put("knapsack", seed -> Textbook.knapsack(seed, 120 * cores, 1000));

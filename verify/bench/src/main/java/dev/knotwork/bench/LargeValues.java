@@ -17,6 +17,9 @@ final class LargeValues {
     private static final int GROUP = 100;
     private static final int TABLES = 24;
     private static final int TABLE_MICROS = 50_000;
+    private static final int SURFACES = 2000;
+    private static final int SURFACES_EACH = 3;
+    private static final int SURFACE_MICROS = 5000;
     private static final int VECTOR_POINTS = 2000;
     private static final int MARKET_POINTS = 50 * 1024 * 1024 / Double.BYTES;
 
@@ -58,6 +61,45 @@ final class LargeValues {
 
     private static int tablePoints(int table) {
         return (int) (12_500 * Math.pow(50, table / (TABLES - 1.0)));
+    }
+
+    /** Every call reads three of 2,000 results of 100 KB to 5 MB, so every worker needs most of the same 800 MB. */
+    static Trial manyHotResults(long seed, int groups, int micros) {
+        IntToLongFunction expected = item -> IntStream.range(0, SURFACES_EACH)
+                .map(turn -> below(hash(seed + turn, item), SURFACES))
+                .mapToLong(surface -> (long) point(seed + surface, below(hash(seed, ~item), surfacePoints(surface))))
+                .sum();
+        return new Trial(
+                () -> sum(Knotwork.map(upTo(groups), group -> pricers(seed, group, micros))),
+                total(groups, expected),
+                (long) groups * (GROUP + 1) + SURFACES,
+                (long) groups * GROUP * micros + (long) SURFACES * SURFACE_MICROS,
+                (long) SURFACES_EACH * SURFACE_MICROS + micros);
+    }
+
+    @Knot
+    static long pricers(long seed, int group, int micros) {
+        return sum(Knotwork.map(upTo(GROUP), i -> pricer(seed, group * GROUP + i, micros)));
+    }
+
+    @Knot
+    static long pricer(long seed, int item, int micros) {
+        long total = 0;
+        for (int turn = 0; turn < SURFACES_EACH; turn++) {
+            double[] surface = surface(seed, below(hash(seed + turn, item), SURFACES));
+            total += (long) surface[below(hash(seed, ~item), surface.length)];
+        }
+        return total + Work.spend(item, micros);
+    }
+
+    @Knot
+    static double[] surface(long seed, int surface) {
+        return points(seed + surface + Work.spend(surface, SURFACE_MICROS), surfacePoints(surface));
+    }
+
+    /** Most are small, but each doubling of size holds the same share of the bytes. */
+    private static int surfacePoints(int surface) {
+        return (int) (12_500 / (1 - 0.98 * surface / (SURFACES - 1)));
     }
 
     /** Every call returns 2,000 doubles, which its parent adds up point by point. */
