@@ -64,8 +64,7 @@ public final class Hub implements Endpoint {
     private static final int MAX_KEYS = 2_000_000;
 
     /** What a large heap can spare for the cache: 1.5 GB of the default 8, which is enough for many hot values. */
-    private static final long SPARE_BYTES =
-            Math.min((Runtime.getRuntime().maxMemory() - (2L << 30)) / 4, 1536L << 20);
+    private static final long SPARE_BYTES = Math.min((Runtime.getRuntime().maxMemory() - (2L << 30)) / 4, 1536L << 20);
 
     private final Loop loop;
     private final HubConfig config;

@@ -88,9 +88,9 @@ final class MethodSignature implements Signature {
 
     private Encoder newEncoder(@Nullable IntUnaryOperator tables) {
         if (tables == null) {
-            return new Encoder(values, Envelope.VALUE);
+            return new Encoder(values, Envelope.VALUE).withPieces();
         }
-        Encoder out = new Encoder(values, null, Envelope.VALUE, Values.MAX_VALUE_BYTES, 0);
+        Encoder out = new Encoder(values, null, Envelope.VALUE, Values.MAX_VALUE_BYTES, 0).withPieces();
         out.blurTables(tables);
         return out;
     }
@@ -108,7 +108,7 @@ final class MethodSignature implements Signature {
     }
 
     private Received readArguments(byte[] encoded) {
-        Decoder in = new Decoder(values, encoded);
+        Decoder in = new Decoder(values, encoded).withPieces();
         @Nullable Object[] arguments = new Object[parameters.length];
         for (int i = 0; i < arguments.length; i++) {
             arguments[i] = in.read(parameters[i]);

@@ -115,6 +115,22 @@ public class ByteSink {
         writeSlices(bytes.length, 1, (to, from, count) -> to.put(bytes, from, count));
     }
 
+    /** Writes bytes as they are, if they fit in the first chunk, and says whether they did. */
+    protected final boolean tryToRepeat(byte[] bytes) {
+        if (position() + bytes.length > ChunkStore.MAX_BYTES) {
+            return false;
+        }
+        reserve(bytes.length);
+        System.arraycopy(bytes, 0, buffer, used, bytes.length);
+        used += bytes.length;
+        return true;
+    }
+
+    /** What has been written since a position, or null if the encoding has outgrown its first chunk. */
+    protected final byte @Nullable [] writtenSince(long start) {
+        return flushed == 0 ? Arrays.copyOfRange(buffer, (int) start, used) : null;
+    }
+
     public final void writeSlices(int length, int width, Slice slice) {
         for (int from = 0, count; from < length; from += count) {
             count = reserveRun(length - from, width);

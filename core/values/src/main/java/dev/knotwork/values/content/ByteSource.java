@@ -34,6 +34,16 @@ public class ByteSource {
         return passed + used;
     }
 
+    /** The encoding, in which {@link #position} is an index, or null if it was spilled. */
+    protected final byte @Nullable [] whole() {
+        return rest == null ? buffer : null;
+    }
+
+    /** Passes over bytes of an encoding that is {@link #whole}. */
+    protected final void skip(int bytes) {
+        used += bytes;
+    }
+
     public final int readByte() {
         fill();
         return buffer[used++] & 0xff;

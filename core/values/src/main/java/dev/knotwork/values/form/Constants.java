@@ -42,6 +42,9 @@ final class Constants {
 
         /** False if an initializer that is still running has yet to assign a field. */
         boolean complete = true;
+
+        /** Whether any of them stops being a constant if it is changed. */
+        boolean changeable;
     }
 
     private final ObjectForm form;
@@ -63,6 +66,12 @@ final class Constants {
             return null;
         }
         return constant.name;
+    }
+
+    /** Whether {@link #nameOf} will always give the same answer for the same object. */
+    boolean areSettled() {
+        Table known = table;
+        return known != null && !known.changeable;
     }
 
     Object named(Key name) {
@@ -123,6 +132,7 @@ final class Constants {
             Key name = Key.ofContent(text.getBytes(StandardCharsets.UTF_8));
             if (found.byName.putIfAbsent(name, held) == null) {
                 boolean settled = content == null || Immutability.isFixed(held, values.forms);
+                found.changeable |= !settled;
                 found.byObject.put(held, new Constant(name, settled ? null : content));
             }
         }

@@ -4,6 +4,7 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ByteSource;
 import dev.knotwork.values.content.Refusal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,11 +25,26 @@ public final class Decoder extends ByteSource {
     private @Nullable List<Runnable> checks;
     private @Nullable IdentityHashMap<Object, Object[]> entries;
     private boolean cycles;
+    private boolean usesPieces;
+
+    /** Counts what keeps an immutable value from being remembered as a piece. */
+    private int unsettled;
+
     private Object[] arguments = NO_ARGUMENTS;
 
     public Decoder(Values values, byte[] encoded) {
         super(encoded, values.store);
         this.values = values;
+    }
+
+    /** Lets it share {@link Pieces} with other decoders, for a value whose parts are likely to come again. */
+    public Decoder withPieces() {
+        usesPieces = true;
+        return this;
+    }
+
+    void unsettle() {
+        unsettled++;
     }
 
     /** A count that stands still for as long as all that is read is deeply immutable. */
@@ -67,6 +83,7 @@ public final class Decoder extends ByteSource {
 
     /** Runs a check once every object in the value has all its fields. */
     void whenComplete(Runnable check) {
+        unsettle();
         if (checks == null) {
             checks = new ArrayList<>();
         }
@@ -77,6 +94,39 @@ public final class Decoder extends ByteSource {
         if (slot.primitive != null) {
             return slot.primitive.read(this);
         }
+        byte[] input = usesPieces && depth <= Pieces.MAX_DEPTH ? whole() : null;
+        return input == null ? readObject(slot) : readAsPiece(input, slot);
+    }
+
+    private @Nullable Object readAsPiece(byte[] input, Slot slot) {
+        int start = (int) position();
+        boolean trying = slot.reading.isLeft();
+        Pieces.Piece piece = trying ? values.pieces.read(input, start, slot, classes()) : null;
+        if (piece != null) {
+            skip(piece.bytes().length);
+            classes().addAll(piece.added());
+            slot.reading.hit();
+            return piece.value();
+        }
+        int known = trying ? classes().size() : 0;
+        int before = mutablesRead + unsettled;
+        Object value = readObject(slot);
+        int end = (int) position();
+        slot.reading.missed(end - start);
+        if (trying && value != null && mutablesRead + unsettled == before && end - start >= Pieces.MIN_BYTES) {
+            values.pieces.keepRead(Pieces.piece(value, Arrays.copyOfRange(input, start, end), slot, classes(), known));
+        }
+        return value;
+    }
+
+    private List<Class<?>> classes() {
+        if (classes == null) {
+            classes = new ArrayList<>();
+        }
+        return classes;
+    }
+
+    private @Nullable Object readObject(Slot slot) {
         long start = position();
         int tag = readByte();
         if (tag == Form.NULL) {
@@ -147,11 +197,8 @@ public final class Decoder extends ByteSource {
     }
 
     private Form readClass(boolean isView) {
-        if (classes == null) {
-            classes = new ArrayList<>();
-        }
         int index = readInt();
-        Class<?> type = index >= 0 ? classes.get(index) : values.forms.load(readString());
+        Class<?> type = index >= 0 ? classes().get(index) : values.forms.load(readString());
         Form form = (isView ? Forms.view(type) : values.forms.bind(type)).form();
         if (index >= 0) {
             return form;
@@ -159,7 +206,7 @@ public final class Decoder extends ByteSource {
         if (form.shape() != readInt()) {
             throw new Refusal("it was made with a different version of " + form.type.getTypeName());
         }
-        classes.add(type);
+        classes().add(type);
         return form;
     }
 }

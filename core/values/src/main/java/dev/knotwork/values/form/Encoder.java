@@ -32,6 +32,10 @@ public final class Encoder extends ByteSink {
     private @Nullable ViewTies views = ViewTies.isRepeat() ? new ViewTies() : null;
     private int viewsOpen;
     private boolean namesConstants = true;
+    private boolean usesPieces;
+
+    /** A count that stands still for as long as all that is written would give the same bytes another time. */
+    private int unsettled;
 
     /** The objects whose fields are being written, each with the number of those around it. */
     private @Nullable IdentityHashMap<Object, Integer> open;
@@ -55,6 +59,16 @@ public final class Encoder extends ByteSink {
         } catch (Refusal _) {
             return null;
         }
+    }
+
+    /** Lets it remember and repeat {@link Pieces}, for a value whose parts are likely to come again. */
+    public Encoder withPieces() {
+        usesPieces = true;
+        return this;
+    }
+
+    void unsettle() {
+        unsettled++;
     }
 
     boolean namesConstants() {
@@ -133,6 +147,7 @@ public final class Encoder extends ByteSink {
 
     /** Of a container's traits, only the size of a hash table is a number. */
     void writeTrait(@Nullable Object trait) {
+        unsettled += trait instanceof Integer ? 1 : 0;
         write(
                 tables != null && trait instanceof Integer bits ? Integer.valueOf(tables.applyAsInt(bits)) : trait,
                 Slot.ANY);
@@ -151,17 +166,54 @@ public final class Encoder extends ByteSink {
         if (binding.form().nature != Form.Nature.LEAF && writeAsKnown(value, binding.form())) {
             return;
         }
+        if (binding.form().nature == Form.Nature.MUTABLE) {
+            unsettled++;
+        }
         if (!binding.form().isRemembered(value, position())) {
-            writeWhole(value, binding, slot);
+            if (usesPieces && depth <= Pieces.MAX_DEPTH && binding.form().nature == Form.Nature.FIXED) {
+                writeAsPiece(value, binding, slot);
+            } else {
+                writeWhole(value, binding, slot);
+            }
         } else if (binding.form().nature != Form.Nature.MUTABLE || !writeAsArgument(value)) {
             writeOnce(value, binding, slot);
         }
+    }
+
+    private void writeAsPiece(Object value, Forms.Binding binding, Slot slot) {
+        boolean trying =
+                slot.writing.isLeft() && views == null && binding.form().isSettled();
+        Pieces.Piece piece = trying ? values.pieces.written(value, slot, classes()) : null;
+        if (piece != null && tryToRepeat(piece.bytes())) {
+            classes().addAll(piece.added());
+            slot.writing.hit();
+            return;
+        }
+        long start = position();
+        int known = trying ? classes().size() : 0;
+        int before = unsettled;
+        writeWhole(value, binding, slot);
+        slot.writing.missed(position() - start);
+        if (trying && unsettled == before && views == null && position() - start >= Pieces.MIN_BYTES) {
+            byte[] bytes = writtenSince(start);
+            if (bytes != null) {
+                values.pieces.keepWritten(Pieces.piece(value, bytes, slot, classes(), known));
+            }
+        }
+    }
+
+    private List<Class<?>> classes() {
+        if (classes == null) {
+            classes = new ArrayList<>();
+        }
+        return classes;
     }
 
     /** Writes an object that the reader can find without being told its content, and says whether this is one. */
     private boolean writeAsKnown(Object value, Form form) {
         if (form instanceof ObjectForm || form instanceof ViewForm) {
             Key name = namesConstants ? form.constantName(value) : null;
+            unsettled += form.isSettled() ? 0 : 1;
             if (name != null) {
                 writeByte(Form.CONSTANT);
                 writeClass(form);
@@ -171,6 +223,7 @@ public final class Encoder extends ByteSink {
             }
             Integer enclosing = open == null ? null : open.get(value);
             if (enclosing != null) {
+                unsettled++;
                 writeByte(Form.ENCLOSING);
                 writeNumber(enclosing);
                 return true;
@@ -279,13 +332,10 @@ public final class Encoder extends ByteSink {
 
     /** A class is spelled out once in each encoding, and numbered after that. */
     private void writeClass(Form form) {
-        if (classes == null) {
-            classes = new ArrayList<>();
-        }
-        int index = classes.indexOf(form.type);
+        int index = classes().indexOf(form.type);
         writeNumber(index);
         if (index < 0) {
-            classes.add(form.type);
+            classes().add(form.type);
             writeString(form.type.getName());
             writeNumber(form.shape());
         }

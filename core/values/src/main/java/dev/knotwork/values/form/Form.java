@@ -68,6 +68,11 @@ public abstract class Form {
         return null;
     }
 
+    /** Whether an object that is not {@link Nature#MUTABLE} always encodes alike, and may be shared between threads. */
+    boolean isSettled() {
+        return true;
+    }
+
     Object constant(Key name) {
         throw new Refusal("it was made with a different version of " + type.getTypeName());
     }

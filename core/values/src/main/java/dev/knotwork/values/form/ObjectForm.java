@@ -30,6 +30,7 @@ final class ObjectForm extends Form {
     private final Constructor<?> allocator;
     private final Constants constants;
     private final boolean interned;
+    private final boolean hasOwnCaches;
     private final int shape;
 
     /** A library's {@code writeReplace}. The program's own classes are always copied whole. */
@@ -43,6 +44,7 @@ final class ObjectForm extends Form {
         constants = new Constants(this, values);
         replacer = layout.library ? SerialHooks.inherited(type, "writeReplace") : null;
         interned = hasIdentity(type) && layout.resolver == null && replacer == null && keepsRegistry(type);
+        hasOwnCaches = !layout.library && !(layout.lazy.isEmpty() && layout.blanks.isEmpty());
         shape = members()
                 .map(member -> member + " " + member.field.getType().getName())
                 .toList()
@@ -94,6 +96,12 @@ final class ObjectForm extends Form {
     @Nullable
     Key constantName(Object value) {
         return constants.nameOf(value);
+    }
+
+    /** The program's own caches and lazy fields may hold state, and may not be safe for threads. */
+    @Override
+    boolean isSettled() {
+        return !hasOwnCaches && constants.areSettled();
     }
 
     @Override
@@ -160,6 +168,9 @@ final class ObjectForm extends Form {
     Object read(Decoder in, Slot slot) {
         if (replacer != null && in.readByte() == REPLACED) {
             return Objects.requireNonNull(in.read(Slot.ANY));
+        }
+        if (hasOwnCaches) {
+            in.unsettle();
         }
         Object copy = RawObjects.reflect(allocator::newInstance);
         Method resolver = layout.resolver;

@@ -77,10 +77,12 @@ final class Refs {
         while (key == null) {
             key = tryToStore(ref, out, mayChange);
         }
+        out.unsettle();
         out.writeName(key);
     }
 
     Ref<?> read(Decoder in) {
+        in.unsettle();
         Ref<?> known = recent.get(
                 in.readName(),
                 name -> decoded.get(name, cached -> {

@@ -15,6 +15,8 @@ public final class Slot {
 
     final Class<?> type;
     public final @Nullable Primitive primitive;
+    final Pieces.Credit writing = new Pieces.Credit();
+    final Pieces.Credit reading = new Pieces.Credit();
     private final Slot[] arguments;
 
     /** The first class seen here. The race is harmless: a binding is immutable. */

@@ -13,6 +13,7 @@ public final class Values {
     public final Forms forms;
     public final LargeArguments large;
     final Refs refs;
+    final Pieces pieces = new Pieces();
     final ProgramClasses program;
 
     /** Whether the program's code asks {@code LostFields} before it reads a field of an exception. */

@@ -1,0 +1,157 @@
+package dev.knotwork.values.form;
+
+import java.lang.ref.SoftReference;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Remembers immutable parts of arguments with their bytes, so that a trade or a market that goes to many calls is
+ * encoded once and decoded once. It changes no byte of any encoding, and so no key.
+ *
+ * <p>A value's bytes depend on two things beside the value: the declared type of its place, and the classes that the
+ * encoding has already spelled out. A piece is used again only where both are the same. It is kept only if the walk
+ * over it met nothing that could change, that has an identity, or that names stored content.
+ *
+ * <p>An encoder finds a piece by the identity of its object. A decoder does not know where the next value ends. But in
+ * one place no value's bytes begin with those of another, so if any piece matches, it is the greatest that sorts no
+ * later than the rest of the input.
+ *
+ * <p>Any thread may use it. When it is full, or memory is short, it starts again empty.
+ */
+final class Pieces {
+    /** Arguments are tried, and so are their direct parts, since an argument itself may have an identity. */
+    static final int MAX_DEPTH = 1;
+
+    /** Anything shorter is about as quick to walk as to look up. */
+    static final int MIN_BYTES = 128;
+
+    private static final long MOST_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 128, 64 << 20);
+    private static final int OVERHEAD_BYTES = 256;
+    private static final int PLACES = 1 << 15;
+
+    /**
+     * @param before the classes that had been spelled out where it began
+     * @param added those that it spells out itself
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Pieces are never compared.
+    record Piece(Object value, byte[] bytes, Slot slot, List<Class<?>> before, List<Class<?>> added) {
+        boolean fits(Slot place, List<Class<?>> classes) {
+            return slot == place && before.equals(classes);
+        }
+    }
+
+    /** The bytes from an offset to the end of an array, in a place. */
+    @SuppressWarnings("ArrayRecordComponent") // It is only sorted.
+    private record Input(int place, byte[] bytes, int from) {
+        int compare(Input other) {
+            return place != other.place
+                    ? Integer.compare(place, other.place)
+                    : Arrays.compare(bytes, from, bytes.length, other.bytes, other.from, other.bytes.length);
+        }
+    }
+
+    private static final class Tables {
+        final AtomicReferenceArray<@Nullable Piece> written = new AtomicReferenceArray<>(PLACES);
+        final ConcurrentSkipListMap<Input, Piece> read = new ConcurrentSkipListMap<>(Input::compare);
+        final AtomicLong bytes = new AtomicLong();
+    }
+
+    /**
+     * Whether pieces pay in one place. Most places see small values, or each value once, so a place tries them for a few
+     * thousand misses in a row, and then rests for much longer. Races only blur the count.
+     */
+    static final class Credit {
+        private static final int FULL = 1 << 13;
+        private static final int RESTED = -(1 << 17);
+        private static final int BYTES_PER_UNIT = 4096;
+
+        private int left = RESTED;
+
+        boolean isLeft() {
+            return left > 0;
+        }
+
+        void hit() {
+            if (left < FULL) {
+                left = FULL;
+            }
+        }
+
+        /** A value of this many bytes was walked. Small ones write nothing here while the place rests. */
+        void missed(long bytes) {
+            if (left > 0 || bytes >= MIN_BYTES) {
+                left = left <= RESTED ? FULL : left - 1 - (int) (bytes / BYTES_PER_UNIT);
+            }
+        }
+    }
+
+    private volatile SoftReference<Tables> tables = new SoftReference<>(null);
+
+    @Nullable
+    Piece written(Object value, Slot slot, List<Class<?>> classes) {
+        Piece piece = tables().written.get(indexOf(value, slot, classes));
+        return piece != null && piece.value == value && piece.fits(slot, classes) ? piece : null;
+    }
+
+    /** The piece whose bytes come next in the input, if there is one. */
+    @Nullable
+    Piece read(byte[] input, int from, Slot slot, List<Class<?>> classes) {
+        Map.Entry<Input, Piece> nearest = tables().read.floorEntry(new Input(placeOf(slot, classes), input, from));
+        if (nearest == null) {
+            return null;
+        }
+        Piece piece = nearest.getValue();
+        int to = Math.min(input.length, from + piece.bytes.length);
+        return piece.fits(slot, classes) && Arrays.equals(piece.bytes, 0, piece.bytes.length, input, from, to)
+                ? piece
+                : null;
+    }
+
+    void keepWritten(Piece piece) {
+        roomFor(piece).written.set(indexOf(piece.value, piece.slot, piece.before), piece);
+    }
+
+    void keepRead(Piece piece) {
+        roomFor(piece).read.put(new Input(placeOf(piece.slot, piece.before), piece.bytes, 0), piece);
+    }
+
+    /** @param known how many of the classes had been spelled out where it began */
+    static Piece piece(Object value, byte[] bytes, Slot slot, List<Class<?>> classes, int known) {
+        return new Piece(
+                value,
+                bytes,
+                slot,
+                List.copyOf(classes.subList(0, known)),
+                List.copyOf(classes.subList(known, classes.size())));
+    }
+
+    private Tables roomFor(Piece piece) {
+        Tables current = tables();
+        if (current.bytes.addAndGet((long) OVERHEAD_BYTES + piece.bytes.length) > MOST_BYTES) {
+            tables.clear();
+        }
+        return current;
+    }
+
+    private Tables tables() {
+        Tables current = tables.get();
+        if (current == null) {
+            current = new Tables();
+            tables = new SoftReference<>(current);
+        }
+        return current;
+    }
+
+    private static int indexOf(Object value, Slot slot, List<Class<?>> classes) {
+        return (System.identityHashCode(value) + placeOf(slot, classes)) & (PLACES - 1);
+    }
+
+    private static int placeOf(Slot slot, List<Class<?>> classes) {
+        return System.identityHashCode(slot) + classes.hashCode();
+    }
+}

@@ -1,0 +1,123 @@
+package sample.values;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.knotwork.Cache;
+import dev.knotwork.values.call.Signature;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Parts of arguments that come again are not walked again, and nobody can tell. */
+class RepeatedArgumentsTest {
+    private static final int OFTEN = 4;
+
+    record Leg(String name, LocalDate start) {}
+
+    record Fee(String name) {}
+
+    record Trade(List<Object> parts) {}
+
+    static final class Book {
+        final List<Trade> trades;
+
+        Book(List<Trade> trades) {
+            this.trades = trades;
+        }
+    }
+
+    static final class Cached {
+        final String name = "n".repeat(200);
+
+        @Cache
+        StringBuilder scratch;
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Cached cached && name.equals(cached.name);
+        }
+
+        @Override
+        public int hashCode() {
+            return name.hashCode();
+        }
+    }
+
+    private final Trip trip = new Trip();
+
+    static Object pair(Object first, Trade second) {
+        return List.of(first, second);
+    }
+
+    private static Trade trade(Random random) {
+        return new Trade(List.copyOf(IntStream.range(0, random.nextInt(1, 6))
+                .<Object>mapToObj(_ -> random.nextBoolean()
+                        ? new Leg("l".repeat(random.nextInt(100, 103)), LocalDate.ofEpochDay(random.nextInt(2)))
+                        : new Fee("f".repeat(random.nextInt(100, 103))))
+                .toList()));
+    }
+
+    private static Signature pairOf(Trip trip) {
+        return Trip.signature(trip.sender, RepeatedArgumentsTest.class, "pair");
+    }
+
+    @Test
+    void bytesAndValuesAreThoseOfAFirstCallWhateverComesBefore() {
+        Random random = new Random(1);
+        List<Trade> trades = IntStream.range(0, 40).mapToObj(_ -> trade(random)).toList();
+        List<Object> firsts = new ArrayList<>(trades);
+        firsts.addAll(List.of(1, new Fee(""), new Leg("", LocalDate.EPOCH), "x".repeat(60_000)));
+        Signature seasoned = pairOf(trip);
+        for (int i = 0; i < 3000; i++) {
+            Object[] arguments = {firsts.get(random.nextInt(firsts.size())), trades.get(random.nextInt(trades.size()))};
+            byte[] bytes = seasoned.pass(arguments).bytes();
+            assertThat(bytes).isEqualTo(pairOf(new Trip()).pass(arguments).bytes());
+            assertThat(seasoned.decodeArguments(bytes)).isEqualTo(arguments);
+        }
+    }
+
+    @Test
+    void anObjectWithAnIdentityIsCopiedEachTimeAndItsImmutablePartsAreShared() {
+        Book book = new Book(List.of(trade(new Random(1)), trade(new Random(2))));
+        Book first = often(book);
+        Book second = trip.copy(book);
+        assertThat(second).isNotSameAs(first);
+        assertThat(second.trades).isSameAs(first.trades).isEqualTo(book.trades);
+    }
+
+    @Test
+    void aChangeInsideAnImmutableShellIsSeen() {
+        double[] numbers = new double[100];
+        Trade holder = new Trade(List.of(numbers));
+        Trade first = often(holder);
+        numbers[0] = 1;
+        assertThat((double[]) trip.copy(holder).parts().getFirst()).startsWith(1);
+        assertThat(trip.copy(holder)).isNotSameAs(first).isNotSameAs(trip.copy(holder));
+    }
+
+    @Test
+    void aChangeBehindAReadOnlyViewIsSeen() {
+        List<Object> parts = new ArrayList<>(List.of("p".repeat(200)));
+        Trade holder = new Trade(Collections.unmodifiableList(parts));
+        often(holder);
+        parts.add("more");
+        assertThat(trip.copy(holder).parts()).hasSize(2);
+    }
+
+    @Test
+    void theProgramsOwnCachesAreNotSharedBetweenCalls() {
+        Cached cached = new Cached();
+        assertThat(often(cached)).isNotSameAs(trip.copy(cached));
+    }
+
+    private <T> T often(T value) {
+        for (int i = 0; i < OFTEN; i++) {
+            trip.copy(value);
+        }
+        return trip.copy(value);
+    }
+}
