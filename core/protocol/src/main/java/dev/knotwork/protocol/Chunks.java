@@ -133,10 +133,9 @@ public final class Chunks implements ChunkStore {
 
     /** Such a hub's word counts only if it is the chunk itself. */
     public void fromSource(Message message) {
-        if (message instanceof KeyMessage.Saved saved
-                && transfers.get(saved.key()) instanceof Transfer transfer
-                && transfer.read) {
-            if (transfer.upload == null) {
+        if (message instanceof KeyMessage.Saved saved) {
+            Transfer transfer = transfers.get(saved.key());
+            if (transfer != null && transfer.read && transfer.upload == null) {
                 received(saved);
             } else {
                 sources.end(saved.key(), 0);
