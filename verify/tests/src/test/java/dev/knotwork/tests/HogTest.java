@@ -29,7 +29,7 @@ class HogTest {
 
     /** All the parents together would need several heaps. The count shows that none ran out of memory and ran again. */
     @ParameterizedTest
-    @CsvSource({"parents, 420", "root, 421", "nested, 603"})
+    @CsvSource({"parents, 420", "root, 421", "nested, 603", "lambdas, 21"})
     void parentsOfFourMegabytesEachRunOnce(String shape, long calls) throws Exception {
         long before = worker().executions();
 

@@ -59,9 +59,13 @@ final class Body extends UserStrand {
                 Function function = callee.dispatcher.program.claim(callee, strand.lane);
                 Tally tally = function.tally(strand.lane.record);
                 tally.add(strand.slotIndex, Tally.Figure.EXECUTIONS, 1);
+                tally.add(strand.slotIndex, Tally.Figure.REQUESTS, 1);
                 strand.tally = tally;
                 outcome = evaluate(strand, function, frame.arguments());
                 tally.add(strand.slotIndex, Tally.Figure.RESULT_BYTES, Envelope.length(outcome));
+                if (!frame.isClosed()) {
+                    tally.add(strand.slotIndex, Tally.Figure.REQUESTS, -1);
+                }
                 if (function.dispatcher.program.isUnloaded()) {
                     outcome = Outcome.ABANDONED.bytes;
                 } else if (!Outcomes.isFailure(outcome)) {

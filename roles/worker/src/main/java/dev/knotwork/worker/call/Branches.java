@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * One {@code map} or {@code fork}: a range of items that strands take from in turns. The parent takes the first turn,
  * and the scheduler queues more as it has room. An item whose lambda ends in a call needs no thread while it waits.
  * If the items are ordered, the parent takes every turn itself, and queueing one only wakes it.
+ *
+ * <p>Lambdas that hold much memory while they wait begin only as there is room. With none, one still runs at a time, as
+ * in a loop. The scheduler forgets items that it may not start, so every turn offers them again as it waits or ends.
  */
 final class Branches extends MapItems {
     private static final int REQUESTS_PER_TURN = 256;
@@ -56,6 +59,7 @@ final class Branches extends MapItems {
     private final AtomicInteger next = new AtomicInteger();
     private final AtomicInteger unfinished;
     private final AtomicInteger queuedTurns = new AtomicInteger();
+    private final AtomicInteger turnsUnderWay = new AtomicInteger();
     private final AtomicReference<@Nullable Joiner> joiners = new AtomicReference<>();
 
     /** Items from here on do not matter: it is just past the first that is known to have thrown. */
@@ -220,7 +224,17 @@ final class Branches extends MapItems {
 
     @Override
     protected int untouched() {
+        return Math.min(remaining(), admissible());
+    }
+
+    private int remaining() {
         return soleIsBusy ? 0 : Math.max(0, limit.get() - next.get());
+    }
+
+    /** How many more items there is memory for. */
+    private int admissible() {
+        int room = frame.admissible(footprint.bytes());
+        return room == 0 && turnsUnderWay.get() == 0 ? 1 : room;
     }
 
     @Override
@@ -251,7 +265,9 @@ final class Branches extends MapItems {
                 footprint = Branches.this.footprint;
                 useLoader(loader);
                 queuedTurns.decrementAndGet();
-                new Turn(this).take();
+                if (admissible() > 0) {
+                    new Turn(this).take();
+                }
             }
         });
     }
@@ -280,6 +296,7 @@ final class Branches extends MapItems {
             Turn outer = strand.turn;
             Throwable outerTaint = strand.taint;
             strand.turn = this;
+            turnsUnderWay.incrementAndGet();
             try {
                 long began = System.nanoTime();
                 long before = began;
@@ -299,6 +316,7 @@ final class Branches extends MapItems {
                 if (sole != null) {
                     soleIsBusy = false;
                 }
+                turnsUnderWay.decrementAndGet();
                 flush();
             } finally {
                 strand.turn = outer;
@@ -367,7 +385,7 @@ final class Branches extends MapItems {
         }
 
         private void flush() {
-            if (!made.isEmpty() || untouched() > 0) {
+            if (!made.isEmpty() || remaining() > 0) {
                 offer(strand, made);
                 made = new ArrayList<>();
             }

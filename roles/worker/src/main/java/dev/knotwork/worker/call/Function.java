@@ -6,8 +6,10 @@ import dev.knotwork.values.KeyCache;
 import dev.knotwork.values.LoneCounter;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.Callee;
+import dev.knotwork.worker.core.Lane;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.slot.Footprint;
+import dev.knotwork.worker.slot.RunLane;
 import dev.knotwork.worker.slot.RunRecord;
 import dev.knotwork.worker.slot.Tally;
 import java.lang.ref.Reference;
@@ -95,6 +97,11 @@ final class Function implements Callee {
             tally.duplicates.add(1);
         }
         credit.add(Math.min(MOST_CREDIT - credit.get(), CREDIT_PER_DUPLICATE));
+    }
+
+    @Override
+    public void countUnanswered(Lane run, int change) {
+        tally(((RunLane) run).record).unanswered.add(change);
     }
 
     @Override

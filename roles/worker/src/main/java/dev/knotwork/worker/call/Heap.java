@@ -28,6 +28,8 @@ public final class Heap implements HeldMemory.Gauge {
     private static final long LEAST_CALLS_BYTES = 64 * 1024;
     private static final double NEARLY_FULL = 0.75;
 
+    private static final List<GarbageCollectorMXBean> COLLECTORS = ManagementFactory.getGarbageCollectorMXBeans();
+
     /** The pools of long-lived objects, which are those that take a usage threshold. */
     private final List<MemoryPoolMXBean> tenured = ManagementFactory.getMemoryPoolMXBeans().stream()
             .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
@@ -44,7 +46,7 @@ public final class Heap implements HeldMemory.Gauge {
     /** The time for which collections have paused this JVM. */
     public static long collectionNanos() {
         return 1_000_000
-                * ManagementFactory.getGarbageCollectorMXBeans().stream()
+                * COLLECTORS.stream()
                         .mapToLong(GarbageCollectorMXBean::getCollectionTime)
                         .sum();
     }

@@ -11,6 +11,7 @@ import dev.knotwork.worker.core.Request;
 import dev.knotwork.worker.slot.Inbox;
 import dev.knotwork.worker.slot.RunLane;
 import dev.knotwork.worker.slot.Tally;
+import java.util.Objects;
 
 /** Starts a task from the hub: loads its program, and then makes its call or runs its client's lambda. */
 final class TaskStrand extends UserStrand {
@@ -67,6 +68,11 @@ final class TaskStrand extends UserStrand {
         @Override
         protected Waiter waiter() {
             return Waiter.NOBODY;
+        }
+
+        @Override
+        protected boolean isCounted() {
+            return Objects.requireNonNull(frame.task()).ticket() != null;
         }
 
         @Override

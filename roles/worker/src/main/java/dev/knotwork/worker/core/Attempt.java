@@ -167,6 +167,11 @@ public sealed class Attempt permits ChildAttempt {
         return bytes == 0 || forced || closed || run.lane.admissible(bytes, nested) > 0;
     }
 
+    /** How many more of its lambdas may begin that hold so many bytes each while they wait. Any thread may ask. */
+    public int admissible(long bytesEach) {
+        return bytesEach == 0 ? Integer.MAX_VALUE : lane().admissible(bytesEach, nested);
+    }
+
     boolean isNested() {
         return nested;
     }

@@ -79,6 +79,14 @@ final class Backlog {
         group.counted = now;
     }
 
+    /** What {@link #queued} should be. */
+    int recountQueued() {
+        return levels.values().stream()
+                .flatMap(Collection::stream)
+                .mapToInt(group -> group.queued.size())
+                .sum();
+    }
+
     int deepest() {
         return levels.isEmpty() ? 0 : levels.lastKey();
     }

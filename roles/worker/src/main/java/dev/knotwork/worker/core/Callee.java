@@ -19,6 +19,9 @@ public interface Callee {
     /** Notes that some call of it was asked for twice, so that its results are worth caching. */
     void sawDuplicate();
 
+    /** Changes how many of a run's requests for it have had no answer. */
+    default void countUnanswered(Lane run, int change) {}
+
     /** Offers a saved outcome to the worker's cache. */
     void remember(Outcome outcome);
 

@@ -352,8 +352,7 @@ final class Calls {
 
             return;
         }
-        request.frame.run.use(-request.bytes);
-        request.answer(outcome);
+        request.settle(outcome);
     }
 
     /** Stops all the frames of a run. A call that another run waits for starts again under that run. */

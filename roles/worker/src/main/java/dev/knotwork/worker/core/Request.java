@@ -79,8 +79,25 @@ public abstract class Request {
         return frame.activeAt + (previous == null ? 0 : previous.bytes) + (next == null ? 0 : next.bytes);
     }
 
-    /** Counts it against its run's memory, until it is answered. */
+    /** Whether it is among its function's requests in the run's figures. A stolen call is counted where it was made. */
+    protected boolean isCounted() {
+        return true;
+    }
+
+    /** Answers it, and takes back what {@link #charge} counted. One that was abandoned stays unanswered in the figures. */
+    void settle(Outcome outcome) {
+        frame.run.use(-bytes);
+        if (outcome != Outcome.ABANDONED && isCounted()) {
+            callee.countUnanswered(frame.run.lane, -1);
+        }
+        answer(outcome);
+    }
+
+    /** Counts it against its run's memory, and as unanswered. */
     void charge() {
+        if (isCounted()) {
+            callee.countUnanswered(frame.run.lane, 1);
+        }
         bytes = 250 + arguments.length + (waiter() == Waiter.BRANCH ? Attempt.BYTES : 0);
         frame.run.use(bytes);
     }

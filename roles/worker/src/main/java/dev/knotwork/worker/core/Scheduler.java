@@ -36,6 +36,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
     private final Loans loans;
     private final Stalls stalls;
     private final Budget budget = new Budget();
+    private final CounterAudit audit = new CounterAudit();
     private Map<Long, StealClient> runs = new LinkedHashMap<>();
     private long reportAt;
     private @Nullable Drain drain;
@@ -205,6 +206,9 @@ public final class Scheduler implements Endpoint, AttemptHost {
             reportAt = now + REPORT_NANOS;
             stalls.report(runs.values().stream().map(trader -> trader.run));
             report(false, LEISURE_NANOS);
+        }
+        if (audit.isDue(now)) {
+            audit.check(runs.values().stream().map(client -> client.run).toList(), calls.all(), budget, now);
         }
         long pause = reportAt - now;
         boolean anyBlocked = false;

@@ -4,7 +4,13 @@ import dev.knotwork.protocol.NodeMessage.Usage;
 import dev.knotwork.values.LoneCounter;
 import org.jspecify.annotations.Nullable;
 
-/** A worker's totals for one function in one run. */
+/**
+ * A worker's totals for one function in one run.
+ *
+ * <p>Users read requests less executions as the work that was saved, so a request that may yet lead to an execution
+ * must not be reported. One is reported once it has its answer. Until then the body that runs for it stands in, by
+ * adding a request when it begins and taking that back when it ends, unless it was cancelled.
+ */
 public final class Tally {
     public enum Figure {
         REQUESTS,
@@ -26,6 +32,8 @@ public final class Tally {
 
     /** Requests that brought no work. This and what follows belong to the scheduler's thread. */
     public final LoneCounter duplicates = new LoneCounter();
+
+    public final LoneCounter unanswered = new LoneCounter();
 
     private long claimNanos = UNKNOWN_NANOS;
     private long estimateUntil;
@@ -70,7 +78,7 @@ public final class Tally {
         return new Usage(
                 runId,
                 function,
-                total(Figure.REQUESTS),
+                total(Figure.REQUESTS) - unanswered.get(),
                 total(Figure.EXECUTIONS),
                 total(Figure.NANOS),
                 total(Figure.RESULT_BYTES));
