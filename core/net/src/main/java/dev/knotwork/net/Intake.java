@@ -43,7 +43,7 @@ final class Intake {
         while (!held.isEmpty()
                 && !link.isClosed()
                 && !loop.hasFailed()
-                && (heldBytes > mostHeldBytes || link.isWritable())) {
+                && (heldBytes > mostHeldBytes || !link.isBackedUp())) {
             WireReader frame = held.getFirst();
             int before = frame.remaining();
             batch.read(frame);

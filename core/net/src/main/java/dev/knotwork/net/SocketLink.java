@@ -95,9 +95,9 @@ final class SocketLink implements Link, SocketEvents {
         return closed;
     }
 
-    /** Whether the peer keeps up with what it is sent. */
-    boolean isWritable() {
-        return channel != null && channel.isWritable();
+    @Override
+    public boolean isBackedUp() {
+        return open && channel != null && !channel.isWritable();
     }
 
     @Override

@@ -34,6 +34,11 @@ public interface Link {
     /** How long the other end has not been heard, not counting the time for which this end was paused. */
     long quietNanos();
 
+    /** Whether the link is open, and the other end is far behind with reading. The loop takes a turn when that ends. */
+    default boolean isBackedUp() {
+        return false;
+    }
+
     /** Leaves at least this long between frames, whatever their patience, unless one is full. */
     void pace(long nanos);
 

@@ -161,6 +161,9 @@ public sealed interface NodeMessage extends Message {
     /** From a hub to every leader, and on from the control leader to every hub and worker: some node has been lost to silence. */
     record Alarm() implements NodeMessage {}
 
+    /** Up, to the control leader: whether this hub misses some shard's leader. Down: whether every hub with workers does. */
+    record Blocked(boolean now) implements NodeMessage {}
+
     /** Up, a worker's last word: it was told to stop, so no call that it still holds is to blame. */
     record Leaving() implements NodeMessage {}
 }

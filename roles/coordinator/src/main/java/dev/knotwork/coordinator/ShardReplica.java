@@ -7,6 +7,7 @@ import dev.knotwork.protocol.Loop;
 import dev.knotwork.replication.Group;
 import dev.knotwork.replication.Replica;
 import dev.knotwork.store.ResultStore;
+import dev.knotwork.store.Sighting;
 import dev.knotwork.store.forget.Forget;
 import dev.knotwork.store.forget.Marks;
 import dev.knotwork.store.forget.ShardOrder;
@@ -20,19 +21,23 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Joins a {@link Shard} on its loop to its store on disk and its Raft group. */
 final class ShardReplica implements Replica, Results, Forget.Leader {
-    private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
+
     private static final long SCRUB_BYTES_PER_SECOND = 10 << 20;
     private static final Duration FIRST_SCRUB = Duration.ofSeconds(5);
     private static final long FORGET_STEP_BYTES = 256 << 20;
+
+    /** Each shard bounds the reads that it has under way. */
+    private static final Executor READERS = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("cold-read").daemon().factory());
 
     private final ResultStore store;
     private final Group group;
@@ -84,12 +89,18 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
     }
 
     @Override
-    public void prefetch(List<Key> keys) {
+    public Sighting screen(List<Key> keys) {
         try {
-            store.prefetch(keys);
+            return store.screen(keys);
         } catch (IOException e) {
-            LOG.debug("The look-ups that follow will fail too", e);
+            unreadable(e);
+            throw new UncheckedIOException(e);
         }
+    }
+
+    @Override
+    public Executor readers() {
+        return READERS;
     }
 
     @Override

@@ -89,6 +89,9 @@ final class Network {
         /** Since when its heartbeats have been lost. */
         private long mutedAt = Long.MAX_VALUE;
 
+        /** The one node that misses them, or null for all. */
+        private Node mutedTo;
+
         /** Real time, which includes this network's own cost of sending. */
         long spentNanos;
 
@@ -119,7 +122,12 @@ final class Network {
         }
 
         void mute() {
+            muteTo(null);
+        }
+
+        void muteTo(Node other) {
             mutedAt = now;
+            mutedTo = other;
         }
 
         void unmute() {
@@ -188,7 +196,9 @@ final class Network {
         /** Heartbeats are taken for granted, until the other end's node is muted. */
         @Override
         public long quietNanos() {
-            return peer == null ? 0 : Math.max(0, now - peer.owner.mutedAt);
+            return peer == null || (peer.owner.mutedTo != null && peer.owner.mutedTo != owner)
+                    ? 0
+                    : Math.max(0, now - peer.owner.mutedAt);
         }
 
         @Override

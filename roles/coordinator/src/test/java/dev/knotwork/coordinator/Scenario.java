@@ -25,6 +25,7 @@ import dev.knotwork.protocol.Ticket;
 import dev.knotwork.replication.Group;
 import dev.knotwork.replication.GroupStatus;
 import dev.knotwork.store.ResultStore;
+import dev.knotwork.store.Sighting;
 import dev.knotwork.store.forget.Marks;
 import dev.knotwork.values.Key;
 import java.io.IOException;
@@ -36,6 +37,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -55,6 +57,9 @@ abstract class Scenario {
     final Ledger ledger = new Ledger();
     final Log shardLog = new Log(this::applyToStore);
     final Log controlLog = new Log((index, entry) -> ledger.apply(entry));
+    /** Unless it is null, every claimed key is read as an older one, by a task that waits here. */
+    List<Runnable> coldReads;
+
     long freeDisk = 50L << 30;
 
     final List<Network.Node> shards = new ArrayList<>();
@@ -250,6 +255,16 @@ abstract class Scenario {
                 } catch (IOException e) {
                     throw new UncheckedIOException(e);
                 }
+            }
+
+            @Override
+            public Sighting screen(List<Key> keys) {
+                return coldReads == null ? Results.super.screen(keys) : new Sighting(0, -1);
+            }
+
+            @Override
+            public Executor readers() {
+                return coldReads::add;
             }
 
             @Override

@@ -166,9 +166,22 @@ class SilenceScenarioTest extends Scenario {
     }
 
     @Test
-    void aHubDrawsNoWorkWhileAShardsLeaderIsLate() {
-        want(first);
+    void hubsKeepAndDrawWorkWhileAShardsLeaderIsLostToAll() {
+        dealToFirst();
         shards.getFirst().mute();
+        network.run(UNTIL_QUIET + 500);
+        assertThat(stranger.takeTasks()).as("the first call is not dealt again").isEmpty();
+        say(client, job(RUN, 1, 1, false));
+        assertThat(stranger.takeTasks()).extracting(Task::ticket).containsExactly(new Ticket(1, 0));
+        shards.getFirst().unmute();
+        network.run(1000);
+        assertThat(stranger.takeTasks()).isEmpty();
+    }
+
+    @Test
+    void aHubDrawsNoWorkWhileAShardsLeaderIsLateForItAlone() {
+        want(first);
+        shards.getFirst().muteTo(hubs.getFirst());
         network.run(UNTIL_LATE);
         say(client, job(RUN, 0, 1, false));
         assertThat(first.takeTasks()).isEmpty();
@@ -178,9 +191,9 @@ class SilenceScenarioTest extends Scenario {
     }
 
     @Test
-    void aHubHandsItsCallsBackWhenAShardsLeaderIsQuiet() {
+    void aHubHandsItsCallsBackWhenAShardsLeaderIsQuietForItAlone() {
         dealToFirst();
-        shards.getFirst().mute();
+        shards.getFirst().muteTo(hubs.getFirst());
         network.run(UNTIL_QUIET);
         shards.getFirst().unmute();
         network.run(200);

@@ -1,7 +1,6 @@
 package dev.knotwork.hub;
 
 import dev.knotwork.protocol.Endpoint;
-import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Hello.Role;
 import dev.knotwork.protocol.KeyMessage;
@@ -14,6 +13,7 @@ import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.protocol.NodeMessage.Alarm;
+import dev.knotwork.protocol.NodeMessage.Blocked;
 import dev.knotwork.protocol.NodeMessage.CannotVote;
 import dev.knotwork.protocol.NodeMessage.Census;
 import dev.knotwork.protocol.NodeMessage.Counted;
@@ -78,6 +78,7 @@ public final class Hub implements Endpoint {
     private final Clients clients;
     private final Outages outages;
     private final Alarms alarms;
+    private final ShardSilence shardSilence;
     private final Relays relays;
     private final EpochGate gate;
     private final HubCensus census;
@@ -86,9 +87,6 @@ public final class Hub implements Endpoint {
     private long nextReport;
     private boolean stranded;
 
-    /** The longest that a shard's leader had not been heard, at the last tick. */
-    private long shardSilence;
-
     public Hub(Loop loop, HubConfig config) {
         this.loop = loop;
         this.config = config;
@@ -96,7 +94,8 @@ public final class Hub implements Endpoint {
         this.clients = new Clients(control);
         this.outages = new Outages(control);
         this.alarms = new Alarms(control, shards, workers);
-        this.relays = new Relays(control, workers, worker -> isBlocked() || workers.isLate(worker));
+        this.shardSilence = new ShardSilence(control, this::reconsider, this::handBack);
+        this.relays = new Relays(control, workers, worker -> shardSilence.isBlocked() || workers.isLate(worker));
         this.gate = new EpochGate(control);
         this.census = new HubCensus(control, shards, claims, gate);
         this.referrals = new Referrals(config, control, workers, clients);
@@ -215,7 +214,7 @@ public final class Hub implements Endpoint {
     public long tick(long now) {
         long next = Math.min(control.dialer.tick(now), shards.tick(now));
         long silence = shards.longest(shard -> shard.silence(now));
-        heardShards(silence);
+        shardSilence.tick(silence, now);
         if (control.silence(now) >= OUTAGE_NANOS) {
             clients.noLeader(noLeaderReason.text(now));
         }
@@ -231,19 +230,8 @@ public final class Hub implements Endpoint {
         return Math.min(next, Math.min(polls.tick(now), nextReport));
     }
 
-    /** Its workers are idle for want of a shard, which other hubs may have, so it must not draw work to them. */
-    private boolean isBlocked() {
-        return shardSilence >= FailureTimes.LATE_NANOS;
-    }
-
-    private void heardShards(long silence) {
-        boolean wasBlocked = isBlocked();
-        boolean quiet = silence >= FailureTimes.QUIET_NANOS && shardSilence < FailureTimes.QUIET_NANOS;
-        shardSilence = silence;
-        if (isBlocked() != wasBlocked) {
-            relays.reconsider();
-        }
-        if (quiet && workers.haveStandIns()) {
+    private void handBack() {
+        if (workers.haveStandIns()) {
             workers.staying().forEach(worker -> relays.recall(worker, Loss.NO_DEATH));
         }
     }
@@ -333,6 +321,7 @@ public final class Hub implements Endpoint {
             case WorkMessage work -> relays.fromControl(work);
             case RunMessage run -> clients.route(run.run(), run);
             case Alarm unused -> workers.noteLoss();
+            case Blocked all -> shardSilence.heard(all, loop.now());
             case Census round -> census.begin(round, loop.now());
             case Epoch settled -> endCensus(gate.settle(settled.number()));
             case Reply reply -> clients.reply(reply);
@@ -373,6 +362,7 @@ public final class Hub implements Endpoint {
         report();
         clients.newLeader();
         relays.newLeader();
+        shardSilence.newControlLeader(loop.now());
     }
 
     private void endCensus(boolean missed) {

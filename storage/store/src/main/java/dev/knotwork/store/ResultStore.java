@@ -30,6 +30,7 @@ import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,13 +170,24 @@ public final class ResultStore implements Closeable {
         return retirement.marks();
     }
 
-    /** Makes a {@link #get} of each of a few dozen keys cheaper, by letting their cache misses overlap. */
-    public void prefetch(List<Key> keys) throws IOException {
+    /** Tests a few dozen keys against the tables and filters, with their cache misses overlapping. It reads no values. */
+    public Sighting screen(List<Key> keys) throws IOException {
+        Objects.checkIndex(keys.size(), Sighting.MOST_KEYS + 1);
         long[] hashes = new long[keys.size()];
         Arrays.setAll(hashes, i -> Hashes.of(keys.get(i)));
         guard.beginRead();
         try {
             index.prefetch(hashes);
+            long recent = 0;
+            long older = 0;
+            for (int i = 0; i < hashes.length; i++) {
+                if (index.isRecent(hashes[i])) {
+                    recent |= 1L << i;
+                } else if (index.mayBeInRuns(hashes[i])) {
+                    older |= 1L << i;
+                }
+            }
+            return new Sighting(recent, older);
         } finally {
             guard.endRead();
         }

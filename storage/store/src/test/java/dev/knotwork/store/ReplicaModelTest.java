@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -147,7 +148,18 @@ class ReplicaModelTest {
         store.log().scan((key, value, time) -> scanned.put(key, new Saved(ByteBuffer.wrap(value), time)) == null);
         assertThat(scanned).isEqualTo(model);
         assertThat(store.count()).isEqualTo(model.size());
-        store.prefetch(LongStream.range(0, KEYS).mapToObj(Samples::key).toList());
+        for (List<Key> keys : LongStream.range(0, KEYS)
+                .mapToObj(Samples::key)
+                .gather(Gatherers.windowFixed(Long.SIZE))
+                .toList()) {
+            Sighting seen = store.screen(keys);
+            long mayHold = seen.recent() | seen.older();
+            for (int i = 0; i < keys.size(); i++) {
+                assertThat((mayHold >>> i & 1) != 0 || store.get(keys.get(i)) == null)
+                        .as("a saved key is never said to be absent")
+                        .isTrue();
+            }
+        }
         for (int number = 0; number < KEYS; number++) {
             Saved saved = model.get(key(number));
             byte[] found = store.get(key(number));

@@ -145,11 +145,11 @@ public final class StoreBenchmark {
 
     private long missInBatches() throws IOException {
         int batches = 20_000;
-        Key[] keys = new Key[100];
+        Key[] keys = new Key[Sighting.MOST_KEYS];
         long start = threadCpuNanos();
         for (int i = 0; i < batches; i++) {
             Arrays.setAll(keys, _ -> key(random.nextLong(saved, Long.MAX_VALUE)));
-            store.prefetch(Arrays.asList(keys));
+            store.screen(Arrays.asList(keys));
             for (Key key : keys) {
                 if (store.get(key) != null) {
                     throw new AssertionError("An absent key has a value");

@@ -109,6 +109,28 @@ public abstract class Claims<P extends Pending> {
         return true;
     }
 
+    /**
+     * Takes a claim without looking the key up, and grants it to nobody until {@link #endReservation}. Returns null, and does
+     * nothing, if the key is pending already.
+     */
+    protected final @Nullable P claimReserved(Link from, Key key) {
+        if (get(key) != null) {
+            return null;
+        }
+        requests++;
+        P pending = create(key);
+        pending.add(from, Stance.CLAIM);
+        pending.requests = 1;
+        pending.reserved = true;
+        table.add(pending);
+        return pending;
+    }
+
+    protected final void endReservation(P pending) {
+        pending.reserved = false;
+        unreserved(pending);
+    }
+
     /** Takes a message from below. */
     public final void received(Link from, KeyMessage message) {
         switch (message) {
@@ -188,8 +210,7 @@ public abstract class Claims<P extends Pending> {
         while (!reservations.isEmpty() && reservations.getFirst().until() <= now) {
             for (P pending : reservations.removeFirst().keys()) {
                 if (pending.reserved && get(pending.key()) == pending) {
-                    pending.reserved = false;
-                    unreserved(pending);
+                    endReservation(pending);
                 }
             }
         }

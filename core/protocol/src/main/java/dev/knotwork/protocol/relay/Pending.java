@@ -27,7 +27,7 @@ public class Pending extends KeyTable.Entry {
     /** It rises when a holder dies, since this call may be why. */
     public CrashCount crashes = CrashCount.NONE;
 
-    /** Its holder left, and has a moment to turn up on another link before anyone else is granted it. */
+    /** Nobody is granted it yet: its holder has a moment to turn up on another link, or it is being looked up. */
     boolean reserved;
 
     int requests;

@@ -7,6 +7,7 @@ import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Alarm;
+import dev.knotwork.protocol.NodeMessage.Blocked;
 import dev.knotwork.protocol.NodeMessage.Counted;
 import dev.knotwork.protocol.NodeMessage.Departed;
 import dev.knotwork.protocol.NodeMessage.Holding;
@@ -110,6 +111,7 @@ final class ControlLeader implements Endpoint {
                 runs.tally(report);
             }
             case HubReport report -> fleet.reported(link, report);
+            case Blocked news -> fleet.reported(link, news);
             case Alarm alarm -> fleet.tellAll(alarm);
             case Polled polled -> polls.polled(link, polled.id());
             case Holding holding -> census.received(holding);

@@ -5,6 +5,7 @@ import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage;
+import dev.knotwork.protocol.NodeMessage.Blocked;
 import dev.knotwork.protocol.NodeMessage.Directory;
 import dev.knotwork.protocol.NodeMessage.HubReport;
 import dev.knotwork.protocol.NodeMessage.Move;
@@ -43,6 +44,7 @@ final class Fleet {
     private final Map<Link, HubReport> hubs = new LinkedHashMap<>();
     private final Map<Long, Seen> workers = new HashMap<>();
     private final LostWorkers lost = new LostWorkers();
+    private final BlockedHubs blocked = new BlockedHubs();
     private final Directory plain;
     private @Nullable Directory announced;
     private long nextCheck;
@@ -81,6 +83,7 @@ final class Fleet {
 
     void closed(Link hub, String reason) {
         links.remove(hub);
+        blocked.closed(hub);
         HubReport last = hubs.remove(hub);
         if (last != null && last.hub().separate()) {
             LOG.warn(
@@ -98,6 +101,10 @@ final class Fleet {
     void reported(Report report, long now) {
         Seen seen = workers.getOrDefault(report.incarnation(), new Seen(report, now, 0, report.busyNanos(), now));
         workers.put(report.incarnation(), seen.then(report, now));
+    }
+
+    void reported(Link hub, Blocked news) {
+        blocked.heard(hub, news);
     }
 
     void tellAll(Message message) {
@@ -150,6 +157,7 @@ final class Fleet {
         }
         nextCheck = now + CHECK_NANOS;
         lost.update(workers(), now);
+        blocked.tick(links, hub -> slotsOf(hub) > 0);
         workers.values().removeIf(seen -> now - seen.at() > FORGET_NANOS);
         List<Address> separate = hubs.values().stream()
                 .filter(report -> report.hub().separate() && !report.stranded())

@@ -1,8 +1,10 @@
 package dev.knotwork.coordinator.shard;
 
+import dev.knotwork.store.Sighting;
 import dev.knotwork.store.forget.Marks;
 import dev.knotwork.values.Key;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** What a shard has applied. */
@@ -33,18 +35,19 @@ public interface Results {
     /**
      * Tests up to 64 keys together, which is much cheaper than looking each up.
      *
-     * @return a bit for each, the first lowest, that is 0 only if the key has no value
      * @throws UncheckedIOException as {@link #get} does
      */
-    default long mayHold(List<Key> keys) {
-        prefetch(keys);
+    default Sighting screen(List<Key> keys) {
+
         long found = 0;
         for (int i = 0; i < keys.size(); i++) {
             found |= get(keys.get(i)) == null ? 0 : 1L << i;
         }
-        return found;
+        return new Sighting(found, 0);
     }
 
-    /** A hint that these keys are about to be looked up. */
-    default void prefetch(List<Key> keys) {}
+    /** The threads on which to {@link #get} the keys that may be among the older results. */
+    default Executor readers() {
+        return Runnable::run;
+    }
 }

@@ -15,6 +15,7 @@ import dev.knotwork.protocol.NodeMessage.Polled;
 import dev.knotwork.protocol.NodeMessage.ShardReport;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.replication.Group;
+import dev.knotwork.store.Sighting;
 import dev.knotwork.store.forget.Marks;
 import java.io.UncheckedIOException;
 import java.time.InstantSource;
@@ -114,12 +115,12 @@ public final class Shard extends MemberEndpoint<ShardLeader> {
     public void received(Link link, MessageBatch batch) {
         ShardLeader leader = link.hello().role() == Hello.Role.HUB ? leader() : null;
         try {
-            long unsaved = leader == null ? 0 : leader.expect(batch);
+            Sighting seen = leader == null ? new Sighting(0, 0) : leader.expect(batch);
             for (int i = 0; i < batch.size(); i++) {
                 if (leader == null
                         || leader != leader()
                         || batch.key(i).shard(count) != number
-                        || !leader.takeAlone(link, batch, i, (unsaved >>> i & 1) != 0)) {
+                        || !leader.takeAlone(link, batch, i, seen)) {
                     received(link, batch.message(i));
                 }
             }

@@ -28,6 +28,7 @@ import dev.knotwork.protocol.relay.Patience;
 import dev.knotwork.protocol.relay.PeerLiveness;
 import dev.knotwork.protocol.relay.Pending;
 import dev.knotwork.replication.Group;
+import dev.knotwork.store.Sighting;
 import dev.knotwork.store.forget.Marks;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.Prefetch;
@@ -54,6 +55,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     private final Results results;
     private final Linger linger;
     private final Committer committer;
+    private final ColdReads coldReads;
     private final ReclaimGracePeriod hearing;
     private final PeerLiveness peers = new PeerLiveness(this::reconsider, this::quiet);
 
@@ -76,6 +78,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
         this.results = results;
         this.linger = new Linger(loop.now());
         this.committer = new Committer(new Appends(loop, group), linger, calendar, results, this::applied);
+        this.coldReads = new ColdReads(loop, results, this::read);
         this.hearing = hearing;
     }
 
@@ -98,8 +101,8 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
         peers.opened(link);
     }
 
-    /** Readies the tables for a batch. Returns a bit for each of its messages that claims a key which is surely unsaved. */
-    long expect(MessageBatch batch) {
+    /** Readies the tables for a batch. Returns where the keys that it claims may be saved, with a bit for each message. */
+    Sighting expect(MessageBatch batch) {
         prefetch(batch);
         List<Key> claimed = new ArrayList<>(batch.size());
         long claims = 0;
@@ -109,17 +112,20 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
                 claims |= 1L << i;
             }
         }
-        return claims == 0 ? 0 : Long.expand(~results.mayHold(claimed), claims);
+        Sighting seen = claims == 0 ? new Sighting(0, 0) : results.screen(claimed);
+        return new Sighting(Long.expand(seen.recent(), claims), Long.expand(seen.older(), claims));
     }
 
     /**
      * The short cut for a claim or a commit of a key that one hub alone wants. Returns whether it took the message.
      *
-     * @param unsaved what {@link #expect} said of it. That still holds, since a key stays pending until a tick after it is saved.
+     * @param seen what {@link #expect} said of the batch. That still holds, since a key stays pending until a tick after it is saved.
      */
-    boolean takeAlone(Link hub, MessageBatch batch, int i, boolean unsaved) {
-        if (unsaved) {
-            return grantAlone(hub, batch.high(i), batch.low(i));
+    boolean takeAlone(Link hub, MessageBatch batch, int i, Sighting seen) {
+        if (batch.kind(i) == MessageBatch.CLAIM && (seen.recent() >>> i & 1) == 0) {
+            return (seen.older() >>> i & 1) == 0
+                    ? grantAlone(hub, batch.high(i), batch.low(i))
+                    : readLater(hub, batch.key(i));
         }
         int slot = batch.kind(i) == MessageBatch.COMMIT ? lone.findToCommit(hub, batch, i) : LoneClaims.ABSENT;
         if (slot == LoneClaims.ABSENT || committer.bytes() > SHARD_FULL_BYTES) {
@@ -138,6 +144,29 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
         Wire.writeGranted(high, low, CrashCount.NONE, answer);
         sendAnswer(hub);
         return true;
+    }
+
+    private boolean readLater(Link hub, Key key) {
+        Pending pending = claimReserved(hub, key);
+        if (pending != null) {
+            coldReads.add(pending, hub);
+        }
+        return pending != null;
+    }
+
+    /** A commit that came meanwhile gets the saved value through the log, where it loses. */
+    private void read(Pending pending, Link asker, byte @Nullable [] value) {
+        if (get(pending.key()) != pending) {
+            return;
+        }
+        if (value != null && pending.commit == null) {
+            deliver(new Saved(pending.key(), value));
+            return;
+        }
+        endReservation(pending);
+        if (pending.holder != asker) {
+            sendDown(asker, new Wait(pending.key()));
+        }
     }
 
     private void sendAnswer(Link hub) {
@@ -192,6 +221,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
 
     @Override
     public long tick(long now) {
+        coldReads.tick();
         long next = Math.min(peers.tick(now), Math.min(super.tick(now), committer.tick(now)));
         orphans = orphans && committer.bytes() > 0;
         heard = heard || now >= hearing.end();

@@ -76,6 +76,21 @@ public final class Index implements Closeable {
         return value;
     }
 
+    /** Whether one of the tables has this hash. */
+    public boolean isRecent(long hash) {
+        return filling.positions(hash).length > 0 || (spilling != null && spilling.positions(hash).length > 0);
+    }
+
+    /** Whether some run's filter lets this hash through. */
+    public boolean mayBeInRuns(long hash) throws IOException {
+        for (IndexRun run : runs[Hashes.partition(hash)]) {
+            if (run.filter().firstBlock(hash) >= 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Starts the cache misses of some searches together. The loops are tight so that the processor sees far ahead. */
     public void prefetch(long[] hashes) {
         Readahead.warm(hashes, hashes.length, runs);

@@ -1,10 +1,12 @@
 package dev.knotwork.sim.cluster;
 
 import dev.knotwork.coordinator.shard.Results;
+import dev.knotwork.store.Sighting;
 import dev.knotwork.store.log.Batch;
 import dev.knotwork.values.Key;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,23 @@ final class ShardLog {
             public byte @Nullable [] get(Key key) {
                 Saved saved = results.get(key);
                 return saved != null && saved.entry() < term.applied ? saved.value() : null;
+            }
+
+            /** Half of the saved keys count as older ones, and so does an eighth of the others, as if a filter were wrong. */
+            @Override
+            public Sighting screen(List<Key> keys) {
+                long recent = 0;
+                long older = 0;
+                for (int i = 0; i < keys.size(); i++) {
+                    Key key = keys.get(i);
+                    boolean saved = get(key) != null;
+                    if ((key.low() & (saved ? 1 : 7)) == 0) {
+                        older |= 1L << i;
+                    } else if (saved) {
+                        recent |= 1L << i;
+                    }
+                }
+                return new Sighting(recent, older);
             }
 
             @Override
