@@ -116,18 +116,18 @@ final class Handshake extends ChannelInboundHandlerAdapter {
             refuse(String.valueOf(e.getMessage()));
             return;
         }
-        SocketLoop service = lobby.service(hello.service());
+
         if (hello.role() != Hello.Role.CLIENT && !hasNodeCertificate()) {
             refuse("a client's credentials cannot join as a node. Give this node the node folder");
         } else if (hello.role() == Hello.Role.CLIENT && hello.service() != Hello.HUB) {
             refuse("a client may reach only a hub");
         } else if (hello.name().chars().anyMatch(Character::isISOControl)) {
             refuse("a name may not hold control characters");
-        } else if (service == null) {
+        } else if (!lobby.offers(hello.service())) {
             refuse("this node has no service " + hello.service() + ". Check the list of coordinators");
         } else {
             // TLS is still in the middle of this read, and must finish it on this thread.
-            loop.execute(() -> admit(hello, service));
+            loop.execute(() -> admit(hello, lobby.assign(channel, hello)));
         }
     }
 

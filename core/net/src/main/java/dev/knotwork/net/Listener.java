@@ -10,6 +10,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.socket.SocketChannel;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -29,6 +31,14 @@ public final class Listener implements AutoCloseable {
 
     /** @param services the loop for each {@code Hello.service} that this node offers */
     public static Listener open(Address address, Credentials credentials, Map<Integer, SocketLoop> services) {
+        Map<Integer, List<SocketLoop>> single = new HashMap<>();
+        services.forEach((service, loop) -> single.put(service, List.of(loop)));
+        return openShared(address, credentials, single);
+    }
+
+    /** The same, with several loops for a service. Each link goes to the one that has fewest of its role. */
+    public static Listener openShared(
+            Address address, Credentials credentials, Map<Integer, List<SocketLoop>> services) {
         credentials.checkMayListen(address);
         PendingHandshakes lobby = new PendingHandshakes(Map.copyOf(services));
         SocketLoop loop = SocketLoop.start("listener-" + address.port(), credentials, unused -> lobby);

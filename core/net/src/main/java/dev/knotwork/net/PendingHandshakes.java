@@ -3,13 +3,20 @@ package dev.knotwork.net;
 import static java.lang.System.Logger.Level.WARNING;
 
 import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
+import io.netty.channel.Channel;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 
 /** The sockets that a listener has accepted but not yet admitted, limited in number and in time. It has no links. */
 final class PendingHandshakes implements Endpoint {
@@ -18,7 +25,11 @@ final class PendingHandshakes implements Endpoint {
     private static final long SWEEP_NANOS = 250_000_000;
     private static final long LOG_GAP_NANOS = 10_000_000_000L;
 
-    private final Map<Integer, SocketLoop> services;
+    private final Map<Integer, List<SocketLoop>> services;
+
+    private record Share(SocketLoop loop, Hello.Role role) {}
+
+    private final Map<Share, AtomicInteger> admitted = new HashMap<>();
 
     /** Both in order of arrival. */
     private final SequencedSet<Handshake> silent = new LinkedHashSet<>();
@@ -30,13 +41,25 @@ final class PendingHandshakes implements Endpoint {
     private long refusals;
     private String lastRefusal = "";
 
-    PendingHandshakes(Map<Integer, SocketLoop> services) {
+    PendingHandshakes(Map<Integer, List<SocketLoop>> services) {
         this.services = services;
     }
 
-    @Nullable
-    SocketLoop service(int number) {
-        return services.get(number);
+    boolean offers(int service) {
+        return services.containsKey(service);
+    }
+
+    /** Chooses the loop for a socket, and counts the socket there until it closes. */
+    SocketLoop assign(Channel channel, Hello hello) {
+        Function<SocketLoop, AtomicInteger> count =
+                loop -> admitted.computeIfAbsent(new Share(loop, hello.role()), _ -> new AtomicInteger());
+        SocketLoop chosen = Collections.min(
+                Objects.requireNonNull(services.get(hello.service())),
+                Comparator.comparingInt(loop -> count.apply(loop).get()));
+        AtomicInteger open = count.apply(chosen);
+        open.incrementAndGet();
+        channel.closeFuture().addListener(_ -> open.decrementAndGet());
+        return chosen;
     }
 
     /** A full lobby drops its oldest, and the silent first, so that idle sockets cannot keep real callers out. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.knotwork.net.Probe.Closed;
 import dev.knotwork.net.Probe.Opened;
 import dev.knotwork.net.Probe.Received;
+import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.KeyMessage.Commit;
 import dev.knotwork.protocol.Link;
@@ -17,6 +18,7 @@ import dev.knotwork.values.Key;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
@@ -58,6 +60,17 @@ class LinkTest {
         assertThat(opened.thread()).isEqualTo("shard");
         assertThat(opened.link().hello()).isEqualTo(hello);
         assertThat(down.hello()).isEqualTo(Node.WORKER);
+    }
+
+    @Test
+    void aSharedServiceGivesEachWorkerToItsEmptiestLoop() throws Exception {
+        try (Listener shared = Listener.openShared(
+                new Address("127.0.0.1", 0), node.credentials, Map.of(Hello.HUB, List.of(hub.loop, node.shard.loop)))) {
+            for (Probe expected : List.of(hub, node.shard, hub, node.shard)) {
+                caller.open(shared.address(), Node.WORKER);
+                assertThat(expected.next(Opened.class).link().hello()).isEqualTo(Node.WORKER);
+            }
+        }
     }
 
     @Test

@@ -68,11 +68,11 @@ public final class Hub implements Endpoint {
 
     private final Loop loop;
     private final HubConfig config;
-    private final long memoryBytes = Math.min(Runtime.getRuntime().maxMemory() / 8, 512L << 20);
+    private final long memoryBytes;
     private final Upstream control;
     private final Shards shards = new Shards();
     private final Workers workers = new Workers(this::reconsider, this::quiet);
-    private final HubClaims claims = new HubClaims(shards, workers::isLate, Math.max(memoryBytes, SPARE_BYTES));
+    private final HubClaims claims;
     private final Polls polls = new Polls(workers::staying, POLL_NANOS);
     private final NoLeaderReason noLeaderReason = new NoLeaderReason();
     private final Clients clients;
@@ -90,6 +90,8 @@ public final class Hub implements Endpoint {
     public Hub(Loop loop, HubConfig config) {
         this.loop = loop;
         this.config = config;
+        this.memoryBytes = Math.min(Runtime.getRuntime().maxMemory() / 8 / config.inProcess(), 512L << 20);
+        this.claims = new HubClaims(shards, workers::isLate, Math.max(memoryBytes, SPARE_BYTES / config.inProcess()));
         this.control = new Upstream(loop, hello(Hello.CONTROL), config.coordinators(), this::newControlLeader);
         this.clients = new Clients(control);
         this.outages = new Outages(control);
@@ -343,7 +345,7 @@ public final class Hub implements Endpoint {
             return;
         }
         directory = latest;
-        claims.shareAmong(latest.hubs().size());
+        claims.shareAmong(latest.hubs().size() * config.inProcess());
         control.dialer.dial(latest.coordinators());
         shards.dial(
                 latest.stripes(), shard -> new Upstream(loop, hello(shard), List.of(), () -> newShardLeader(shard)));

@@ -7,5 +7,10 @@ import java.util.List;
  * @param address where workers and clients reach it
  * @param coordinators one or more. It learns the rest from them.
  * @param separate it runs on its own, not inside a coordinator
+ * @param inProcess how many hubs share its process, and so its address and its memory
  */
-public record HubConfig(String name, Address address, List<Address> coordinators, boolean separate) {}
+public record HubConfig(String name, Address address, List<Address> coordinators, boolean separate, int inProcess) {
+    public HubConfig(String name, Address address, List<Address> coordinators, boolean separate) {
+        this(name, address, coordinators, separate, 1);
+    }
+}

@@ -92,7 +92,8 @@ public abstract class Claims<P extends Pending> {
             sum += lone.prefetch(batch.high(i), batch.low(i));
         }
         for (int i = 0; i < batch.size(); i++) {
-            if (batch.kind(i) != MessageBatch.NO_KEY) {
+            // The other kinds nearly always find their key among the lone claims.
+            if (batch.kind(i) == MessageBatch.CLAIM || batch.kind(i) == MessageBatch.OTHER_KEY) {
                 sum += table.prefetch(batch.key(i));
             }
         }
