@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 
 /**
  * Five coordinators and six groups in one JVM, with real sockets, TLS and syncs, and replicas that do nothing.
- * Arguments: a folder to work in, the first of ten free ports, and MB/s to offer.
+ * Arguments: a folder to work in, the first of ten free ports, MB/s to offer, and {@code everywhere} to do without witnesses.
  */
 public final class ReplicationBenchmark {
     private static final int GROUPS = 6;
@@ -37,7 +37,7 @@ public final class ReplicationBenchmark {
         Path dir = Files.createTempDirectory(Path.of(args[0]), "replication");
         ReplicationBenchmark benchmark = new ReplicationBenchmark();
         try {
-            benchmark.run(dir, Integer.parseInt(args[1]), Double.parseDouble(args[2]) * 1e6);
+            benchmark.run(dir, Integer.parseInt(args[1]), Double.parseDouble(args[2]) * 1e6, List.of(args).contains("everywhere"));
         } finally {
             for (Replication node : benchmark.nodes) {
                 node.close();
@@ -47,13 +47,16 @@ public final class ReplicationBenchmark {
         System.exit(0);
     }
 
-    private void run(Path dir, int port, double rate) throws Exception {
+    private void run(Path dir, int port, double rate, boolean everywhere) throws Exception {
         Credentials credentials = Credentials.create(dir.resolve("credentials"));
         List<Address> all = IntStream.range(0, 5)
                 .mapToObj(i -> new Address("127.0.0.1", port + 2 * i))
                 .toList();
         SequencedMap<String, Replica.Factory> groups = new LinkedHashMap<>();
-        IntStream.range(0, GROUPS).forEach(i -> groups.put("g" + i, (folder, group) -> new Sink(i, group)));
+        IntStream.range(0, GROUPS).forEach(i -> {
+            Replica.Factory sinks = (folder, group) -> new Sink(i, group);
+            groups.put("g" + i, i == 0 || everywhere ? sinks : Replica.Factory.onMajority(sinks));
+        });
         long start = System.nanoTime();
         for (Address address : all) {
             nodes.add(Replication.start(
