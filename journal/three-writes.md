@@ -87,20 +87,30 @@ I expected writing once to save CPU too, and no saving shows through the noise. 
 
 | Entries | Five copies | Three |
 | --- | --- | --- |
-BENCH
+| 50 KB | 2.22, 2.42 | 2.45, 2.23 |
+| 128 KB | 1.63, 1.65 | 1.46, 1.41 |
+| 300 KB | 1.18, 1.17 | 0.90, 0.84 |
 
 With small entries there is no gain, since the two slowest followers already got theirs in large batches. The cost is mostly for each entry, about 1 ms of waking
-threads and syncing, and only about 0.6 us is for the bytes. So the copies on an entry's path were left alone, and larger entries are what lowers the cost.
+threads and syncing, and only about 0.6 us is for the bytes. A profile agreed: two thirds was in the kernel, 30% in switching and waking threads, and about 12% in the JVM's stubs for
+copies, ciphers and checksums. So the copies on an entry's path were left alone, and larger entries are what lowers the cost.
 
 ## Checks
 
 Two thirds of the simulator's seeds now have witnesses, with limits so low that they often copy the state and drop it. Its oracle also counts the copies of
-acknowledged entries, and checks that no checkpoint costs a member a later one. SEEDS seeds passed. The plant `witness-drops-committed` fails 127 of 300 seeds, and
+acknowledged entries, and checks that no checkpoint costs a member a later one. 8,000 seeds passed. The plant `witness-drops-committed` fails 127 of 300 seeds, and
 `checkpoint-over-longer-log`, which was missed before, fails 56.
 
 The fault harness waited for every shard's log on one coordinator to move on, which a witness's does not. It now looks at the holders' logs.
 
-FAULTS
+| Run, at a load of 60 to 130 | P1 to P3, P5 | P4 | Slowest short call |
+| --- | --- | --- | --- |
+| `bin/faults`, three of five alone | Held | 3 calls failed, as below | 6.0 s |
+| `bin/faults --drives`, the same | Held | Held | 4.2 s |
+| `bin/faults`, both | Held | 4 calls failed, as below | 6.7 s |
+| `bin/faults --drives`, both | Held | Held | 4.3 s |
+
+The failed calls were refused for reading a file, during `kill-holder`. The same happened with the code from before this work.
 
 Five folders written by the first release opened with every result, and each shard dropped two copies after 32 seconds. The cluster was then restored from its first and third
 folders alone, and a rerun executed nothing.

@@ -142,7 +142,7 @@ public final class Coordinator implements AutoCloseable {
         long filterBytes = (filterMib << 20) / stripes.shardsEach();
         addLoop(number, name, loop -> {
             Shard shard = new Shard(loop, number, stripes.shards(), this::status, InstantSource.system());
-            groups.put(name, (dir, group) -> {
+            Replica.Factory stores = (dir, group) -> {
                 ShardReplica replica = new ShardReplica(
                         ResultStore.open(dir, recentBytes, filterBytes),
                         group,
@@ -151,7 +151,8 @@ public final class Coordinator implements AutoCloseable {
                         marks -> growth.mayServe(number, marks));
                 replicas.put(number, replica);
                 return replica;
-            });
+            };
+            groups.put(name, Replica.Factory.onMajority(stores));
             return shard;
         });
     }
