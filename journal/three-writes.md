@@ -109,6 +109,7 @@ The fault harness waited for every shard's log on one coordinator to move on, wh
 | `bin/faults --drives`, the same | Held | Held | 4.2 s |
 | `bin/faults`, both | Held | 4 calls failed, as below | 6.7 s |
 | `bin/faults --drives`, both | Held | Held | 4.3 s |
+| Both, while the stripes double and coordinators are wiped | Held | Held | 2.8 s |
 
 The failed calls were refused for reading a file, during `kill-holder`. The same happened with the code from before this work.
 

@@ -37,7 +37,11 @@ public final class ReplicationBenchmark {
         Path dir = Files.createTempDirectory(Path.of(args[0]), "replication");
         ReplicationBenchmark benchmark = new ReplicationBenchmark();
         try {
-            benchmark.run(dir, Integer.parseInt(args[1]), Double.parseDouble(args[2]) * 1e6, List.of(args).contains("everywhere"));
+            benchmark.run(
+                    dir,
+                    Integer.parseInt(args[1]),
+                    Double.parseDouble(args[2]) * 1e6,
+                    List.of(args).contains("everywhere"));
         } finally {
             for (Replication node : benchmark.nodes) {
                 node.close();

@@ -67,7 +67,8 @@ final class LogOracle {
                 committed.subList((int) Math.min(committed.size(), after.checkpoint.index()), committed.size())) {
             Violation.unless(
                     !before.holds(entry) || after.holds(entry),
-                    () -> "Seat " + seat + " gave up the acknowledged " + entry.position() + " for a checkpoint at " + after.checkpoint);
+                    () -> "Seat " + seat + " gave up the acknowledged " + entry.position() + " for a checkpoint at "
+                            + after.checkpoint);
         }
     }
 
