@@ -11,10 +11,12 @@ import dev.knotwork.store.Sighting;
 import dev.knotwork.store.forget.Forget;
 import dev.knotwork.store.forget.Marks;
 import dev.knotwork.store.forget.ShardOrder;
+import dev.knotwork.store.log.Source;
 import dev.knotwork.values.Key;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -121,6 +123,11 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
     @Override
     public void apply(long index, ByteBuffer entry) throws IOException {
         losses.addAndGet(store.apply(index, entry).size());
+    }
+
+    @Override
+    public void apply(long index, ByteBuffer entry, Path file, long offset) throws IOException {
+        losses.addAndGet(store.apply(index, entry, new Source(file, offset)).size());
     }
 
     @Override
