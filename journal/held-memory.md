@@ -37,3 +37,9 @@ Two workers with four slots and 1 GB each, on a machine that other work held at 
 | Second and third | 3.4 s, 3.4 s | 74% | one for each call |
 
 The first run pays for the JIT and for the kernel's first touch of the heap.
+
+## What went wrong
+
+The second bound was first "the old generation is under a fifth full", and a function's footprint was the last large figure seen. Both were too
+crude. A function's first calls load its classes, which makes tens of megabytes of garbage, so every function could look fat for good, and two tests in which
+thousands of thin callers wait together hung. The footprint now halves at each thinner call, the second bound is the heap in use, and a run that is held up asks for a collection.

@@ -110,6 +110,8 @@ final class Postponed {
         if (chosen == null && outbox.now >= forcedAt + delay) {
             forcedAt = outbox.now;
             delay *= 2;
+            // What seems to be held may be garbage, and an idle worker would never collect it.
+            System.gc();
             chosen = deepestNeeded(others);
         }
         if (chosen != null) {

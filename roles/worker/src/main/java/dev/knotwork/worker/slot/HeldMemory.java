@@ -7,15 +7,15 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <p>The JVM cannot say what one thread holds, so there are two bounds on it, and either one admits. A strand holds no
  * more than it has allocated, which its slot counts at each wait. That is cheap and never late, but it counts garbage.
- * All strands together hold no more than the young generation and what the old one contains, which counts no young
- * garbage, but only changes at a collection.
+ * All strands together hold no more than the heap has in use. That sheds its garbage at each collection, and a run
+ * that is held up asks for one.
  */
 public final class HeldMemory {
     /** Less is left to the scheduler's flat guess for each call, so that most calls never write here. */
     static final long LEAST_BYTES = 64 * 1024;
 
-    /** How full the old generation may be. The young one, half its size, can still be promoted into the rest. */
-    private static final double OLD_SHARE = 0.2;
+    /** How much of the heap may be in use. All of that must fit in the old generation, which is two thirds. */
+    private static final double USED_SHARE = 0.35;
 
     /** The children of holders get this much more of either bound, since only they can let the holders end. */
     private static final double NESTED_FACTOR = 1.75;
@@ -43,11 +43,14 @@ public final class HeldMemory {
     /** How many more strands may begin that will hold so much each. */
     int admissible(long bytesEach, boolean nested) {
         double factor = nested ? NESTED_FACTOR : 1;
-        long allowance = heap.allowance();
-        long room = (long) (factor * allowance) - bytes.get();
-        if (room < Math.max(bytesEach, allowance / 8) && heap.oldShare() < factor * OLD_SHARE) {
-            room = allowance / 8;
+        long each = Math.max(1, bytesEach);
+        long count = ((long) (factor * heap.allowance()) - bytes.get()) / each;
+        if (count <= 0) {
+            Runtime runtime = Runtime.getRuntime();
+            long used = runtime.totalMemory() - runtime.freeMemory();
+            // It rounds up, so that an estimate that was mostly garbage gets a chance to be corrected.
+            count = Math.ceilDiv((long) (factor * USED_SHARE * runtime.maxMemory()) - used, each);
         }
-        return Math.clamp(room / Math.max(1, bytesEach), 0, Integer.MAX_VALUE / 2);
+        return Math.clamp(count, 0, Integer.MAX_VALUE / 2);
     }
 }

@@ -66,9 +66,9 @@ public abstract class Strand {
             lane.countHeld(allocated - counted);
             counted = allocated;
             frame.noteHeldMemory();
-            if (footprint != null) {
-                footprint.bytes = allocated;
-            }
+        }
+        if (footprint != null) {
+            footprint.note(allocated);
         }
     }
 
