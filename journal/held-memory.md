@@ -41,5 +41,8 @@ The first run pays for the JIT and for the kernel's first touch of the heap.
 ## What went wrong
 
 The second bound was first "the old generation is under a fifth full", and a function's footprint was the last large figure seen. Both were too
-crude. A function's first calls load its classes, which makes tens of megabytes of garbage, so every function could look fat for good, and two tests in which
+crude. A function's first calls load its classes, which makes tens of megabytes of garbage, so every function could look fat for good. We took that for the reason why two tests in which
 thousands of thin callers wait together hung. The footprint now halves at each thinner call, the second bound is the heap in use, and a run that is held up asks for a collection.
+
+That was not the cause of the two hangs, though. A dump of the scheduler showed nothing postponed. A `map` had met two items that took over 250 us on a busy
+machine, had stopped running them in order, and waited for the calls made so far before it tried the rest. It now stops only when a third of its items are slow.

@@ -19,6 +19,9 @@ final class OrderedRun implements Batch {
         END
     }
 
+    private static final int LEAST_SLOW_ITEMS = 4;
+    private static final long SLOW_ONE_IN = 3;
+
     private final @Nullable Object[] items;
     private final int first;
     private final Function<@Nullable Object, ?> lambda;
@@ -83,11 +86,14 @@ final class OrderedRun implements Batch {
         return results.add(result);
     }
 
-    /** One slow item is forgiven, as the first may have loaded classes. */
+    /**
+     * Stopping costs a wait for all the calls made so far, and then the marking. So a few slow items are forgiven: the
+     * first load classes, and a collection or a busy core makes any item slow.
+     */
     @Override
     public boolean hasStopped() {
         return switch (until) {
-            case WAITING_OR_SLOW -> waits > 0 || slowItems > 1;
+            case WAITING_OR_SLOW -> waits > 0 || slowItems >= LEAST_SLOW_ITEMS && slowItems * SLOW_ONE_IN > started;
             case WAITING -> waits > 0;
             case MARKING_PAYS -> System.nanoTime() - began > site.dearMarkingNanos;
             case END -> false;
