@@ -26,6 +26,7 @@
       <includes>
         <include>README.md</include>
         <include>bin/jdk.sh</include>
+        <include>python/knotwork.py</include>
         <include>docs/**</include>
         <include>examples/*/pom.xml</include>
         <include>examples/*/src/**</include>

@@ -45,6 +45,10 @@ public final class Call {
         return bundle;
     }
 
+    public String routine() {
+        return routine;
+    }
+
     public byte[] arguments() {
         return arguments;
     }
@@ -68,7 +72,7 @@ public final class Call {
         try {
             return signature.decodeOutcome(bytes, passed);
         } catch (Throwable thrown) {
-            throw Blocking.rethrow(thrown);
+            throw Blocking.rethrow(FailedCalls.note(thrown, this));
         }
     }
 

@@ -30,7 +30,8 @@ public final class Jvm {
 
     /** The same with a command's name at the end, and on the patched JDK if that command runs a program's code. */
     public static List<String> commandNamed(String name) {
-        List<String> command = command(name.equals("run") || name.equals("worker"), flagsIn("common"), MAIN);
+        List<String> command =
+                command(List.of("run", "inspect", "replay", "worker").contains(name), flagsIn("common"), MAIN);
         command.add(name);
         return command;
     }

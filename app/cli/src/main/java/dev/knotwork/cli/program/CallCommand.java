@@ -8,17 +8,21 @@ import dev.knotwork.cli.local.Target;
 import dev.knotwork.client.Session;
 import dev.knotwork.code.Bundle;
 import dev.knotwork.code.hooks.Routine;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -38,29 +42,47 @@ public final class CallCommand implements Callable<Integer> {
     @Option(names = "--no-wait", description = "Fails if the cluster is busy, instead of waiting.")
     private boolean noWait;
 
+    @Option(names = "--stream", description = "Answers lines of JSON on standard input, in place of one FUNCTION.")
+    private boolean stream;
+
     @Parameters(index = "0", paramLabel = "JAR", description = "The program.")
     private Path jar;
 
     @Parameters(
             index = "1",
+            arity = "0..1",
             paramLabel = "FUNCTION",
             description = "Such as com.acme.Model.value, or com.acme.Model.value(int,String) for one overload.")
-    private String function;
+    private @Nullable String function;
 
-    @Parameters(index = "2..*", paramLabel = "JSON", description = "One for each parameter.")
+    @Parameters(
+            index = "2..*",
+            paramLabel = "JSON",
+            description = "One for each parameter, or @FILE for a file of JSON.")
     private List<String> json = new ArrayList<>();
 
     @Override
     public Integer call() throws IOException {
+        if (stream == (function != null)) {
+            throw new ParameterException(spec.commandLine(), "Give either a FUNCTION or --stream.");
+        }
+        // JSON is UTF-8, whatever the locale, and what a class initializer prints must not get among it.
+        PrintWriter out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
+        System.setOut(System.err);
         Bundle bundle = Bundle.ofJar(jar);
         try (Target target = Target.open(cluster, ClusterShape.of());
-                Session session = target.session(JarRun.nameOf(jar) + " " + function);
+                Session session = target.session(JarRun.nameOf(jar) + " " + (stream ? "--stream" : function));
                 var _ = OnInterrupt.cancelling(session.id(), session::cancel)) {
-            JarRun run = new JarRun(bundle, session, !noWait, null, (status, _) -> {
-                throw new KnotworkException("The program tried to exit with status " + status + ".");
-            });
-            Invocation invocation = Invocation.parse(run.program().loader(), function, json);
-            Routine routine = run.program().routine(Routine.nameOf(invocation.function()));
+            JarRun run = new JarRun(bundle, session, !noWait, null, JarRun::refuseExit);
+            if (function == null) {
+                new CallServer(run, out)
+                        .serve(new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)));
+                return 0;
+            }
+            Thread.currentThread().setContextClassLoader(run.program().loader());
+            ValueJson values = new ValueJson(run.program().loader());
+            Invocation invocation = Invocation.parse(values, function, Invocation.withFiles(json));
+            Routine routine = invocation.routineIn(run.program());
             Object result;
             try {
                 result = run.dispatcher().call(routine, invocation.arguments());
@@ -71,9 +93,7 @@ public final class CallCommand implements Callable<Integer> {
                 thrown.printStackTrace(spec.commandLine().getErr());
                 return 1;
             }
-            // JSON is UTF-8, whatever the locale.
-            new PrintWriter(System.out, true, StandardCharsets.UTF_8)
-                    .println(ValueJson.write(result, invocation.function().getGenericReturnType()));
+            out.println(values.write(result, invocation.function().getGenericReturnType()));
             return 0;
         }
     }

@@ -6,9 +6,14 @@ import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.knotwork.Knot;
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.Program;
+import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.values.call.Signature;
+import java.io.IOException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Type;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -19,14 +24,14 @@ import org.jspecify.annotations.Nullable;
 record Invocation(Method function, @Nullable Object[] arguments) {
 
     /** @param name {@code Class.method}, or {@code Class.method(int,String)} to choose among overloads */
-    static Invocation parse(ClassLoader loader, String name, List<String> json) {
+    static Invocation parse(ValueJson values, String name, List<String> json) {
         String plain = name.replaceFirst("\\(.*", "");
         int dot = plain.lastIndexOf('.');
         if (dot < 1) {
             throw new KnotworkException("'" + name + "' is not a function. Write one such as com.acme.Model.value.");
         }
         List<Method> functions = Arrays.stream(
-                        load(loader, plain.substring(0, dot)).getDeclaredMethods())
+                        load(values.loader, plain.substring(0, dot)).getDeclaredMethods())
                 .filter(method -> method.isAnnotationPresent(Knot.class) && !method.isBridge())
                 .sorted(Comparator.comparing(Invocation::label))
                 .toList();
@@ -36,7 +41,7 @@ record Invocation(Method function, @Nullable Object[] arguments) {
         for (Method function : functions) {
             if (wanted.equals(function.getName()) || wanted.equals(label(function))) {
                 try {
-                    fitting.add(read(function, json));
+                    fitting.add(read(values, function, json));
                 } catch (KnotworkException e) {
                     mismatches.add(label(function) + " " + e.getMessage());
                 }
@@ -62,7 +67,20 @@ record Invocation(Method function, @Nullable Object[] arguments) {
                         : String.join("\n", mismatches));
     }
 
-    private static Invocation read(Method function, List<String> json) {
+    /** Replaces each {@code @FILE} with the file's text, since the system limits the length of a command. */
+    static List<String> withFiles(List<String> words) throws IOException {
+        List<String> json = new ArrayList<>();
+        for (String word : words) {
+            json.add(word.startsWith("@") ? Files.readString(Path.of(word.substring(1))) : word);
+        }
+        return json;
+    }
+
+    Routine routineIn(Program program) {
+        return program.routine(Routine.nameOf(function));
+    }
+
+    private static Invocation read(ValueJson values, Method function, List<String> json) {
         Type[] types = Signature.argumentTypes(function).toArray(Type[]::new);
         if (types.length != json.size()) {
             throw new KnotworkException("takes " + types.length + " arguments, not " + json.size() + ".");
@@ -70,7 +88,7 @@ record Invocation(Method function, @Nullable Object[] arguments) {
         @Nullable Object[] arguments = new Object[types.length];
         for (int i = 0; i < types.length; i++) {
             try {
-                arguments[i] = ValueJson.read(json.get(i), types[i]);
+                arguments[i] = values.read(json.get(i), types[i]);
             } catch (JsonProcessingException e) {
                 String why = e instanceof JsonParseException
                         ? e.getOriginalMessage() + ". In a shell, text needs both kinds of quotes: '\"USD\"'"

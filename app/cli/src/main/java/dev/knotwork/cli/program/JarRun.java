@@ -1,5 +1,6 @@
 package dev.knotwork.cli.program;
 
+import dev.knotwork.KnotworkException;
 import dev.knotwork.client.SaltLease;
 import dev.knotwork.client.Session;
 import dev.knotwork.code.Bundle;
@@ -8,6 +9,7 @@ import dev.knotwork.code.Salts;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A user's jar, loaded in this process, whose {@code @Knot} calls make up one run. */
@@ -24,10 +26,22 @@ final class JarRun {
             boolean patient,
             @Nullable Verifier verifier,
             BiConsumer<Integer, Boolean> exit) {
+        this(bundle, session, publish -> new MainDispatcher(session, patient, verifier, publish, exit));
+    }
+
+    /** @param dispatching is given what must run before each call */
+    JarRun(Bundle bundle, Session session, Function<Runnable, MainDispatcher> dispatching) {
         this.salts = new SaltLease(session);
         this.session = session;
-        this.dispatcher = new MainDispatcher(session, patient, verifier, this::publish, exit);
+        this.dispatcher = dispatching.apply(this::publish);
         this.program = Program.load(bundle, session.chunks(), dispatcher);
+    }
+
+    /** Stands for {@code System.exit} where no {@code main} runs. */
+    @SuppressWarnings("DoNotCallSuggester")
+    static void refuseExit(int status, boolean halt) {
+        throw new KnotworkException(
+                "The program tried to " + (halt ? "halt" : "exit") + " with status " + status + ".");
     }
 
     static String nameOf(Path jar) {

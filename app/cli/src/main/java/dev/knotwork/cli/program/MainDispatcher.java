@@ -23,7 +23,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the {@code @Knot} calls of a program that runs here into top-level calls on a cluster. */
-final class MainDispatcher implements Dispatcher {
+sealed class MainDispatcher implements Dispatcher permits Children {
     /** How many lambdas of maps may be under way at once, and likewise of forks. Beyond it their callers run them. */
     private static final int MOST_THREADS = 16_384;
 

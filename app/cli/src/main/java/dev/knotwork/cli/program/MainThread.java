@@ -13,7 +13,7 @@ final class MainThread {
     private final List<String> arguments;
     private final IntConsumer ended;
     private final AtomicBoolean silent = new AtomicBoolean();
-    private volatile boolean threw;
+    private volatile @Nullable Throwable uncaught;
 
     /** The program's threads inherit it, which tells them from Knotwork's own. */
     private final ThreadGroup group = new ThreadGroup("main") {
@@ -43,6 +43,12 @@ final class MainThread {
         return !silent.getAndSet(true);
     }
 
+    /** What {@code main} threw, if it has. */
+    @Nullable
+    Throwable uncaught() {
+        return uncaught;
+    }
+
     private void runMain() {
         try {
             try {
@@ -51,7 +57,7 @@ final class MainThread {
                 MainDispatcher.finishThread();
             }
         } catch (Throwable thrown) {
-            threw = true;
+            uncaught = thrown;
             thrown.setStackTrace(withoutLauncher(thrown.getStackTrace()));
             throw Blocking.rethrow(thrown);
         }
@@ -78,7 +84,7 @@ final class MainThread {
                 thread.join();
             }
             run.dispatcher().awaitForks();
-            ended.accept(threw ? 1 : 0);
+            ended.accept(uncaught != null ? 1 : 0);
         } catch (InterruptedException e) {
             ended.accept(1);
         }

@@ -140,6 +140,10 @@ public final class RunCommand implements Callable<Integer> {
                 if (!quiet && session.answered() > 0) {
                     summarize(run, session, err);
                 }
+                Throwable uncaught = main.uncaught();
+                if (!quiet && uncaught != null) {
+                    SavedCall.offer(uncaught, jar, session.chunks(), err);
+                }
                 if (end.status != 0) {
                     markFailed(session);
                 }

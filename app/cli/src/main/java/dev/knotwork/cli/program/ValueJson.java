@@ -2,14 +2,18 @@ package dev.knotwork.cli.program;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.BeanProperty;
 import com.fasterxml.jackson.databind.DeserializationContext;
@@ -34,6 +38,7 @@ import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.module.SimpleSerializers;
 import com.fasterxml.jackson.databind.type.LogicalType;
+import com.fasterxml.jackson.databind.type.TypeFactory;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import dev.knotwork.Ref;
@@ -50,44 +55,84 @@ import org.jspecify.annotations.Nullable;
 
 /** A function's values as JSON. Reading is strict, because a guess would give the answer to another question. */
 final class ValueJson {
-    private static final ObjectMapper MAPPER = JsonMapper.builder()
-            .addModules(new Jdk8Module(), new JavaTimeModule(), knotworkTypes())
-            .annotationIntrospector(new SealedTypes())
-            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
-            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-            .enable(
-                    DeserializationFeature.FAIL_ON_TRAILING_TOKENS,
-                    DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES,
-                    DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS,
-                    DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
-            .disable(
-                    DeserializationFeature.ACCEPT_FLOAT_AS_INT,
-                    DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
-            .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
-            .withCoercionConfig(
-                    LogicalType.Textual,
-                    text -> text.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
-                            .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
-                            .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
-            .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID)
-            .disable(
-                    SerializationFeature.WRITE_DATES_AS_TIMESTAMPS,
-                    SerializationFeature.WRITE_DURATIONS_AS_TIMESTAMPS,
-                    SerializationFeature.FAIL_ON_EMPTY_BEANS)
-            // A record's other methods are not its data.
-            .visibility(PropertyAccessor.GETTER, Visibility.NONE)
-            .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
-            .visibility(PropertyAccessor.FIELD, Visibility.ANY)
-            .build();
+    final ClassLoader loader;
+    private final ObjectMapper mapper;
 
-    private ValueJson() {}
-
-    static @Nullable Object read(String json, Type type) throws JsonProcessingException {
-        return MAPPER.readValue(json, MAPPER.constructType(type));
+    /** @param loader has the program's classes and codecs */
+    ValueJson(ClassLoader loader) {
+        this.loader = loader;
+        ClassJson classes = new ClassJson(loader);
+        JsonFactory unlimited = JsonFactory.builder()
+                .streamReadConstraints(StreamReadConstraints.builder()
+                        .maxStringLength(Integer.MAX_VALUE)
+                        .maxNumberLength(Integer.MAX_VALUE)
+                        .build())
+                .build();
+        mapper = JsonMapper.builder(unlimited)
+                .typeFactory(TypeFactory.defaultInstance().withClassLoader(loader))
+                .addModule(classes.module())
+                .addModules(new Jdk8Module(), new JavaTimeModule(), knotworkTypes())
+                .annotationIntrospector(new Conventions(classes))
+                .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+                .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                .enable(
+                        DeserializationFeature.FAIL_ON_TRAILING_TOKENS,
+                        DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES,
+                        DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS,
+                        DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+                .disable(
+                        DeserializationFeature.ACCEPT_FLOAT_AS_INT,
+                        DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
+                .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+                .withCoercionConfig(
+                        LogicalType.Textual,
+                        text -> text.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
+                                .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
+                                .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
+                .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID)
+                .disable(
+                        SerializationFeature.WRITE_DATES_AS_TIMESTAMPS,
+                        SerializationFeature.WRITE_DURATIONS_AS_TIMESTAMPS,
+                        SerializationFeature.FAIL_ON_EMPTY_BEANS)
+                // A record's other methods are not its data.
+                .visibility(PropertyAccessor.GETTER, Visibility.NONE)
+                .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
+                .visibility(PropertyAccessor.FIELD, Visibility.ANY)
+                .build();
     }
 
-    static String write(@Nullable Object value, Type type) throws JsonProcessingException {
-        return MAPPER.writerFor(MAPPER.constructType(type)).writeValueAsString(value);
+    @Nullable
+    Object read(String json, Type type) throws JsonProcessingException {
+        return mapper.readValue(json, mapper.constructType(type));
+    }
+
+    String write(@Nullable Object value, Type type) throws JsonProcessingException {
+        return mapper.writerFor(mapper.constructType(type)).writeValueAsString(value);
+    }
+
+    /** Writes NaN and the infinities as Python does, so that a reader can tell them from text. */
+    String writeWithBareNaN(@Nullable Object value, Type type) throws JsonProcessingException {
+        return mapper.writerFor(mapper.constructType(type))
+                .without(JsonWriteFeature.WRITE_NAN_AS_STRINGS)
+                .writeValueAsString(value);
+    }
+
+    /** A value for people: its JSON, or its own text if it has none, as when it holds a cycle. */
+    String show(@Nullable Object value) {
+        try {
+            return mapper.writeValueAsString(value);
+        } catch (JsonProcessingException _) {
+            return String.valueOf(value);
+        }
+    }
+
+    JsonParser parser(String text) throws IOException {
+        return mapper.createParser(text);
+    }
+
+    /** Writes what stands for another value, by its declared type. */
+    static void writeInside(JsonGenerator out, @Nullable Object value, JavaType type) throws IOException {
+        ((ObjectMapper) out.getCodec()).writerFor(type).writeValue(out, value);
     }
 
     private static SimpleModule knotworkTypes() {
@@ -106,15 +151,41 @@ final class ValueJson {
     @JsonPropertyOrder({"count", "sum", "min", "average", "max"})
     private interface ByGetters {}
 
-    /** A member of a sealed type is an object whose {@code "@type"} is its simple name. */
-    private static final class SealedTypes extends JacksonAnnotationIntrospector {
+    /** A member of a sealed type is an object whose {@code "@type"} is its simple name. Other abstract types need the full name. */
+    private static final class Conventions extends JacksonAnnotationIntrospector {
         private static final long serialVersionUID = 1;
+
+        private final transient ClassJson classes;
+
+        Conventions(ClassJson classes) {
+            this.classes = classes;
+        }
+
+        @Override
+        public @Nullable Boolean hasAsValue(Annotated member) {
+            return (classes.toString != null && member.hasAnnotation(classes.toString))
+                    ? Boolean.TRUE
+                    : super.hasAsValue(member);
+        }
+
+        @Override
+        public JsonCreator.@Nullable Mode findCreatorAnnotation(MapperConfig<?> config, Annotated member) {
+            return (classes.fromString != null && member.hasAnnotation(classes.fromString))
+                    ? JsonCreator.Mode.DELEGATING
+                    : super.findCreatorAnnotation(config, member);
+        }
 
         @Override
         public JsonTypeInfo.@Nullable Value findPolymorphicTypeInfo(MapperConfig<?> config, Annotated annotated) {
-            return isSealed(annotated)
+            boolean sealed = isSealed(annotated);
+            return (sealed || classes.needsClassName(annotated))
                     ? JsonTypeInfo.Value.construct(
-                            JsonTypeInfo.Id.SIMPLE_NAME, JsonTypeInfo.As.PROPERTY, "@type", null, false, null)
+                            sealed ? JsonTypeInfo.Id.SIMPLE_NAME : JsonTypeInfo.Id.CLASS,
+                            JsonTypeInfo.As.PROPERTY,
+                            "@type",
+                            null,
+                            false,
+                            null)
                     : super.findPolymorphicTypeInfo(config, annotated);
         }
 
@@ -146,7 +217,7 @@ final class ValueJson {
             return new JsonSerializer<Ref<?>>() {
                 @Override
                 public void serialize(Ref<?> ref, JsonGenerator out, SerializerProvider provider) throws IOException {
-                    MAPPER.writerFor(type.containedTypeOrUnknown(0)).writeValue(out, ref.get());
+                    writeInside(out, ref.get(), type.containedTypeOrUnknown(0));
                 }
             };
         }

@@ -19,6 +19,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class InvocationTest {
+    private static final ValueJson JSON = new ValueJson(InvocationTest.class.getClassLoader());
+
     sealed interface Asset {}
 
     record Cash(BigDecimal amount) implements Asset {
@@ -64,10 +66,7 @@ class InvocationTest {
     }
 
     private static Invocation parse(String function, String... json) {
-        return Invocation.parse(
-                InvocationTest.class.getClassLoader(),
-                "dev.knotwork.cli.program.InvocationTest.Functions." + function,
-                List.of(json));
+        return Invocation.parse(JSON, "dev.knotwork.cli.program.InvocationTest.Functions." + function, List.of(json));
     }
 
     @Test
@@ -79,12 +78,12 @@ class InvocationTest {
                 "tags":["z","a"],"history":[{"@type":"Cash","amount":2}],"risk":"NaN"}""";
         Invocation call = parse("same", json);
         assertThat(((Book) call.arguments()[0]).history().get()).containsExactly(new Cash(BigDecimal.TWO));
-        assertThat(ValueJson.write(call.arguments()[0], Book.class)).isEqualTo(json);
+        assertThat(JSON.write(call.arguments()[0], Book.class)).isEqualTo(json);
     }
 
     @Test
     void statisticsAreWrittenAsTheyPrint() throws Exception {
-        assertThat(ValueJson.write(Map.entry("a", DoubleStream.of(1, 2).summaryStatistics()), Map.Entry.class))
+        assertThat(JSON.write(Map.entry("a", DoubleStream.of(1, 2).summaryStatistics()), Map.Entry.class))
                 .isEqualTo("""
                         {"a":{"count":2,"sum":3.0,"min":1.0,"average":1.5,"max":2.0}}""");
     }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Stack traces that span machines. Each call that an exception leaves adds its own frames, and then a frame that shows
  * its arguments. Keeping the chain of calls in the trace makes it print everywhere, and changes nothing else.
  */
-final class Traces {
+public final class Traces {
     /** How many frames are kept at each end of a long trace. */
     private static final int KEPT = 48;
 
@@ -42,6 +42,26 @@ final class Traces {
             frames.add(new StackTraceElement(MARK, "call", Preview.clip(call, MAX_CALL_CHARS), -1));
         }
         return bounded(frames);
+    }
+
+    /**
+     * Adds a frame that names the item of a {@code map}, between the item's frames and those of the map's caller. Only an
+     * exception that came from a call is changed: that is a fresh copy, while any other may be shared.
+     */
+    public static void leavingMap(Throwable thrown, int index) {
+        StackTraceElement[] trace = thrown.getStackTrace();
+        if (Arrays.stream(trace).noneMatch(frame -> frame.getClassName().equals(MARK))) {
+            return;
+        }
+        List<StackTraceElement> caller = here();
+        List<StackTraceElement> frames = new ArrayList<>(Arrays.asList(trace));
+        List<StackTraceElement> last = frames.subList(Math.max(0, trace.length - caller.size()), trace.length);
+        if (last.equals(caller)) {
+            last.clear();
+        }
+        frames.add(new StackTraceElement(MARK, "map", "index " + index, -1));
+        frames.addAll(caller);
+        thrown.setStackTrace(frames.toArray(StackTraceElement[]::new));
     }
 
     /** The frames of the caller that is about to get an exception. */

@@ -17,11 +17,11 @@ import java.util.ServiceLoader;
 import org.jspecify.annotations.Nullable;
 
 /** A program's own codecs, found by annotation or in {@code META-INF/services}. */
-final class Codecs {
+public final class Codecs {
     private final ClassLoader loader;
     private volatile @Nullable Map<Class<?>, Class<?>> listed;
 
-    Codecs(ClassLoader loader) {
+    public Codecs(ClassLoader loader) {
         this.loader = loader;
     }
 
@@ -56,13 +56,23 @@ final class Codecs {
         return null;
     }
 
+    /** A new instance of the codec that serves this class, if one does. */
+    public @Nullable Codec<Object, @Nullable Object> codecOf(Class<?> type) {
+        Choice choice = choose(type);
+        return choice == null ? null : instantiate(choice.codec);
+    }
+
     @SuppressWarnings("unchecked")
-    private static <T> Form form(Class<T> type, Class<?> codecClass) {
-        Codec<T, @Nullable Object> codec = RawObjects.reflect(() -> {
+    private static <T> Codec<T, @Nullable Object> instantiate(Class<?> codecClass) {
+        return RawObjects.reflect(() -> {
             Constructor<?> constructor = codecClass.getDeclaredConstructor();
             constructor.setAccessible(true);
             return (Codec<T, @Nullable Object>) constructor.newInstance();
         });
+    }
+
+    private static <T> Form form(Class<T> type, Class<?> codecClass) {
+        Codec<T, @Nullable Object> codec = instantiate(codecClass);
         // Nothing says whether the user's type can change, so it is assumed to.
         return new SimpleForm<>(
                 type,

@@ -89,7 +89,7 @@ public final class RawObjects {
         return thrown instanceof Error error ? error : new AssertionError(thrown);
     }
 
-    static Object allocate(Class<?> type) {
+    public static Object allocate(Class<?> type) {
         return Objects.requireNonNull(unsafe("allocateInstance", new Class<?>[] {Class.class}, type));
     }
 

@@ -5,6 +5,7 @@ import dev.knotwork.Knotwork;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.guard.runtime.StaticState;
+import dev.knotwork.values.call.Traces;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -53,7 +54,16 @@ public final class Branching {
 
     /** A {@code map} whose items, with their calls, go one after another on the calling thread. */
     public List<@Nullable Object> mapHere(Collection<?> items, Function<@Nullable Object, ?> lambda) {
-        return Knotwork.<@Nullable Object, @Nullable Object>map(items, item -> runner.complete(lambda.apply(item)));
+        int[] index = {-1};
+        try {
+            return Knotwork.<@Nullable Object, @Nullable Object>map(items, item -> {
+                index[0]++;
+                return runner.complete(lambda.apply(item));
+            });
+        } catch (Throwable thrown) {
+            Traces.leavingMap(thrown, index[0]);
+            throw thrown;
+        }
     }
 
     /** @param body the lambda's method, or nothing if it was made somewhere else */

@@ -2,6 +2,7 @@ package dev.knotwork.code.branch;
 
 import dev.knotwork.code.branch.OrderedRun.Until;
 import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.values.call.Traces;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -51,6 +52,15 @@ final class MapRun {
         if (site.conflicted) {
             return branching.mapHere(Arrays.asList(items), lambda);
         }
+        try {
+            return runAll();
+        } catch (Throwable thrown) {
+            Traces.leavingMap(thrown, results.size());
+            throw thrown;
+        }
+    }
+
+    private List<@Nullable Object> runAll() {
         if (style == Style.ONLY_CALL && !site.waits) {
             runInOrder(Until.WAITING_OR_SLOW);
         } else if (site.dearMarkingNanos > 0) {

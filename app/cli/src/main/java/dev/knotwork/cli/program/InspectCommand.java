@@ -1,0 +1,111 @@
+package dev.knotwork.cli.program;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.cli.common.ClusterOptions;
+import dev.knotwork.cli.common.OnInterrupt;
+import dev.knotwork.cli.local.ClusterShape;
+import dev.knotwork.cli.local.Target;
+import dev.knotwork.cli.text.Table;
+import dev.knotwork.client.Session;
+import dev.knotwork.code.Bundle;
+import dev.knotwork.values.form.Preview;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "inspect",
+        header = "Shows the calls that one call makes, with their values.",
+        description = "It runs the call's body on this machine, and the cluster answers the calls that this makes.",
+        modelTransformer = RunCommand.OptionsFirst.class)
+@SuppressWarnings("NullAway.Init")
+public final class InspectCommand implements Callable<Integer> {
+    private static final int MOST_CHARS = 200;
+
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Option(
+            names = "--child",
+            split = ",",
+            paramLabel = "N",
+            description = "Looks at the call's child N instead. 3,0 is the first child of child 3.")
+    private List<Integer> path = new ArrayList<>();
+
+    @Option(names = "--limit", paramLabel = "N", description = "Shows at most this many children. Default: 100.")
+    private int limit = 100;
+
+    @Option(names = "--full", description = "Prints whole arguments and results, as JSON.")
+    private boolean full;
+
+    @Mixin
+    private NamedCall named;
+
+    private Children children;
+    private ValueJson json;
+
+    @Override
+    public Integer call() throws IOException {
+        if (limit < 0 || path.stream().anyMatch(child -> child < 0)) {
+            throw new ParameterException(spec.commandLine(), "--limit and --child take numbers from 0 up.");
+        }
+        Bundle bundle = Bundle.ofJar(named.jar);
+        try (Target target = Target.open(cluster, ClusterShape.of());
+                Session session = target.session("inspect " + JarRun.nameOf(named.jar));
+                var _ = OnInterrupt.cancelling(session.id(), session::cancel)) {
+            JarRun run = new JarRun(bundle, session, publish -> children = new Children(session, publish));
+            Thread.currentThread().setContextClassLoader(run.program().loader());
+            json = new ValueJson(run.program().loader());
+            LocalCall call = named.in(run.program(), session);
+            // The cluster goes first, so that whatever is not saved yet is computed in parallel.
+            String outcome = outcomeOf(call);
+            for (int number : path) {
+                List<LocalCall> made = children.of(call, number + 1L);
+                if (number >= made.size()) {
+                    throw new KnotworkException(call.inShort() + " makes " + made.size() + " calls, so it has no child "
+                            + number + ". They are numbered from 0.");
+                }
+                call = made.get(number);
+                outcome = outcomeOf(call);
+            }
+            print(describe(call) + outcome);
+            List<LocalCall> made = children.of(call, limit + 1L);
+            for (int number = 0; number < made.size(); number++) {
+                LocalCall child = made.get(number);
+                print(
+                        number == limit
+                                ? "  There are more. Raise --limit to see them."
+                                : "  " + number + "  " + describe(child) + outcomeOf(child));
+            }
+            return 0;
+        }
+    }
+
+    private void print(String line) {
+        spec.commandLine().getOut().println(Table.printable(line));
+    }
+
+    private String describe(LocalCall call) {
+        return full ? call.inFull(json) : call.inShort();
+    }
+
+    private String outcomeOf(LocalCall call) {
+        Object result;
+        try {
+            result = children.call(call.function(), call.arguments());
+        } catch (Throwable thrown) {
+            return " threw " + thrown;
+        }
+        return " = " + Preview.clip(json.show(result), full ? Integer.MAX_VALUE : MOST_CHARS);
+    }
+}

@@ -1,0 +1,37 @@
+package dev.knotwork.cli.program;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.knotwork.code.hooks.Routine;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A call whose body can run in this process, while the cluster answers the calls that the body makes. */
+record LocalCall(Routine function, byte[] encoded) {
+    static LocalCall of(Routine function, @Nullable Object[] arguments) {
+        return new LocalCall(function, function.signature().pass(arguments).bytes());
+    }
+
+    /** A fresh copy, as a worker would get. */
+    @Nullable
+    Object[] arguments() {
+        return function.signature().decodeArguments(encoded);
+    }
+
+    @Nullable
+    Object runHere() throws Throwable {
+        try {
+            return function.runBody(arguments());
+        } finally {
+            MainDispatcher.finishThread();
+        }
+    }
+
+    String inShort() {
+        return function.label() + " with " + function.signature().describeArguments(encoded);
+    }
+
+    String inFull(ValueJson json) {
+        return Arrays.stream(arguments()).map(json::show).collect(joining(", ", function.label() + " with ", ""));
+    }
+}

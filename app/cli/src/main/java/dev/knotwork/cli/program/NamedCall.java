@@ -1,0 +1,39 @@
+package dev.knotwork.cli.program;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.client.Session;
+import dev.knotwork.code.Program;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Parameters;
+
+/** How {@code inspect} and {@code replay} are told which call to look at. */
+@SuppressWarnings("NullAway.Init")
+final class NamedCall {
+    @Parameters(index = "0", paramLabel = "JAR", description = "The program.")
+    Path jar;
+
+    @Parameters(
+            index = "1",
+            paramLabel = "CALL",
+            description = "The .call file that a failed run named, or a function such as com.acme.Model.value.")
+    private String call;
+
+    @Parameters(index = "2..*", paramLabel = "JSON", description = "A function's arguments, or @FILE for any of them.")
+    private List<String> json = new ArrayList<>();
+
+    LocalCall in(Program program, Session session) throws IOException {
+        if (!call.endsWith(SavedCall.SUFFIX)
+                || (call.indexOf('/') < 0 && !Path.of(call).toFile().exists())) {
+            Invocation typed = Invocation.parse(new ValueJson(program.loader()), call, Invocation.withFiles(json));
+            return LocalCall.of(typed.routineIn(program), typed.arguments());
+        }
+        if (!json.isEmpty()) {
+            throw new KnotworkException(call + " holds its own arguments, so nothing may follow it.");
+        }
+        SavedCall saved = SavedCall.restore(Path.of(call), session.chunks());
+        return new LocalCall(program.routine(saved.routine()), saved.arguments());
+    }
+}

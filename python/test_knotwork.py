@@ -1,0 +1,66 @@
+"""AnalystToolsTest runs this on a cluster, as: test_knotwork.py DESK_JAR COMMAND..."""
+
+import concurrent.futures
+import datetime
+import math
+import sys
+import unittest
+
+import knotwork
+
+JAR, *COMMAND = sys.argv[1:]
+
+
+class ProgramTest(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.desk = knotwork.Program(JAR, command=COMMAND)
+        cls.addClassCleanup(cls.desk.close)
+
+    def test_arguments_may_be_far_longer_than_a_command_line(self):
+        book = [{"id": 100 + i, "note": "é\n" * 50} for i in range(6000)]
+        self.assertEqual(self.desk.call("Desk.total", book), sum(2 * p["id"] + 1 for p in book))
+
+    def test_map_keeps_order_beyond_its_window(self):
+        self.assertEqual(self.desk.map("Desk.rate", range(100, 5100)), list(range(200, 10200, 2)))
+
+    def test_map_raises_the_first_failure_and_the_process_goes_on(self):
+        with self.assertRaises(knotwork.CallError) as raised:
+            self.desk.map("Desk.rate", [1, 2, 37, 4, 37])
+        error = raised.exception
+        self.assertEqual(error.index, 2)
+        self.assertEqual((error.type, error.message), ("java.lang.IllegalArgumentException", "no rate for 37"))
+        self.assertIn("Desk.rate(Desk.java:", error.trace)
+        self.assertEqual(self.desk.call("Desk.rate", 4), 8)
+
+    def test_a_type_with_a_codec_is_what_it_encodes_to(self):
+        self.assertEqual(self.desk.call("Desk.doubled", "call 1.5"), "call 3.0")
+
+    def test_a_plain_class_is_its_fields(self):
+        flat = {"@type": "Desk$Flat", "day": datetime.date(2027, 1, 5), "rate": 0.25}
+        self.assertEqual(self.desk.call("Desk.bumped", flat, 0.5), {**flat, "day": "2027-01-06", "rate": 0.75})
+        self.assertTrue(math.isnan(self.desk.call("Desk.bumped", flat, math.nan)["rate"]))
+
+    def test_bad_input_gets_a_clear_error(self):
+        for words, call in [
+            ("no @Knot function", ["Desk.nothing"]),
+            ("takes 1 arguments, not 2", ["Desk.rate", 1, 2]),
+            ("cannot take argument 1", ["Desk.rate", 1.5]),
+            ("it is no Desk.Payoff", ["Desk.doubled", "call me"]),
+            ("needs its field 'day'", ["Desk.bumped", {"@type": "Desk$Flat", "rate": 1}, 1]),
+            ("Not a subtype", ["Desk.bumped", {"@type": "Desk"}, 1]),
+        ]:
+            with self.assertRaisesRegex(knotwork.KnotworkError, words):
+                self.desk.call(*call)
+
+    def test_threads_get_their_own_answers(self):
+        with concurrent.futures.ThreadPoolExecutor(8) as threads:
+            answers = list(threads.map(lambda i: self.desk.call("Desk.rate", i), range(40, 140)))
+        self.assertEqual(answers, list(range(80, 280, 2)))
+
+    def test_a_process_that_cannot_start_is_an_exception(self):
+        with self.assertRaisesRegex(knotwork.KnotworkError, "status 1"):
+            knotwork.Program(JAR + ".missing", command=COMMAND)
+
+
+unittest.main(argv=sys.argv[:1])
