@@ -48,6 +48,9 @@ Three holes were found by reasoning, before any test:
   control leader, which answers only after a write.
 - A stripe whose folders were all swapped for empty ones looked like one that was filled with nothing. A filled shard now takes the lowest ticket of forgetting, and one without a ticket does not serve.
 
+The fault harness found a fourth. With three machines of the second stripe down, the control group went on accepting calls, and no client was told why they stood still.
+Hubs now tell clients when a shard has had no leader for 5 seconds.
+
 ## Measured
 
 One machine of 32 cores with a load average of about 100, three coordinators and two shards in each stripe. The folders were written by 36bc172, and then filled

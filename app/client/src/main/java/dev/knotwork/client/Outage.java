@@ -8,11 +8,15 @@ final class Outage {
     private static final String SILENT = "The cluster does not answer, so a majority of its coordinators may be down.";
     private static final long NOTICE_AFTER_NANOS = 3_000_000_000L;
 
+    /** Longer than a client takes to move to another hub, and hear the same there. */
+    private static final long SAME_OUTAGE_NANOS = 5_000_000_000L;
+
     private final Consumer<String> notices;
     private @Nullable String cause;
     private long since;
     private boolean noticed;
     private long heardAt;
+    private long shardOutageUntil = Long.MIN_VALUE;
 
     Outage(Consumer<String> notices) {
         this.notices = notices;
@@ -45,6 +49,15 @@ final class Outage {
             noticed = true;
             notices.accept(cause + " Accepted calls will finish when it is back.");
         }
+    }
+
+    /** A later stripe can lose its majority while the control group still accepts calls. */
+    void noShardLeader(long now) {
+        if (now >= shardOutageUntil) {
+            notices.accept(
+                    "A shard has no leader, so a majority of some stripe's machines may be down. Accepted calls will finish when it is back.");
+        }
+        shardOutageUntil = now + SAME_OUTAGE_NANOS;
     }
 
     boolean beganBy(long time) {

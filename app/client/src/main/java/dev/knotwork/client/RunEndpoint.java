@@ -197,6 +197,7 @@ public final class RunEndpoint implements Endpoint {
                 transfers.close(OUTDATED);
                 leave();
             }
+            case NodeMessage.NoShardLeader _ -> outage.noShardLeader(loop.now());
             case NodeMessage.Reply reply -> questions.replied(reply);
             case NodeMessage about -> uplink.received(from, about);
             default -> {}

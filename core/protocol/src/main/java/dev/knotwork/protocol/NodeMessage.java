@@ -88,6 +88,9 @@ public sealed interface NodeMessage extends Message {
     /** Down, from a shard or the control group: I no longer lead, and have forgotten what you told me. */
     record Following() implements NodeMessage {}
 
+    /** Down, from a hub to clients, each second while it hears the control leader but has long had no leader of some shard. */
+    record NoShardLeader() implements NodeMessage {}
+
     /** Down, from a member of the control group, each second while it holds: why I cannot help to elect a leader. */
     record CannotVote(String why) implements NodeMessage {}
 

@@ -1,6 +1,7 @@
 package dev.knotwork.hub;
 
 import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Hello.Role;
 import dev.knotwork.protocol.KeyMessage;
@@ -26,6 +27,7 @@ import dev.knotwork.protocol.NodeMessage.HubReport;
 import dev.knotwork.protocol.NodeMessage.Leading;
 import dev.knotwork.protocol.NodeMessage.Leaving;
 import dev.knotwork.protocol.NodeMessage.Move;
+import dev.knotwork.protocol.NodeMessage.NoShardLeader;
 import dev.knotwork.protocol.NodeMessage.Poll;
 import dev.knotwork.protocol.NodeMessage.Polled;
 import dev.knotwork.protocol.NodeMessage.Query;
@@ -224,6 +226,9 @@ public final class Hub implements Endpoint {
         stranded = referrals.evacuate(directory, outage, Math.max(silence, control.silence(now)), now);
         if (now >= nextReport) {
             nextReport = now + REPORT_NANOS;
+            if (silence >= OUTAGE_NANOS && control.silence(now) < FailureTimes.LATE_NANOS) {
+                clients.tellAll(new NoShardLeader());
+            }
             outages.tick(now, outage == 0);
             report();
         }

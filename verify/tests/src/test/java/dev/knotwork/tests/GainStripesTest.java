@@ -8,6 +8,7 @@ import dev.knotwork.Cluster;
 import dev.knotwork.Knot;
 import dev.knotwork.Ref;
 import dev.knotwork.cli.local.LocalNode;
+import dev.knotwork.client.Session;
 import dev.knotwork.protocol.Address;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -111,6 +113,11 @@ class GainStripesTest {
             assertThat(cluster.status().shards())
                     .filteredOn(shard -> shard.leader().isEmpty())
                     .hasSize(2);
+            List<String> notices = new CopyOnWriteArrayList<>();
+            try (var _ =
+                    Session.connect(cluster.local().addresses(), cluster.local().credentials(), "", notices::add)) {
+                await().atMost(Command.LIMIT).until(() -> notices.toString().contains("A shard has no leader"));
+            }
         }
     }
 
