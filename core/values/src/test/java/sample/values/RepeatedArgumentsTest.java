@@ -3,7 +3,11 @@ package sample.values;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.Cache;
+import dev.knotwork.Ref;
+import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.call.Signature;
+import dev.knotwork.values.content.Abridged;
+import dev.knotwork.values.content.Envelope;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -112,6 +116,26 @@ class RepeatedArgumentsTest {
     void theProgramsOwnCachesAreNotSharedBetweenCalls() {
         Cached cached = new Cached();
         assertThat(often(cached)).isNotSameAs(trip.copy(cached));
+    }
+
+    @Test
+    void aLongPartThatComesAgainIsSentByNameAndRestoredExactly() {
+        Book book = new Book(List.of(new Trade(List.of("b".repeat(20_000)))));
+        Trade trade = new Trade(List.of("t".repeat(5000)));
+        Signature signature = pairOf(trip);
+        for (int i = 0; i < OFTEN; i++) {
+            Object[] first = {Ref.of("r" + i), book};
+            Arguments passed = signature.pass(new Object[] {first, trade});
+            assertThat(Abridged.restore(passed.abridged(), trip.store)).isEqualTo(passed.bytes());
+            assertThat(Envelope.names(passed.abridged())).containsAll(Envelope.names(passed.bytes()));
+        }
+        Arguments passed = null;
+        for (int i = 0; i < OFTEN; i++) {
+            passed = signature.pass(new Object[] {book, trade});
+            assertThat(Abridged.restore(passed.abridged(), trip.store)).isEqualTo(passed.bytes());
+        }
+        assertThat(passed.abridged()).hasSizeLessThan(200);
+        assertThat(Envelope.names(passed.abridged())).hasSize(2);
     }
 
     private <T> T often(T value) {

@@ -17,6 +17,7 @@ public final class Call {
     private final String routine;
     private final Signature signature;
     private final byte[] arguments;
+    private final byte[] abridged;
     private final CompletableFuture<@Nullable Void> accepted = new CompletableFuture<>();
     private final CompletableFuture<byte[]> outcome = new CompletableFuture<>();
 
@@ -37,6 +38,7 @@ public final class Call {
         this.signature = signature;
         Arguments encoded = signature.pass(arguments);
         this.arguments = encoded.bytes();
+        this.abridged = encoded.abridged();
         this.passed = encoded.mayBeNeeded() ? encoded : null;
     }
 
@@ -81,7 +83,7 @@ public final class Call {
     }
 
     Task task(Ticket ticket) {
-        return new Task(bundle, routine, arguments, 0, ticket);
+        return new Task(bundle, routine, abridged, 0, ticket);
     }
 
     /** At most what it adds to a job's message. */

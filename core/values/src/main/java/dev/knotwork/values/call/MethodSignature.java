@@ -83,7 +83,7 @@ final class MethodSignature implements Signature {
                 throw Refusal.explain("Cannot pass " + parameter(i) + " of " + name(), e);
             }
         }
-        return new Arguments(out.finish(), out.numbered());
+        return new Arguments(out.finish(), out.numbered(), out.repeated());
     }
 
     private Encoder newEncoder(@Nullable IntUnaryOperator tables) {

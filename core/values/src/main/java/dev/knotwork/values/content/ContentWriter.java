@@ -38,7 +38,8 @@ final class ContentWriter {
         }
         held.add(new Chunk(key, chunk));
         if (held.size() > Content.WINDOW) {
-            track(writeIfAbsent(store, held.remove()));
+            Chunk oldest = held.remove();
+            track(writeIfAbsent(store, oldest.key, oldest.bytes));
         }
     }
 
@@ -59,7 +60,7 @@ final class ContentWriter {
         byte[] manifest = new Manifest(keys, fit(named), tail).toBytes();
         Key key = Key.ofContent(manifest);
         if (store != null && keys.isEmpty()) {
-            return new Storing(key, writeIfAbsent(store, new Chunk(key, manifest)));
+            return new Storing(key, writeIfAbsent(store, key, manifest));
         }
         if (store != null && !Content.await(store.has(key))) {
             for (Chunk chunk : held) {
@@ -71,11 +72,11 @@ final class ContentWriter {
         return new Storing(key, CompletableFuture.completedFuture(true));
     }
 
-    private static CompletableFuture<?> writeIfAbsent(ChunkStore store, Chunk chunk) {
-        return store.has(chunk.key)
+    static CompletableFuture<?> writeIfAbsent(ChunkStore store, Key key, byte[] chunk) {
+        return store.has(key)
                 .thenCompose(has -> has
                         ? CompletableFuture.completedFuture(true)
-                        : store.write(chunk.key, chunk.bytes).thenApply(_ -> true));
+                        : store.write(key, chunk).thenApply(_ -> true));
     }
 
     private void track(CompletableFuture<?> write) {

@@ -25,6 +25,9 @@ public final class Envelope {
     /** An outcome inside a {@link Stamped}. */
     static final int STAMPED = 3;
 
+    /** {@link Abridged} arguments. They are never an outcome, so the two can share a number. */
+    static final int ABRIDGED = 3;
+
     /** The first of the failures of circumstance, which have a kind for each {@code Outcomes.Failure}. */
     public static final int FAILED = 4;
 

@@ -1,6 +1,8 @@
 package dev.knotwork.values.form;
 
 import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Abridged;
+import dev.knotwork.values.content.Passage;
 import dev.knotwork.values.content.ByteSink;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Content;
@@ -33,6 +35,7 @@ public final class Encoder extends ByteSink {
     private int viewsOpen;
     private boolean namesConstants = true;
     private boolean usesPieces;
+    private @Nullable List<Abridged.Cut> repeated;
 
     /** A count that stands still for as long as all that is written would give the same bytes another time. */
     private int unsettled;
@@ -181,15 +184,16 @@ public final class Encoder extends ByteSink {
     }
 
     private void writeAsPiece(Object value, Forms.Binding binding, Slot slot) {
+        long start = position();
         boolean trying =
                 slot.writing.isLeft() && views == null && binding.form().isSettled();
         Pieces.Piece piece = trying ? values.pieces.written(value, slot, classes()) : null;
         if (piece != null && tryToRepeat(piece.bytes())) {
             classes().addAll(piece.added());
             slot.writing.hit();
+            noteRepeated(piece.passage(), start);
             return;
         }
-        long start = position();
         int known = trying ? classes().size() : 0;
         int before = unsettled;
         writeWhole(value, binding, slot);
@@ -197,9 +201,23 @@ public final class Encoder extends ByteSink {
         if (trying && unsettled == before && views == null && position() - start >= Pieces.MIN_BYTES) {
             byte[] bytes = writtenSince(start);
             if (bytes != null) {
-                values.pieces.keepWritten(Pieces.piece(value, bytes, slot, classes(), known));
+                values.pieces.keepWritten(values.pieces.piece(value, bytes, slot, classes(), known));
             }
         }
+    }
+
+    private void noteRepeated(@Nullable Passage passage, long start) {
+        if (passage != null) {
+            if (repeated == null) {
+                repeated = new ArrayList<>();
+            }
+            repeated.add(new Abridged.Cut((int) start, passage));
+        }
+    }
+
+    /** The long pieces that it has repeated from earlier encodings. */
+    public List<Abridged.Cut> repeated() {
+        return repeated == null ? List.of() : repeated;
     }
 
     private List<Class<?>> classes() {

@@ -1,5 +1,8 @@
 package dev.knotwork.values.form;
 
+import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.content.HeldNames;
+import dev.knotwork.values.content.Passage;
 import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.List;
@@ -37,9 +40,10 @@ final class Pieces {
     /**
      * @param before the classes that had been spelled out where it began
      * @param added those that it spells out itself
+     * @param passage the same bytes, if they are long
      */
     @SuppressWarnings("ArrayRecordComponent") // Pieces are never compared.
-    record Piece(Object value, byte[] bytes, Slot slot, List<Class<?>> before, List<Class<?>> added) {
+    record Piece(Object value, byte[] bytes, Slot slot, List<Class<?>> before, List<Class<?>> added, @Nullable Passage passage) {
         boolean fits(Slot place, List<Class<?>> classes) {
             return slot == place && before.equals(classes);
         }
@@ -90,7 +94,14 @@ final class Pieces {
         }
     }
 
+    private final ChunkStore store;
     private volatile SoftReference<Tables> tables = new SoftReference<>(null);
+    private final Runnable release = () -> tables.clear();
+
+    Pieces(ChunkStore store) {
+        this.store = store;
+        HeldNames.onRelease(release);
+    }
 
     @Nullable
     Piece written(Object value, Slot slot, List<Class<?>> classes) {
@@ -121,13 +132,13 @@ final class Pieces {
     }
 
     /** @param known how many of the classes had been spelled out where it began */
-    static Piece piece(Object value, byte[] bytes, Slot slot, List<Class<?>> classes, int known) {
+    Piece piece(Object value, byte[] bytes, Slot slot, List<Class<?>> classes, int known) {
         return new Piece(
                 value,
                 bytes,
                 slot,
                 List.copyOf(classes.subList(0, known)),
-                List.copyOf(classes.subList(known, classes.size())));
+                List.copyOf(classes.subList(known, classes.size())), bytes.length < Passage.MIN_BYTES ? null : new Passage(bytes, store));
     }
 
     private Tables roomFor(Piece piece) {

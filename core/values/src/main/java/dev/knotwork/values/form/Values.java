@@ -13,7 +13,7 @@ public final class Values {
     public final Forms forms;
     public final LargeArguments large;
     final Refs refs;
-    final Pieces pieces = new Pieces();
+    final Pieces pieces;
     final ProgramClasses program;
 
     /** Whether the program's code asks {@code LostFields} before it reads a field of an exception. */
@@ -32,6 +32,7 @@ public final class Values {
         this.program = program;
         this.woven = woven;
         this.store = store;
+        this.pieces = new Pieces(store);
         this.forms = new Forms(this, loader);
         this.refs = new Refs(this);
         this.large = new LargeArguments(this);

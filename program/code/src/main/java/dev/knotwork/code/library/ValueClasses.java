@@ -38,6 +38,7 @@ public final class ValueClasses implements ProgramClasses {
     private final Set<String> caches;
     private final Map<String, List<FieldModel>> byPackage = new ConcurrentHashMap<>();
     private volatile @Nullable List<StaticField> own;
+    private volatile @Nullable Map<String, List<String>> names;
 
     public ValueClasses(Classes classes, Collection<String> caches) {
         this.caches = Set.copyOf(caches);
@@ -74,11 +75,19 @@ public final class ValueClasses implements ProgramClasses {
 
     private List<FieldModel> constantsIn(String home) {
         int constant = ClassFile.ACC_STATIC | ClassFile.ACC_FINAL;
-        return classes.bundled().stream()
-                .filter(name -> name.startsWith(home) && name.lastIndexOf('/') == home.length() && isLibrary(name))
+        return namesByPackage().getOrDefault(home, List.of()).stream()
+                .filter(this::isLibrary)
                 .flatMap(name -> Objects.requireNonNull(classes.model(name)).fields().stream())
                 .filter(field -> (field.flags().flagsMask() & constant) == constant)
                 .toList();
+    }
+
+    private Map<String, List<String>> namesByPackage() {
+        Map<String, List<String>> known = names;
+        if (known == null) {
+            names = known = classes.bundled().stream().collect(Collectors.groupingBy(Classes::packageOf));
+        }
+        return known;
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.knotwork.code.Program;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
+import dev.knotwork.values.content.Abridged;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.HeldNames;
 import dev.knotwork.worker.core.Attempt;
@@ -86,6 +87,11 @@ public final class Programs {
             last = function;
         }
         return function;
+    }
+
+    /** It blocks while any parts that the client left out are fetched. */
+    byte[] argumentsOf(Task task) {
+        return Abridged.restore(task.arguments(), chunks);
     }
 
     /** The same function in a fresh copy of its program. A call that one run began can be left to another. */

@@ -39,14 +39,14 @@ final class TaskStrand extends UserStrand {
                 if (mayCrash && !frame.isAllowedInWorker()) {
                     post(_ -> lane.isolation.run(frame));
                 } else if (isAdmitted(function)) {
-                    finish(Body.evaluate(this, function, task.arguments()));
+                    finish(Body.evaluate(this, function, programs.argumentsOf(task)));
                 }
                 return;
             }
             if (task.ticket() != null) {
                 function.tally(lane.record).add(slotIndex, Tally.Figure.REQUESTS, 1);
             }
-            Request request = new Forwarded(this, function, task.arguments());
+            Request request = new Forwarded(this, function, programs.argumentsOf(task));
             post(scheduler -> scheduler.ask(request));
         } catch (RuntimeException | Error failure) {
             tainted(failure);
