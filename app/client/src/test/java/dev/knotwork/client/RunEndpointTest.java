@@ -52,7 +52,8 @@ class RunEndpointTest {
 
     @Test
     void jobsStayWithinTheirLimitOfBytes() {
-        IntStream.range(0, 20).forEach(i -> bench.submit("x".repeat(200_000) + i));
+        // Each is just too short to be passed by its digest.
+        IntStream.range(0, 70).forEach(i -> bench.submit("x".repeat(60_000) + i));
         int calls = 0;
         for (List<Submit> jobs = bench.jobs(); !jobs.isEmpty(); jobs = bench.jobs()) {
             for (Submit job : jobs) {
@@ -64,7 +65,7 @@ class RunEndpointTest {
                 bench.answer(job);
             }
         }
-        assertThat(calls).isEqualTo(20);
+        assertThat(calls).isEqualTo(70);
     }
 
     @Test

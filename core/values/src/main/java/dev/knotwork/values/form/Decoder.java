@@ -114,7 +114,8 @@ public final class Decoder extends ByteSource {
         int end = (int) position();
         slot.reading.missed(end - start);
         if (trying && value != null && mutablesRead + unsettled == before && end - start >= Pieces.MIN_BYTES) {
-            values.pieces.keepRead(values.pieces.piece(value, Arrays.copyOfRange(input, start, end), slot, classes(), known));
+            values.pieces.keepRead(
+                    values.pieces.piece(value, Arrays.copyOfRange(input, start, end), slot, classes(), known));
         }
         return value;
     }

@@ -2,11 +2,11 @@ package dev.knotwork.values.form;
 
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Abridged;
-import dev.knotwork.values.content.Passage;
 import dev.knotwork.values.content.ByteSink;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Content;
 import dev.knotwork.values.content.Envelope;
+import dev.knotwork.values.content.Passage;
 import dev.knotwork.values.content.Refusal;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -43,7 +43,13 @@ final class Pieces {
      * @param passage the same bytes, if they are long
      */
     @SuppressWarnings("ArrayRecordComponent") // Pieces are never compared.
-    record Piece(Object value, byte[] bytes, Slot slot, List<Class<?>> before, List<Class<?>> added, @Nullable Passage passage) {
+    record Piece(
+            Object value,
+            byte[] bytes,
+            Slot slot,
+            List<Class<?>> before,
+            List<Class<?>> added,
+            @Nullable Passage passage) {
         boolean fits(Slot place, List<Class<?>> classes) {
             return slot == place && before.equals(classes);
         }
@@ -138,7 +144,8 @@ final class Pieces {
                 bytes,
                 slot,
                 List.copyOf(classes.subList(0, known)),
-                List.copyOf(classes.subList(known, classes.size())), bytes.length < Passage.MIN_BYTES ? null : new Passage(bytes, store));
+                List.copyOf(classes.subList(known, classes.size())),
+                bytes.length < Passage.MIN_BYTES ? null : new Passage(bytes, store));
     }
 
     private Tables roomFor(Piece piece) {
