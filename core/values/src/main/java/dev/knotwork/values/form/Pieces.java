@@ -102,7 +102,7 @@ final class Pieces {
 
     private final ChunkStore store;
     private volatile SoftReference<Tables> tables = new SoftReference<>(null);
-    private final Runnable release = () -> tables.clear();
+    private final Runnable release = this::clear;
 
     Pieces(ChunkStore store) {
         this.store = store;
@@ -148,10 +148,14 @@ final class Pieces {
                 bytes.length < Passage.MIN_BYTES ? null : new Passage(bytes, store));
     }
 
+    private void clear() {
+        tables.clear();
+    }
+
     private Tables roomFor(Piece piece) {
         Tables current = tables();
         if (current.bytes.addAndGet((long) OVERHEAD_BYTES + piece.bytes.length) > MOST_BYTES) {
-            tables.clear();
+            clear();
         }
         return current;
     }
