@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.knotwork.Cache;
 import dev.knotwork.Ref;
 import dev.knotwork.values.call.Arguments;
+import dev.knotwork.values.call.Received;
 import dev.knotwork.values.call.Signature;
 import dev.knotwork.values.content.Abridged;
 import dev.knotwork.values.content.Envelope;
@@ -136,6 +137,24 @@ class RepeatedArgumentsTest {
         }
         assertThat(passed.abridged()).hasSizeLessThan(200);
         assertThat(Envelope.names(passed.abridged())).hasSize(2);
+    }
+
+    @Test
+    void aLargeFieldOfAnObjectWithAnIdentityGoesByDigestFromTheFirstCall() {
+        Random random = new Random(3);
+        Book book = new Book(List.copyOf(
+                IntStream.range(0, 3000).mapToObj(_ -> trade(random)).toList()));
+        byte[] first = trip.encode(book);
+        assertThat(Envelope.length(first)).isLessThan(200);
+        assertThat(trip.encode(book)).isEqualTo(first);
+        assertThat(trip.encode(new Book(List.copyOf(new ArrayList<>(book.trades)))))
+                .isEqualTo(first);
+
+        Received received = trip.there.receive(first);
+        Book copy = (Book) received.values()[0];
+        received.checkUnchanged();
+        assertThat(copy.trades).isEqualTo(book.trades).isSameAs(trip.copy(book).trades);
+        assertThat(copy).isNotSameAs(trip.copy(book));
     }
 
     private <T> T often(T value) {

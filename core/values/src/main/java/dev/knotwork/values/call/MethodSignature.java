@@ -57,7 +57,8 @@ final class MethodSignature implements Signature {
         @Nullable
         Ref<?>[] large =
                 hadLarge ? Arrays.stream(arguments).map(values.large::recall).toArray(Ref<?>[]::new) : null;
-        Encoder out = newEncoder(tables);
+        LargeArguments.Fields fields = new LargeArguments.Fields();
+        Encoder out = newEncoder(tables).forArguments(fields);
         for (int i = 0; i < arguments.length; i++) {
             try {
                 Object argument = arguments[i];
@@ -72,11 +73,13 @@ final class MethodSignature implements Signature {
                         ? values.large.admit(argument)
                         : null;
                 if (ref != null) {
-                    // Start again, with this one passed by its digest.
                     hadLarge = true;
                     large = large == null ? new Ref<?>[arguments.length] : large;
                     large[i] = ref;
-                    out = newEncoder(tables);
+                }
+                if (fields.takeNews() || ref != null) {
+                    // Start again, with this one or its field passed by its digest.
+                    out = newEncoder(tables).forArguments(fields);
                     i = -1;
                 }
             } catch (RuntimeException e) {
@@ -88,9 +91,9 @@ final class MethodSignature implements Signature {
 
     private Encoder newEncoder(@Nullable IntUnaryOperator tables) {
         if (tables == null) {
-            return new Encoder(values, Envelope.VALUE).withPieces();
+            return new Encoder(values, Envelope.VALUE);
         }
-        Encoder out = new Encoder(values, null, Envelope.VALUE, Values.MAX_VALUE_BYTES, 0).withPieces();
+        Encoder out = new Encoder(values, null, Envelope.VALUE, Values.MAX_VALUE_BYTES, 0);
         out.blurTables(tables);
         return out;
     }

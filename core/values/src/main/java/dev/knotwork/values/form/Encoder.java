@@ -34,7 +34,10 @@ public final class Encoder extends ByteSink {
     private @Nullable ViewTies views = ViewTies.isRepeat() ? new ViewTies() : null;
     private int viewsOpen;
     private boolean namesConstants = true;
-    private boolean usesPieces;
+
+    /** Null unless it writes a call's arguments. */
+    private LargeArguments.@Nullable Fields largeFields;
+
     private @Nullable List<Abridged.Cut> repeated;
 
     /** A count that stands still for as long as all that is written would give the same bytes another time. */
@@ -64,9 +67,9 @@ public final class Encoder extends ByteSink {
         }
     }
 
-    /** Lets it remember and repeat {@link Pieces}, for a value whose parts are likely to come again. */
-    public Encoder withPieces() {
-        usesPieces = true;
+    /** Parts of arguments are likely to come again, so it repeats {@link Pieces}, and passes large fields by digest. */
+    public Encoder forArguments(LargeArguments.Fields fields) {
+        largeFields = fields;
         return this;
     }
 
@@ -173,13 +176,22 @@ public final class Encoder extends ByteSink {
             unsettled++;
         }
         if (!binding.form().isRemembered(value, position())) {
-            if (usesPieces && depth <= Pieces.MAX_DEPTH && binding.form().nature == Form.Nature.FIXED) {
+            if (largeFields != null && depth <= Pieces.MAX_DEPTH && binding.form().nature == Form.Nature.FIXED) {
                 writeAsPiece(value, binding, slot);
             } else {
                 writeWhole(value, binding, slot);
             }
         } else if (binding.form().nature != Form.Nature.MUTABLE || !writeAsArgument(value)) {
             writeOnce(value, binding, slot);
+        }
+    }
+
+    /** Writes a field of an object that is copied for each call. */
+    void writeField(@Nullable Object value, Slot slot) {
+        if (largeFields != null && depth == 1 && value != null && slot.primitive == null) {
+            largeFields.write(this, value, slot);
+        } else {
+            write(value, slot);
         }
     }
 

@@ -4,17 +4,51 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.Ref;
 import dev.knotwork.values.content.HeldNames;
+import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Passes a large immutable argument as a {@code Ref} would be, so that a parent that gives it to each of its children
  * encodes it once, and each worker decodes it once. Only the argument decides this, so every caller gets the same key.
+ * An argument that has an identity must be copied, so its large immutable fields are passed in this way instead.
  */
 public final class LargeArguments {
     /** Below this, storing an argument that is passed only once would cost more than encoding it many times. */
     public static final int MIN_BYTES = 64 << 10;
 
     private static final int MOST_REMEMBERED = 64;
+
+    /** The large fields that have been found in one list of arguments, which is encoded again after each find. */
+    public static final class Fields {
+        private @Nullable IdentityHashMap<Object, Ref<?>> found;
+        private boolean grown;
+
+        /** Whether one has been found since the last call, so that the encoding so far must be dropped. */
+        public boolean takeNews() {
+            boolean news = grown;
+            grown = false;
+            return news;
+        }
+
+        void write(Encoder out, Object value, Slot slot) {
+            LargeArguments large = out.values.large;
+            Ref<?> ref = found == null ? null : found.get(value);
+            ref = ref == null && slot.hadLarge ? large.recall(value) : ref;
+            if (ref != null) {
+                large.write(out, ref);
+                return;
+            }
+            long start = out.position();
+            out.write(value, slot);
+            ref = out.position() - start >= MIN_BYTES ? large.admit(value) : null;
+            if (ref != null) {
+                found = found == null ? new IdentityHashMap<>() : found;
+                found.put(value, ref);
+                slot.hadLarge = true;
+                grown = true;
+            }
+        }
+    }
 
     private final Values values;
     private final Cache<Object, Ref<?>> known = Caffeine.newBuilder()

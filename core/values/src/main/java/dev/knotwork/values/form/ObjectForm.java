@@ -127,13 +127,13 @@ final class ObjectForm extends Form {
             out.enter(value);
         }
         for (Member member : state) {
-            writeMember(out, member, member.get(value));
+            writeMember(out, member, member.get(value), nature == Nature.MUTABLE);
         }
         for (LazyField lazy : layout.lazy) {
-            writeMember(out, lazy.member, lazy.state(value, this, out));
+            writeMember(out, lazy.member, lazy.state(value, this, out), false);
         }
         for (Member member : layout.emptied) {
-            writeMember(out, member, Layout.emptyLike(member.get(value)));
+            writeMember(out, member, Layout.emptyLike(member.get(value)), false);
         }
         if (layout.storesHash) {
             out.writeNumber(hashOfState(value));
@@ -156,9 +156,13 @@ final class ObjectForm extends Form {
         return Arrays.stream(form.parts(replacement)).anyMatch(part -> part == value) ? null : replacement;
     }
 
-    private static void writeMember(Encoder out, Member member, @Nullable Object value) {
+    private static void writeMember(Encoder out, Member member, @Nullable Object value, boolean mayGoByDigest) {
         try {
-            out.write(value, member.slot);
+            if (mayGoByDigest) {
+                out.writeField(value, member.slot);
+            } else {
+                out.write(value, member.slot);
+            }
         } catch (Refusal refusal) {
             throw refusal.in(member.toString());
         }

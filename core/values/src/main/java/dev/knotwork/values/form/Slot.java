@@ -19,6 +19,9 @@ public final class Slot {
     final Pieces.Credit reading = new Pieces.Credit();
     private final Slot[] arguments;
 
+    /** Whether it is worth looking a value up among the large ones. A stale answer costs one more encoding. */
+    boolean hadLarge;
+
     /** The first class seen here. The race is harmless: a binding is immutable. */
     private Forms.@Nullable Binding usual;
 
