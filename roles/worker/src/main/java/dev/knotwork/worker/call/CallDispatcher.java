@@ -253,9 +253,7 @@ final class CallDispatcher implements Dispatcher {
     @Override
     public boolean acceptsFirstAnswer() {
         UserStrand strand = UserStrand.current();
-        return strand != null
-                && strand.frame.task() == null
-                && ((Function) strand.frame.callee()).routine.acceptsFirstAnswer();
+        return strand != null && strand.function != null && strand.function.routine.acceptsFirstAnswer();
     }
 
     @Override
