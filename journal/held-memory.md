@@ -45,4 +45,4 @@ crude. A function's first calls load its classes, which makes tens of megabytes 
 thousands of thin callers wait together hung. The footprint now halves at each thinner call, the second bound is the heap in use, and a run that is held up asks for a collection.
 
 That was not the cause of the two hangs, though. A dump of the scheduler showed nothing postponed. A `map` had met two items that took over 250 us on a busy
-machine, had stopped running them in order, and waited for the calls made so far before it tried the rest. It now stops only when a third of its items are slow.
+machine, had stopped running them in order, and waited for the calls made so far before it tried the rest. It now stops only when a third of its items have been slow for a quarter of a second.
