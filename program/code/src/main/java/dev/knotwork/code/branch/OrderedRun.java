@@ -19,7 +19,7 @@ final class OrderedRun implements Batch {
         END
     }
 
-    private static final int LEAST_SLOW_ITEMS = 4;
+    private static final long SLOW_FOR_NANOS = 250_000_000;
     private static final long SLOW_ONE_IN = 3;
 
     private final @Nullable Object[] items;
@@ -32,6 +32,8 @@ final class OrderedRun implements Batch {
     private final long began;
     private int started;
     private int slowItems;
+    private long firstSlowAt;
+    private boolean isSlow;
     private int waits;
 
     OrderedRun(
@@ -87,13 +89,13 @@ final class OrderedRun implements Batch {
     }
 
     /**
-     * Stopping costs a wait for all the calls made so far, and then the marking. So a few slow items are forgiven: the
-     * first load classes, and a collection or a busy core makes any item slow.
+     * Stopping costs a wait for all the calls made so far, and then the marking. So a few slow items are forgiven, and
+     * a slow start: a collection or a busy core makes any item slow, and a cold JVM makes the first hundreds so.
      */
     @Override
     public boolean hasStopped() {
         return switch (until) {
-            case WAITING_OR_SLOW -> waits > 0 || slowItems >= LEAST_SLOW_ITEMS && slowItems * SLOW_ONE_IN > started;
+            case WAITING_OR_SLOW -> waits > 0 || isSlow;
             case WAITING -> waits > 0;
             case MARKING_PAYS -> System.nanoTime() - began > site.dearMarkingNanos;
             case END -> false;
@@ -108,6 +110,8 @@ final class OrderedRun implements Batch {
 
     @Override
     public void slow() {
-        slowItems++;
+        long now = System.nanoTime();
+        firstSlowAt = slowItems++ == 0 ? now : firstSlowAt;
+        isSlow = slowItems * SLOW_ONE_IN > started && now - firstSlowAt > SLOW_FOR_NANOS;
     }
 }

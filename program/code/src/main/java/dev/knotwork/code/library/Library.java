@@ -314,7 +314,8 @@ public final class Library {
         return new JarFile(file.toFile(), false, ZipFile.OPEN_READ, Runtime.version());
     }
 
-    private Path unpacked() throws IOException {
+    /** One thread unpacks it. Otherwise each of thousands of calls that begin together would make a copy. */
+    private synchronized Path unpacked() throws IOException {
         Path parent = entry.resolve("unpacked");
         CodeCache.shared().create(parent, draft -> {
             Path folder = Files.createDirectory(draft.resolve(id.name));
