@@ -2,7 +2,7 @@
 
 Commit `dd4baa9` is the first that ran the stress model on a whole cluster. Later versions are measured against it.
 
-We timed it three times on 32 quiet virtual cores, in turn with `e9b5046` and the peer, by the [same method](../docs/performance.md#method).
+We timed it three times on 32 quiet virtual cores, in turn with `e9b5046` and the peer, by the [same method](figures-one-machine.md#method).
 It has no `bin/bench`, so a later one drove it: `SECONDS_EACH=6 KNOTWORK=BASELINE/bin/knotwork bin/bench`. Every digest was right, and no
 call ran twice.
 

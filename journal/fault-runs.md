@@ -98,4 +98,4 @@ A busy machine [uses up P4's margin](harness-at-scale.md#a-busy-machine).
 | `bin/simulate chaos --seed 70001 --seeds 300` | c6d3073 | Every seed passes. The longest that an awaited call had no holder was 3.5 simulated seconds. |
 | `bin/simulate spread --seed 3001 --seeds 308` | 6b574c5 | From acceptance to disk, the median seed's slowest call takes 4.4 s, and the slowest of all 9.5 s. From the call to its answer, two seeds go over 10 s, and reach 10.9 s. These seeds helped to choose the design, so they set no bound. |
 
-[Named scenarios](../docs/simulator.md#named-scenarios) lose a worker among 800, with 50,000 callers attached to its call.
+[Named scenarios](../verify/sim/README.md#named-scenarios) lose a worker among 800, with 50,000 callers attached to its call.

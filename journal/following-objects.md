@@ -39,4 +39,4 @@ the stress model take 0.2 s, before and after, in single runs on a busy machine.
 - The first rule for lazy constants knew only `if (x == null) x = ...`, and would have serialized the form with an early return.
 
 It still errs towards the safe side where the accumulator of a `Collector.of` has the same type as the static elements that it sums.
-[The manual](../docs/functions.md#static-scratch-state) lists what is missed, and that list comes from reading the rules, not from a proof.
+The manual of release 0.1.0 listed what is missed, and that list comes from reading the rules, not from a proof.

@@ -6,7 +6,7 @@ import dev.knotwork.values.call.Signature;
 import java.util.Arrays;
 import java.util.Random;
 
-/** Prints what the hot paths cost, each round on a new virtual thread. It is run by hand, as docs/values.md says. */
+/** Prints what the hot paths cost, each round on a new virtual thread. It is run by hand, on the test class path. */
 public final class ValuesBenchmark {
     record Model(long seed, int portfolios, int cost) {}
 

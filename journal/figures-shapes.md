@@ -1,4 +1,6 @@
-# Performance of other shapes
+# Figures of release 0.1.0 for other shapes of program
+
+These runs were made up to that release. [The manual](../docs/performance.md) has the current figures.
 
 `knotwork-bench` holds programs that differ from the stress model. Each runs on a new seed and checks its answer. A shape's
 **bound** is the greater of its longest chain and its useful CPU over the cores, at the speed of one idle core. The goal is 80% of it.

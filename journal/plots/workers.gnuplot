@@ -1,4 +1,4 @@
-# Draws the plot of performance-scale.md. In this folder, run: gnuplot workers.gnuplot
+# Draws the plot of figures-many-machines.md. In this folder, run: gnuplot workers.gnuplot
 $long << END
 38 93.4
 202 90.9

@@ -1,4 +1,4 @@
-# Draws the plot of performance.md. In this folder, run: gnuplot efficiency.gnuplot
+# Draws the plot of figures-one-machine.md. In this folder, run: gnuplot efficiency.gnuplot
 set terminal svg size 720,400 font "sans-serif,13" background "white"
 set encoding utf8
 set ylabel "Efficiency"

@@ -1,4 +1,6 @@
-# Performance on many machines
+# Figures of release 0.1.0 on many machines
+
+These runs were made up to that release. [The manual](../docs/performance.md) has the current figures.
 
 The goal is 90% efficiency on 800 one-core workers, with calls of about 1.5 ms. **Two runs on 800 machines reached 89.5% and 92.0%**, each over more than
 two minutes. That is 401,000 and 410,000 results a second, or a full night in 2.8 hours. The goals of 480,000 and 2.5 hours are missed, because a call takes 1.8 ms on these
@@ -35,7 +37,7 @@ Each row is one run of the stress model at COST 1000, with the right digest. Wit
 | `hot-key`: 20,000 calls need one key | 1 execution | 1 execution | 1 execution | 1 |
 | The busiest hub's and shard's requests then, over the mean | 1.40, 1.02 | 1.12, 1.03 | 1.12, 1.02 | Under 2 |
 | `hop`: a saved hop in a chain | 11 ms | | | |
-| `fork-join`, `hot`, `million-map`, `tree`: percent of [the bound](performance-shapes.md) at the client's speed | 82, 78, 61, 60 | | | 80 |
+| `fork-join`, `hot`, `million-map`, `tree`: percent of [the bound](figures-shapes.md) at the client's speed | 82, 78, 61, 60 | | | 80 |
 
 Smaller calls on the 38 workers show what the coordinators can carry. The full night needs 480,000 a second.
 
@@ -47,7 +49,7 @@ Smaller calls on the 38 workers show what the coordinators can carry. The full n
 
 ### Method
 
-Start the nodes as in [deploying](deploying.md), with default settings. Then:
+Start the nodes as in [deploying](../docs/deploying.md), with default settings. Then:
 
     java -cp "lib/*" dev.knotwork.stress.BareThreads 10     # on all workers at once, before and after
     knotwork stress --warm-up 25 --portfolios 40000 --scenarios 5 --cost 1000 --json
@@ -79,7 +81,7 @@ Sleeping calls cost their worker nothing, a reserve slot can sleep beside a long
 
 ## 800 workers, simulated
 
-The [simulator](simulator.md) runs the real scheduler, hub and shard logic at the night's full rate, with 10 hubs and round trips of 1.5 ms. Each frame takes 150 µs
+The [simulator](../verify/sim/README.md) runs the real scheduler, hub and shard logic at the night's full rate, with 10 hubs and round trips of 1.5 ms. Each frame takes 150 µs
 of a worker's core and 26 µs of a server's thread. Raft is modelled. The run is 8.0 million calls at COST 1000, on seed 1, so its start and end weigh far more than in a night.
 
 | `bin/simulate`, at `15ec7af` | Time | Capacity used | Lost | Least busy worker, over the mean |

@@ -1,0 +1,134 @@
+# The journal
+
+Each entry records a design decision: the problem, the options with their numbers, and the wrong guesses. An entry is not rewritten when its decision is, so its class
+names and figures are those of its day. This index says which choices still stand. [The manual](../docs/architecture.md) describes the product as it is.
+
+Many figures are single runs on a busy machine, and each entry says so. Trust the large ratios.
+
+## The design as a whole
+
+| Entry | What was chosen | Does it stand? |
+| --- | --- | --- |
+| [starting-design](starting-design.md) | Requests merge in a tree of hubs, results live on the coordinators, and the first commit wins. | Yes, but [own-raft](own-raft.md) replaced the Raft library, and [three-writes](three-writes.md) and [stripes](stripes.md) ended every coordinator keeping every shard. |
+| [claim-or-owner](claim-or-owner.md) | A call runs where it is made, and others steal. | Yes, with the exception in [parked-parents](parked-parents.md) |
+| [separate-hubs](separate-hubs.md) | Each coordinator has a hub inside, and large clusters add separate ones. | Yes. A hub's machine now runs several. |
+| [stripes](stripes.md) | A coordinator spans several machines, and new ones copy their keys while the cluster runs. | Yes |
+| [monitoring](monitoring.md) | The page, the metrics and the health check are an ordinary client. | Yes |
+
+## Purity and inputs
+
+| Entry | What was chosen | Does it stand? |
+| --- | --- | --- |
+| [write-barrier](write-barrier.md) | Writes to shared state are caught as they happen, on a patched JDK. | Yes |
+| [lambdas-on-trial](lambdas-on-trial.md) | Lambdas are tried at once, stopped before a write, and run again in order. | Yes |
+| [changed-statics](changed-statics.md) | `run` records what `main` changes, and a client sends hashes of it. | Yes |
+| [machine-inputs](machine-inputs.md) | The JDK reports each input, and a result carries a stamp of what was read. | Yes |
+| [static-state](static-state.md) | A data-flow analysis predicted what `main` changes. | No. [changed-statics](changed-statics.md) replaced it. |
+| [following-objects](following-objects.md) | A points-to analysis found scratch state. | No. [write-barrier](write-barrier.md) replaced it. |
+| [shared-objects](shared-objects.md) | A changed argument is an error, and lambdas that share state took turns. | Only for arguments and results. [lambdas-on-trial](lambdas-on-trial.md) replaced the rest. |
+| [thread-context](thread-context.md) | Lambdas stay on their thread while the program has a thread-local set. | Yes, but the barrier replaced its flow analysis. |
+| [a-new-model](a-new-model.md) | Models written from the manual found faults, and `explain` came of it. | The method does. Its rules for locales and static objects gave way to [machine-inputs](machine-inputs.md) and [write-barrier](write-barrier.md). |
+
+## Code and values
+
+| Entry | What was chosen | Does it stand? |
+| --- | --- | --- |
+| [weaving](weaving.md) | The class loader turns a `@Knot` method into a stub, and a lambda's last call needs no thread. | Yes |
+| [function-identity](function-identity.md) | An identity covers the code that a function can reach, and more when in doubt. | Yes, for the program's own code |
+| [identity-and-libraries](identity-and-libraries.md) | A large or reflective library counts by its digest, with all that it can get at. | Yes |
+| [real-jars](real-jars.md) | Jars are real files, prepared once on each machine. | Yes |
+| [unloading-programs](unloading-programs.md) | Old programs are unloaded by their size, and their threads are ended. | Yes |
+| [client-lambdas](client-lambdas.md) | `Cluster` sends a lambda as a static method and its arguments. | Yes |
+| [value-identity](value-identity.md) | A value's bytes hold all that a function can observe. | Yes. The next two extend it. |
+| [views](views.md) | A wrapper is copied with what it wraps. | Yes |
+| [natural-types](natural-types.md) | Ordinary classes are copied by their fields, without their caches. | Yes |
+| [passing-large-values](passing-large-values.md) | Shared results are decoded once, and large arguments go by digest. | Yes |
+| [key-hashing](key-hashing.md) | A thread clones a prototype digest. | Yes, except on slots, which [keep their own](worker-cpu.md) |
+
+## Workers and scheduling
+
+| Entry | What was chosen | Does it stand? |
+| --- | --- | --- |
+| [slots-and-strands](slots-and-strands.md) | A call is a record, and we schedule its virtual thread ourselves. | Yes |
+| [hand-offs](hand-offs.md) | Slots and the scheduler exchange work in batches. | Yes |
+| [worker-cpu](worker-cpu.md) | Threads are reused, and card marks are conditional. | Yes |
+| [cache-misses](cache-misses.md) | Keys have a cache of our own, and loops prefetch. | Yes |
+| [work-market](work-market.md) | One market moves calls among workers, and again among hubs. | Yes |
+| [dealing-stretches](dealing-stretches.md) | Each hub is dealt neighbouring calls. | Yes |
+| [parked-parents](parked-parents.md) | A worker scatters calls by hash when parents park too fast. | Yes |
+| [short-maps](short-maps.md) | A thief keeps one batch, and an idle worker says so again. | Yes |
+| [held-memory](held-memory.md) | Parents are admitted by the memory that they hold. | Yes |
+| [sharing](sharing.md) | Reserve slots keep small runs moving. | Yes, but small calls now [wait a little](coordinator-cost.md) to share a Raft entry. |
+| [stopping-calls](stopping-calls.md) | A mutable call site in each loop stops an unwanted call. | Yes |
+| [few-cores](few-cores.md) | Small machines get fewer shards and less optimizing. | Yes |
+| [starting-nodes](starting-nodes.md) | Each build has a folder of its own, and small machines compile later. | Yes. The cache of loaded classes that it rejected was adopted later. |
+
+## Links, hubs and clients
+
+| Entry | What was chosen | Does it stand? |
+| --- | --- | --- |
+| [transport](transport.md) | Links use the JDK's TLS, on epoll in nodes and NIO in clients. | Yes |
+| [admission](admission.md) | Handshakes have their own threads, and a cluster has two certificates. | Yes, but Bouncy Castle now writes the certificates. |
+| [netty-audit](netty-audit.md) | The limit on backlogs counts the heap too. | Yes |
+| [link-cost](link-cost.md) | Ciphertext is gathered on the heap. | Yes |
+| [batching](batching.md) | Each message says how long it can wait. | Yes |
+| [flow-control](flow-control.md) | Senders limit their bytes under way, and servers hold requests back. | Yes |
+| [claim-table](claim-table.md) | Hubs and shards share one table of claims. | Yes, but a key with one waiter now lives in flat arrays. |
+| [client-pacing](client-pacing.md) | A client batches with no timer, within a limit that the control leader sends. | Yes |
+| [busy-limits](busy-limits.md) | A run may have five seconds of its own work unfinished. | Yes |
+
+## Failures
+
+| Entry | What was chosen | Does it stand? |
+| --- | --- | --- |
+| [silent-peers](silent-peers.md) | The steps against a silent peer grow with its silence. | Yes |
+| [lost-calls](lost-calls.md) | Lost calls go first in every queue. | Yes |
+| [planned-stops](planned-stops.md) | A worker drains, and a new leader ends its pause once all hubs have spoken. | Yes |
+| [child-processes](child-processes.md) | A child process only executes, and a supervisor restarts workers. | Yes |
+| [bad-programs](bad-programs.md) | A call that may have crashed a worker runs in a child. | The idea does. [child-processes](child-processes.md) replaced its children and restarts. |
+| [starting-children](starting-children.md) | A child was a whole worker, tuned to start quickly. | No. [child-processes](child-processes.md) replaced it. |
+
+## Replication and storage
+
+| Entry | What was chosen | Does it stand? |
+| --- | --- | --- |
+| [own-raft](own-raft.md) | A Raft of our own, with no I/O in its core, replaced Ratis. | Yes |
+| [three-writes](three-writes.md) | Three holders keep a shard, and the store shares the Raft log's files. | Yes |
+| [raft-transport](raft-transport.md) | Raft travels over plain TLS sockets. | The sockets do, under [own-raft](own-raft.md). |
+| [forgetful-members](forgetful-members.md) | A returning member asks its peers, and votes as if it had their best log. | The idea does. [own-raft](own-raft.md) replaced its rules, which could lose data. |
+| [slow-disks](slow-disks.md) | A slow leader hands over to a majority that has proved quick. | Yes |
+| [full-disks](full-disks.md) | A low disk refuses new calls, and a full one keeps its data. | Yes. Its workaround for Ratis went with Ratis. |
+| [coordinator-cost](coordinator-cost.md) | Raft entries are spaced out, and each result was still written twice. | The spacing does. [three-writes](three-writes.md) reversed the rest. |
+| [store-or-rocksdb](store-or-rocksdb.md) | The store is our own log and index. | Yes |
+| [store-index](store-index.md) | The index is sorted runs behind Bloom filters. | Yes, but [index-budget](index-budget.md) moved filters beyond a budget to disk. |
+| [store-cpu](store-cpu.md) | Applying takes one pass, and runs merge four at a time. | Yes |
+| [index-budget](index-budget.md) | Filters beyond a budget are read with system calls. | Yes |
+| [forgetting](forgetting.md) | Forgetting cut the log's start, and kept all content. | The cut does. [freeing-content](freeing-content.md) freed content too. |
+| [freeing-content](freeing-content.md) | Content was freed at a moment with no run open. | Its steps in the store do. [census](census.md) replaced the moment. |
+| [census](census.md) | Each process reports the content that it holds. | Yes |
+
+## Checking
+
+| Entry | What was chosen | Does it stand? |
+| --- | --- | --- |
+| [simulator](simulator.md) | The real roles run against scripts and a model of Raft. | Yes. The real Raft now has a scenario of its own. |
+| [fault-harness](fault-harness.md) | Impure functions record what callers see, and the record is judged from outside. | Yes |
+| [harness-at-scale](harness-at-scale.md) | Recorded calls stay few, and pure calls fill a large cluster. | Yes |
+| [power-loss](power-loss.md) | Two nested loop devices imitate a power cut. | Yes |
+| [crawling-drives](crawling-drives.md) | A frozen medium is thawed for an instant, to imitate a slow drive. | Yes |
+| [rehearsing-scale](rehearsing-scale.md) | Workers that share a process, and a simulator that charges for frames, stand in for 800 machines. | Yes |
+| [stress-check](stress-check.md) | A stress run is checked by table look-ups. | Yes |
+| [test-time](test-time.md) | On few cores, two tests run at once with less optimizing. | Yes |
+
+## Figures
+
+These entries record past runs. [Performance](../docs/performance.md) has the current figures.
+
+| Entry | What it holds |
+| --- | --- |
+| [baseline](baseline.md) | The first commit that ran the stress model |
+| [figures-one-machine](figures-one-machine.md) | Release 0.1.0 on 32 cores, beside the Hazelcast port |
+| [figures-many-machines](figures-many-machines.md) | Release 0.1.0 on up to 986 machines, and in simulation |
+| [figures-shapes](figures-shapes.md) | Release 0.1.0 on programs of other shapes |
+| [figures-modules](figures-modules.md) | Benchmarks of the store, values and replication |
+| [fault-runs](fault-runs.md) | Runs of the fault harness |
