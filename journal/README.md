@@ -14,6 +14,7 @@ Many figures are single runs on a busy machine, and each entry says so. Trust th
 | [separate-hubs](separate-hubs.md) | Each coordinator has a hub inside, and large clusters add separate ones. | Yes. A hub's machine now runs several. |
 | [stripes](stripes.md) | A coordinator spans several machines, and new ones copy their keys while the cluster runs. | Yes |
 | [monitoring](monitoring.md) | The page, the metrics and the health check are an ordinary client. | Yes |
+| [analyst-tools](analyst-tools.md) | `inspect` and `replay` run a body again locally, and Python talks to one `call` process. | Yes |
 
 ## Purity and inputs
 
