@@ -356,6 +356,17 @@ class KeyScenarioTest extends Scenario {
     }
 
     @Test
+    void aHubKeepsItsWorkersResultsOnceSomeOfTheirSizeHaveBeenAskedFor() {
+        say(holder, new Commit(KEY, ONE));
+        say(neighbour, new Claim(KEY));
+        say(holder, new Claim(key(2)));
+        say(holder, new Commit(key(2), TWO));
+        elect(-1);
+        say(neighbour, new Claim(key(2)));
+        assertThat(values(neighbour)).containsExactly(1, 2);
+    }
+
+    @Test
     void patientCommitsShareAnEntry() {
         for (int i = 0; i < 5; i++) {
             holder.send(new Commit(key(i), ONE), 40 * MILLI);

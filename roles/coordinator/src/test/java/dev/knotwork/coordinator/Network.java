@@ -40,6 +40,9 @@ final class Network {
     /** Hears every message that is sent, with the link that it is sent on. */
     BiConsumer<Link, Message> tap = (link, message) -> {};
 
+    /** Messages that are sent together arrive as one frame, as a benchmark needs. */
+    boolean framed;
+
     /** Links that cannot be opened. */
     Predicate<Hello> cut = hello -> false;
 
@@ -165,6 +168,8 @@ final class Network {
     private final class End implements Link {
         private final Node owner;
         private final Hello hello;
+        private final MessageBatch batch = new MessageBatch();
+        private WireWriter frame;
         private End peer;
         private boolean closed;
         private long patience;
@@ -184,8 +189,27 @@ final class Network {
         public void send(Message message, long patienceNanos) {
             if (!closed) {
                 tap.accept(this, message);
-                peer.owner.post(LATENCY, () -> peer.deliver(message, patienceNanos));
+                Wire.write(message, frame(patienceNanos));
             }
+        }
+
+        @Override
+        public void sendEncoded(byte[] bytes, int start, int end, long patienceNanos) {
+            if (framed && !closed) {
+                frame(patienceNanos).append(bytes, start, end);
+            } else {
+                Link.super.sendEncoded(bytes, start, end, patienceNanos);
+            }
+        }
+
+        private WireWriter frame(long patienceNanos) {
+            if (frame == null || !framed) {
+                WireWriter fresh = new WireWriter(0);
+                frame = fresh;
+                after(0, () -> frame = null);
+                peer.owner.post(LATENCY, () -> peer.deliver(fresh, patienceNanos));
+            }
+            return frame;
         }
 
         @Override
@@ -212,13 +236,10 @@ final class Network {
             }
         }
 
-        private void deliver(Message message, long patienceNanos) {
-            if (!closed) {
+        private void deliver(WireWriter sent, long patienceNanos) {
+            for (WireReader in = new WireReader(sent.array(), 0, sent.size()); !closed && in.hasMore(); ) {
                 patience = patienceNanos;
-                WireWriter frame = new WireWriter(0);
-                Wire.write(message, frame);
-                MessageBatch batch = new MessageBatch();
-                batch.read(new WireReader(frame.array(), 0, frame.size()));
+                batch.read(in);
                 owner.endpoint.received(this, batch);
             }
         }

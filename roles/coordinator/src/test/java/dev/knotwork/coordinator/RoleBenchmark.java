@@ -25,6 +25,7 @@ class RoleBenchmark extends Scenario {
 
     @Test
     void keys() {
+        network.framed = true;
         startHubs(1);
         Probe worker = worker(0);
         Random random = new Random(1);
@@ -36,7 +37,7 @@ class RoleBenchmark extends Scenario {
                 say(worker, keys.stream().map(Claim::new).toArray(Message[]::new));
                 say(
                         worker,
-                        keys.stream().map(key -> new Commit(key, new byte[9])).toArray(Message[]::new));
+                        keys.stream().map(key -> new Commit(key, new byte[51])).toArray(Message[]::new));
                 assertThat(worker.take(KeyMessage.class)).hasSize(2 * BATCH);
             }
             System.out.printf("ns a key: hub %d, shard %d%n", spent(hubs.getFirst()), spent(shards.getFirst()));
@@ -45,6 +46,7 @@ class RoleBenchmark extends Scenario {
 
     @Test
     void topLevelCalls() {
+        network.framed = true;
         startHubs(1);
         Probe worker = worker(0);
         Probe client = client(0, RUN);

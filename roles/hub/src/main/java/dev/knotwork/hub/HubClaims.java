@@ -42,6 +42,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     private final Predicate<Link> isLate;
     private final KeyCache<Cached> cache;
     private final ShardGates gates = new ShardGates(merged -> sendUp(Objects.requireNonNull(merged.commit), 0));
+    private final ReuseBySize reuse = new ReuseBySize();
     private long forwarded;
     private long unsavedBytes;
 
@@ -168,6 +169,9 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         }
         Link worker = lone.waiter(slot);
         int valueBytes = lone.valueLength(slot);
+        if (reuse.admits(valueBytes)) {
+            cache.put(new Cached(new Saved(batch.key(i), lone.value(slot))));
+        }
         lone.remove(slot);
         unsavedBytes -= valueBytes;
         gates.endSent(shardOf(batch.key(i)), valueBytes);
@@ -263,7 +267,11 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     @Override
     protected byte @Nullable [] lookUp(Key key) {
         Cached cached = cache.get(key);
-        return cached == null ? null : cached.value;
+        if (cached == null) {
+            return null;
+        }
+        reuse.requested(cached.value.length);
+        return cached.value;
     }
 
     @Override
@@ -345,6 +353,8 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         if (merged.commit != null) {
             unsavedBytes -= merged.valueBytes;
             gates.end(shardOf(saved.key()), merged);
+        } else {
+            reuse.requested(saved.value().length);
         }
         // Most results are wanted by their computer alone. A chunk has no holder, so it is always kept.
         if (merged.holder == null || merged.waiters() > 1) {

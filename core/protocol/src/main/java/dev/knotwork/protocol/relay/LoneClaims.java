@@ -131,7 +131,7 @@ public final class LoneClaims {
         return (int) (words[slot + VALUE] >>> Integer.SIZE);
     }
 
-    byte[] value(int slot) {
+    public byte[] value(int slot) {
         return values.get((int) words[slot + VALUE], valueLength(slot));
     }
 
