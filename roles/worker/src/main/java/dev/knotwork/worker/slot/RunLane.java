@@ -32,11 +32,11 @@ public final class RunLane implements Lane, FairShare.Contender {
     volatile boolean listed;
 
     private final Slots slots;
-    private final Queue<Strand> lostTasks = new MpmcUnboundedXaddArrayQueue<>(QUEUE_CHUNK);
-    private final Queue<Strand> lostBodies = new MpmcUnboundedXaddArrayQueue<>(QUEUE_CHUNK);
-    private final Queue<Strand> started = new MpmcUnboundedXaddArrayQueue<>(QUEUE_CHUNK);
-    private final Queue<Strand> awaited = new MpmcUnboundedXaddArrayQueue<>(QUEUE_CHUNK);
-    private final Queue<Strand> others = new MpmcUnboundedXaddArrayQueue<>(QUEUE_CHUNK);
+    private final Queue<Strand> lostTasks = newQueue();
+    private final Queue<Strand> lostBodies = newQueue();
+    private final Queue<Strand> started = newQueue();
+    private final Queue<Strand> awaited = newQueue();
+    private final Queue<Strand> others = newQueue();
     private final SlotCounters counters;
     private volatile boolean urgent = true;
 
@@ -62,6 +62,11 @@ public final class RunLane implements Lane, FairShare.Contender {
         this.slots = slots;
         record = new RunRecord(run, slots.countWithReserves());
         counters = new SlotCounters(slots.countWithReserves());
+    }
+
+    /** It reuses no chunks, since the scheduler would then spin behind a slot that lost its core half way through a poll. */
+    private static Queue<Strand> newQueue() {
+        return new MpmcUnboundedXaddArrayQueue<>(QUEUE_CHUNK, 0);
     }
 
     @Override

@@ -1,0 +1,94 @@
+package dev.knotwork.worker.core;
+
+import static dev.knotwork.worker.core.TestWorker.MILLI;
+import static dev.knotwork.worker.core.TestWorker.SLOTS;
+import static dev.knotwork.worker.core.TestWorker.VALUE;
+import static dev.knotwork.worker.core.TestWorker.key;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import dev.knotwork.protocol.CrashCount;
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.WorkMessage;
+import java.util.Collections;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class CallsTest {
+    private final TestWorker worker = new TestWorker();
+    private final Attempt parent = worker.parent();
+
+    @AfterEach
+    void countersAreTrue() {
+        worker.audit();
+    }
+
+    @Test
+    void requestsForOneKeyShareOneClaimAndOneOutcome() {
+        var first = worker.ask(parent, 1);
+        var second = worker.ask(worker.parent(), 1);
+        assertThat(worker.takeSent()).containsExactly(new KeyMessage.Claim(key(1)));
+        assertThat(worker.unanswered).isEqualTo(2);
+
+        worker.calls.received(new KeyMessage.Saved(key(1), VALUE));
+        assertThat(first.answers).hasSize(1).isEqualTo(second.answers);
+        assertThat(worker.unanswered).isZero();
+        assertThat(worker.calls.size()).isZero();
+    }
+
+    @Test
+    void aParentGetsTheValueThatWasSavedAndNotTheOneComputedHere() {
+        var request = worker.ask(parent, 1);
+        worker.calls.finish(worker.grant(1), VALUE);
+        assertThat(worker.takeSent()).last().isInstanceOf(KeyMessage.Commit.class);
+        assertThat(request.answers).isEmpty();
+
+        byte[] winner = {0x20, 8};
+        worker.calls.received(new KeyMessage.Saved(key(1), winner));
+        assertThat(request.answers.getFirst().bytes).isEqualTo(winner);
+        assertThat(worker.budget.used).as("only the parent is left").isEqualTo(Attempt.BYTES);
+    }
+
+    @Test
+    void closingAParentStopsOnlyTheCallsThatNobodyElseWants() {
+        worker.ask(parent, 1);
+        worker.ask(parent, 2);
+        worker.ask(worker.parent(), 2);
+        Attempt alone = worker.grant(1);
+        Attempt shared = worker.grant(2);
+        worker.takeSent();
+
+        worker.calls.close(parent);
+        assertThat(alone.isUnwanted()).isTrue();
+        assertThat(shared.isClosed()).isFalse();
+        worker.calls.finish(alone, Outcome.ABANDONED.bytes);
+        assertThat(worker.takeSent()).containsExactly(new KeyMessage.Release(key(1), CrashCount.NONE));
+    }
+
+    @Test
+    void anAbandonedRequestIsNeverReportedAsAnswered() {
+        var request = worker.ask(parent, 1);
+        worker.calls.close(parent);
+        assertThat(request.answers).containsExactly(Outcome.ABANDONED);
+        assertThat(worker.unanswered).isEqualTo(1);
+    }
+
+    @Test
+    void aNewHubIsToldWhatIsHeldAndWhatIsWanted() {
+        worker.ask(parent, 1);
+        worker.ask(parent, 2);
+        worker.grant(1);
+        worker.takeSent();
+        worker.calls.repeat();
+        assertThat(worker.takeSent())
+                .containsExactlyInAnyOrder(new KeyMessage.Hold(key(1)), new KeyMessage.Claim(key(2)));
+    }
+
+    @Test
+    void theAuditFindsACounterThatHasDrifted() {
+        worker.ask(parent, 1);
+        worker.run.asking++;
+        assertThatIllegalStateException().isThrownBy(worker::audit).withMessageContaining("2 asked calls, but has 1");
+        worker.run.asking--;
+    }
+}

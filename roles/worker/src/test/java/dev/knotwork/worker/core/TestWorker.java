@@ -1,0 +1,141 @@
+package dev.knotwork.worker.core;
+
+import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.CrashCount;
+import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Loop;
+import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.Uplink;
+import dev.knotwork.values.Key;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The scheduler's parts for one run, between a hub and slots that the test plays by hand. */
+final class TestWorker implements Engine, Lane, Callee {
+    static final int SLOTS = 4;
+    static final long MILLI = 1_000_000;
+    static final byte[] VALUE = {0x20, 7};
+
+    /** The attempts that wait for a slot. */
+    final ArrayDeque<Attempt> ready = new ArrayDeque<>();
+
+    final Budget budget = new Budget();
+    final Outbox outbox;
+    final Calls calls;
+    final Run run;
+
+    int idleSlots;
+    int roomForHolders = Integer.MAX_VALUE;
+    int unanswered;
+
+    private final List<Message> sent = new ArrayList<>();
+
+    TestWorker() {
+        Hub hub = new Hub();
+        Uplink uplink = new Uplink(hub, hub.hello(), List.of(new Address("hub", 1)), 1);
+        uplink.tick(0);
+        uplink.opened();
+        budget.limit = 1 << 30;
+        outbox = new Outbox(uplink, 1);
+        calls = new Calls(outbox, isolation());
+        run = new Run(1, this, calls, new Loans(calls, outbox), outbox, budget);
+    }
+
+    static Key key(int number) {
+        return new Key(number, number);
+    }
+
+    static Task task() {
+        return new Task(key(0), "f", new byte[0], 0, null);
+    }
+
+    Attempt parent() {
+        return run.frameFor(task());
+    }
+
+    Ask ask(Attempt parent, int key) {
+        Ask request = new Ask(parent, key);
+        request.charge();
+        calls.open(request);
+        return request;
+    }
+
+    /** Grants a claim, and takes its attempt as a slot would. */
+    Attempt grant(int key) {
+        calls.received(new KeyMessage.Granted(key(key), CrashCount.NONE));
+        return ready.removeLast();
+    }
+
+    /** What the hub has been sent since the last look. */
+    List<Message> takeSent() {
+        List<Message> taken = List.copyOf(sent);
+        sent.clear();
+        return taken;
+    }
+
+    void audit() {
+        new CounterAudit().check(List.of(run), calls.all(), budget, 0);
+    }
+
+    final class Ask extends Request {
+        final List<Outcome> answers = new ArrayList<>();
+
+        private Ask(Attempt parent, int key) {
+            super(parent, TestWorker.this, key(key), new byte[0]);
+        }
+
+        @Override
+        protected Waiter waiter() {
+            return Waiter.BODY;
+        }
+
+        @Override
+        protected void answer(Outcome outcome) {
+            answers.add(outcome);
+        }
+    }
+
+    private final class Hub implements Loop, Link {
+        @Override public void send(Message message, long patienceNanos) { sent.add(message); }
+        @Override public Hello hello() { return new Hello(Hello.Role.WORKER, "worker", Hello.HUB); }
+        @Override public long patience() { return 0; }
+        @Override public long quietNanos() { return 0; }
+        @Override public void pace(long nanos) {}
+        @Override public void close() {}
+        @Override public long now() { return 0; }
+        @Override public Link connect(Address address, Hello hello) { return this; }
+        @Override public void execute(Runnable task) { task.run(); }
+    }
+
+    @Override public int slots() { return SLOTS; }
+    @Override public Isolation isolation() { return attempt -> { throw new AssertionError("Nothing here crashes"); }; }
+    @Override public Lane lane(long id) { return this; }
+    @Override public void catchUp(long now) {}
+    @Override public void dispatch() {}
+    @Override public int idleSlots() { return idleSlots; }
+    @Override public boolean isStuck() { return false; }
+    @Override public long budget(long usedBytes) { return budget.limit; }
+    @Override public void report(boolean everything, int liveCalls, Consumer<Message> hub) {}
+    @Override public boolean received(KeyMessage message) { return false; }
+    @Override public void repeat() {}
+    @Override public void start(Attempt frame, boolean awaited) { ready.add(frame); }
+    @Override public @Nullable Attempt takeBack() { return ready.pollLast(); }
+    @Override public Load load() { return new Load(ready.size(), ready.size(), 0, 0, 0, 0); }
+    @Override public void pace(long patience, long stepNanos, int steps) {}
+    @Override public int admissible(long bytesEach, boolean nested) { return roomForHolders; }
+    @Override public void close() {}
+    @Override public Key bundle() { return key(0); }
+    @Override public String name() { return "f"; }
+    @Override public String label() { return "f"; }
+    @Override public long claimNanos(long now) { return MILLI; }
+    @Override public void sawDuplicate() {}
+    @Override public void countUnanswered(Lane lane, int change) { unanswered += change; }
+    @Override public void remember(Outcome outcome) {}
+    @Override public @Nullable Outcome recall(Key key) { return null; }
+}

@@ -1,0 +1,64 @@
+package dev.knotwork.worker.core;
+
+import static dev.knotwork.worker.core.TestWorker.MILLI;
+import static dev.knotwork.worker.core.TestWorker.SLOTS;
+import static dev.knotwork.worker.core.TestWorker.VALUE;
+import static dev.knotwork.worker.core.TestWorker.key;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import dev.knotwork.protocol.CrashCount;
+import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.WorkMessage;
+import java.util.Collections;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class WindowTest {
+    private final Outbox outbox = new TestWorker().outbox;
+    private final Window window = new Window(SLOTS);
+
+    /** Ten thousand calls of one step each have ended, and a thousand more are ready. */
+    private void after(long stepNanos, boolean idle) {
+        for (int i = 0; i < 10_000; i++) {
+            window.callEnded();
+        }
+        window.update(new Lane.Load(1000, 1000, SLOTS, 0, 10_000, 10_000 * stepNanos), outbox, idle, !idle);
+    }
+
+    @Test
+    void itStaysNarrowUntilCallsEndHoweverShortTheStepsAre() {
+        window.update(new Lane.Load(0, 0, SLOTS, 0, 10_000, 10_000), outbox, false, true);
+        assertThat(window.size).isLessThanOrEqualTo(5 * SLOTS);
+    }
+
+    @Test
+    void longCallsAreClaimedHardlyAheadOfTheSlots() {
+        after(1000 * MILLI, false);
+        assertThat(window.size).isBetween(SLOTS, 2 * SLOTS);
+    }
+
+    @Test
+    void itHoldsEnoughWorkToHideALongRoundTrip() {
+        outbox.roundTrip = 150 * MILLI;
+        after(MILLI, false);
+        assertThat(window.nanosFor(window.size)).isGreaterThanOrEqualTo(2 * outbox.roundTrip);
+    }
+
+    @Test
+    void largeAnswersNarrowIt() {
+        for (int i = 0; i < 200; i++) {
+            window.valueCame(1 << 20);
+        }
+        after(10_000, false);
+        assertThat(window.size).isLessThan(10 * SLOTS);
+    }
+
+    @Test
+    void messagesWaitForCompanyOnlyWhileTheSlotsAreBusy() {
+        after(MILLI, false);
+        assertThat(window.patience).isBetween(MILLI, window.nanosFor(window.size) / 2);
+        after(MILLI, true);
+        assertThat(window.patience).isZero();
+    }
+}
