@@ -102,40 +102,156 @@ final class TestWorker implements Engine, Lane, Callee {
     }
 
     private final class Hub implements Loop, Link {
-        @Override public void send(Message message, long patienceNanos) { sent.add(message); }
-        @Override public Hello hello() { return new Hello(Hello.Role.WORKER, "worker", Hello.HUB); }
-        @Override public long patience() { return 0; }
-        @Override public long quietNanos() { return 0; }
-        @Override public void pace(long nanos) {}
-        @Override public void close() {}
-        @Override public long now() { return 0; }
-        @Override public Link connect(Address address, Hello hello) { return this; }
-        @Override public void execute(Runnable task) { task.run(); }
+        @Override
+        public void send(Message message, long patienceNanos) {
+            sent.add(message);
+        }
+
+        @Override
+        public Hello hello() {
+            return new Hello(Hello.Role.WORKER, "worker", Hello.HUB);
+        }
+
+        @Override
+        public long patience() {
+            return 0;
+        }
+
+        @Override
+        public long quietNanos() {
+            return 0;
+        }
+
+        @Override
+        public void pace(long nanos) {}
+
+        @Override
+        public void close() {}
+
+        @Override
+        public long now() {
+            return 0;
+        }
+
+        @Override
+        public Link connect(Address address, Hello hello) {
+            return this;
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            task.run();
+        }
     }
 
-    @Override public int slots() { return SLOTS; }
-    @Override public Isolation isolation() { return attempt -> { throw new AssertionError("Nothing here crashes"); }; }
-    @Override public Lane lane(long id) { return this; }
-    @Override public void catchUp(long now) {}
-    @Override public void dispatch() {}
-    @Override public int idleSlots() { return idleSlots; }
-    @Override public boolean isStuck() { return false; }
-    @Override public long budget(long usedBytes) { return budget.limit; }
-    @Override public void report(boolean everything, int liveCalls, Consumer<Message> hub) {}
-    @Override public boolean received(KeyMessage message) { return false; }
-    @Override public void repeat() {}
-    @Override public void start(Attempt frame, boolean awaited) { ready.add(frame); }
-    @Override public @Nullable Attempt takeBack() { return ready.pollLast(); }
-    @Override public Load load() { return new Load(ready.size(), ready.size(), 0, 0, 0, 0); }
-    @Override public void pace(long patience, long stepNanos, int steps) {}
-    @Override public int admissible(long bytesEach, boolean nested) { return roomForHolders; }
-    @Override public void close() {}
-    @Override public Key bundle() { return key(0); }
-    @Override public String name() { return "f"; }
-    @Override public String label() { return "f"; }
-    @Override public long claimNanos(long now) { return MILLI; }
-    @Override public void sawDuplicate() {}
-    @Override public void countUnanswered(Lane lane, int change) { unanswered += change; }
-    @Override public void remember(Outcome outcome) {}
-    @Override public @Nullable Outcome recall(Key key) { return null; }
+    @Override
+    public int slots() {
+        return SLOTS;
+    }
+
+    @Override
+    public Isolation isolation() {
+        return attempt -> {
+            throw new AssertionError("Nothing here crashes");
+        };
+    }
+
+    @Override
+    public Lane lane(long id) {
+        return this;
+    }
+
+    @Override
+    public void catchUp(long now) {}
+
+    @Override
+    public void dispatch() {}
+
+    @Override
+    public int idleSlots() {
+        return idleSlots;
+    }
+
+    @Override
+    public boolean isStuck() {
+        return false;
+    }
+
+    @Override
+    public long budget(long usedBytes) {
+        return budget.limit;
+    }
+
+    @Override
+    public void report(boolean everything, int liveCalls, Consumer<Message> hub) {}
+
+    @Override
+    public boolean received(KeyMessage message) {
+        return false;
+    }
+
+    @Override
+    public void repeat() {}
+
+    @Override
+    public void start(Attempt frame, boolean awaited) {
+        ready.add(frame);
+    }
+
+    @Override
+    public @Nullable Attempt takeBack() {
+        return ready.pollLast();
+    }
+
+    @Override
+    public Load load() {
+        return new Load(ready.size(), ready.size(), 0, 0, 0, 0);
+    }
+
+    @Override
+    public void pace(long patience, long stepNanos, int steps) {}
+
+    @Override
+    public int admissible(long bytesEach, boolean nested) {
+        return roomForHolders;
+    }
+
+    @Override
+    public void close() {}
+
+    @Override
+    public Key bundle() {
+        return key(0);
+    }
+
+    @Override
+    public String name() {
+        return "f";
+    }
+
+    @Override
+    public String label() {
+        return "f";
+    }
+
+    @Override
+    public long claimNanos(long now) {
+        return MILLI;
+    }
+
+    @Override
+    public void sawDuplicate() {}
+
+    @Override
+    public void countUnanswered(Lane lane, int change) {
+        unanswered += change;
+    }
+
+    @Override
+    public void remember(Outcome outcome) {}
+
+    @Override
+    public @Nullable Outcome recall(Key key) {
+        return null;
+    }
 }

@@ -2,16 +2,8 @@ package dev.knotwork.worker.core;
 
 import static dev.knotwork.worker.core.TestWorker.MILLI;
 import static dev.knotwork.worker.core.TestWorker.SLOTS;
-import static dev.knotwork.worker.core.TestWorker.VALUE;
-import static dev.knotwork.worker.core.TestWorker.key;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
-import dev.knotwork.protocol.CrashCount;
-import dev.knotwork.protocol.KeyMessage;
-import dev.knotwork.protocol.WorkMessage;
-import java.util.Collections;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class WindowTest {

@@ -1,7 +1,6 @@
 package dev.knotwork.worker.slot;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
@@ -35,7 +34,7 @@ class InboxTest {
                 inbox.tellAll(null);
             }
             assertTrue(told.remove("other"));
-assertEquals(List.of("first", "second"), told);
+            assertEquals(List.of("first", "second"), told);
         });
     }
 }
