@@ -11,7 +11,7 @@ Many figures are single runs on a busy machine, and each entry says so. Trust th
 | --- | --- | --- |
 | [starting-design](starting-design.md) | Requests merge in a tree of hubs, results live on the coordinators, and the first commit wins. | Yes, but [own-raft](own-raft.md) replaced the Raft library, and [three-writes](three-writes.md) and [stripes](stripes.md) ended every coordinator keeping every shard. |
 | [claim-or-owner](claim-or-owner.md) | A call runs where it is made, and others steal. | Yes, with the exception in [parked-parents](parked-parents.md) |
-| [separate-hubs](separate-hubs.md) | Each coordinator has a hub inside, and large clusters add separate ones. | Yes. A hub's machine now runs several. |
+| [separate-hubs](separate-hubs.md) | Each coordinator has a hub inside, and large clusters add separate ones. | Yes. A hub's machine now [runs several](socket-threads.md). |
 | [stripes](stripes.md) | A coordinator spans several machines, and new ones copy their keys while the cluster runs. | Yes |
 | [monitoring](monitoring.md) | The page, the metrics and the health check are an ordinary client. | Yes |
 | [analyst-tools](analyst-tools.md) | `inspect` and `replay` run a body again locally, and Python talks to one `call` process. | Yes |
@@ -74,7 +74,10 @@ Many figures are single runs on a busy machine, and each entry says so. Trust th
 | [link-cost](link-cost.md) | Ciphertext is gathered on the heap. | Yes |
 | [batching](batching.md) | Each message says how long it can wait. | Yes |
 | [flow-control](flow-control.md) | Senders limit their bytes under way, and servers hold requests back. | Yes |
-| [claim-table](claim-table.md) | Hubs and shards share one table of claims. | Yes, but a key with one waiter now lives in flat arrays. |
+| [claim-table](claim-table.md) | Hubs and shards share one table of claims. | Yes, with the short cut in [lone-claims](lone-claims.md) |
+| [lone-claims](lone-claims.md) | A key with one waiter lives in flat arrays, and its holder is answered without the value. | Yes |
+| [socket-threads](socket-threads.md) | Servers give their sockets to other threads, and a hub's machine runs several hubs. | Yes |
+| [spreading-hot-values](spreading-hot-values.md) | Workers also read chunks from the coordinators' idle hubs. | Yes |
 | [client-pacing](client-pacing.md) | A client batches with no timer, within a limit that the control leader sends. | Yes |
 | [busy-limits](busy-limits.md) | A run may have five seconds of its own work unfinished. | Yes |
 
@@ -127,6 +130,7 @@ These entries record past runs. [Performance](../docs/performance.md) has the cu
 
 | Entry | What it holds |
 | --- | --- |
+| [roofline](roofline.md) | The least that a result can cost in bytes and CPU, beside what it does cost |
 | [baseline](baseline.md) | The first commit that ran the stress model |
 | [figures-one-machine](figures-one-machine.md) | Release 0.1.0 on 32 cores, beside the Hazelcast port |
 | [figures-many-machines](figures-many-machines.md) | Release 0.1.0 on up to 986 machines, and in simulation |
