@@ -47,8 +47,6 @@ thousands of thin callers wait together hung. The footprint now halves at each t
 That was not the cause of the two hangs, though. A dump of the scheduler showed nothing postponed. A `map` had met two items that took over 250 us on a busy
 machine, had stopped running them in order, and waited for the calls made so far before it tried the rest. It now stops only when a third of its items have been slow for a quarter of a second.
 
-machine, had stopped running them in order, and waited for the calls made so far before it tried the rest. It now stops only when a third of its items are slow.
-
 ## Lambdas
 
 A `map`'s lambda can hold memory too, and has no claim to give back. Its items are simply not started: the map shows the scheduler only as many as there is room for,
