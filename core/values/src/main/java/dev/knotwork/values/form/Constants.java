@@ -1,5 +1,6 @@
 package dev.knotwork.values.form;
 
+import java.util.Comparator;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.form.ProgramClasses.StaticField;
@@ -99,7 +100,9 @@ final class Constants {
         Set<Class<?>> types = new HashSet<>();
         addSupertypes(form.type, types);
         types.removeIf(Member::isJdk);
-        for (StaticField name : values.program.libraryConstants(types)) {
+        List<StaticField> candidates = new ArrayList<>(values.program.libraryConstants(types));
+        candidates.addAll(sentinels());
+        for (StaticField name : candidates) {
             Field field = resolve(name);
             Object held = field == null ? null : read(field, found);
             if (held != null && held.getClass() == form.type) {
@@ -123,6 +126,20 @@ final class Constants {
             }
         }
         return found;
+    }
+
+    /** A library's marker for an empty or a special place is often a nested class's one object, declared as Object. */
+    private List<StaticField> sentinels() {
+        Class<?> outer = form.isLibrary() && form.state().isEmpty() ? form.type.getEnclosingClass() : null;
+        return outer == null
+                ? List.of()
+                : Arrays.stream(outer.getDeclaredFields())
+                        .filter(field -> field.getType() == Object.class
+                                && Modifier.isStatic(field.getModifiers())
+                                && Modifier.isFinal(field.getModifiers()))
+                        .map(field -> new StaticField(outer.getName(), field.getName()))
+                        .sorted(Comparator.comparing(StaticField::name))
+                        .toList();
     }
 
     private void add(Table found, StaticField field, Object held, @Nullable Key content) {

@@ -90,6 +90,20 @@ public final class Encoder extends ByteSink {
         });
     }
 
+    /** Whether parts of two objects encode alike, where each may refer back to its own object, as a view does. */
+    boolean areAlike(Object part, Object owner, @Nullable Object otherPart, Object otherOwner) {
+        IdentityHashMap<Object, Integer> around = open;
+        IdentityHashMap<Object, Integer> both = around == null ? new IdentityHashMap<>() : new IdentityHashMap<>(around);
+        both.putIfAbsent(owner, both.size());
+        both.put(otherOwner, both.get(owner));
+        open = both;
+        try {
+            return digestOf(part).equals(digestOf(otherPart));
+        } finally {
+            open = around;
+        }
+    }
+
     /** An encoder that stores nothing, for a part that may refer to the objects around it. */
     private Encoder branch() {
         Encoder alone = new Encoder(values, null, Envelope.VALUE, Content.MAX_REF_BYTES, depth);

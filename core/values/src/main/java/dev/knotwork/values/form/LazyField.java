@@ -48,7 +48,7 @@ final class LazyField {
         if (trusted ? Immutability.isFixed(held, out.values.forms) : passed.getIfPresent(owner) != null) {
             return empty;
         }
-        if (!isComputedAgain(form.twin(owner), held, out)) {
+        if (!isComputedAgain(owner, form.twin(owner), held, out)) {
             return held;
         }
         if (Immutability.isFixed(owner, out.values.forms) && Immutability.isFixed(held, out.values.forms)) {
@@ -57,13 +57,13 @@ final class LazyField {
         return empty;
     }
 
-    private boolean isComputedAgain(Object twin, Object held, Encoder out) {
+    private boolean isComputedAgain(Object owner, Object twin, Object held, Encoder out) {
         member.set(twin, empty);
         try {
             Object returned = RawObjects.call(getter, twin);
             Object again = member.get(twin);
             return (returned == again || (getter.getReturnType().isPrimitive() && Objects.equals(returned, again)))
-                    && out.digestOf(again).equals(out.digestOf(held));
+                    && out.areAlike(held, owner, again, twin);
         } catch (RuntimeException _) {
             return false;
         }

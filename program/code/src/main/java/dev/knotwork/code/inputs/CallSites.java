@@ -24,7 +24,6 @@ import java.lang.constant.MethodTypeDesc;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Pattern;
 
 /**
  * Catches, in a program's classes, the two inputs that cannot be caught in the JDK because the JVM has its own code for
@@ -35,16 +34,12 @@ import java.util.regex.Pattern;
  * nothing. Otherwise they go to {@link StrictMath} if that is what the user's gives, or else are refused.
  *
  * <p>The other is {@code System.currentTimeMillis}, which is allowed as a stopwatch. It is taken for today's date
- * where it goes straight into a date, and in Joda-Time, which has no other use for it.
+ * where {@link ClockFlow} sees it go into one.
  */
 public final class CallSites {
     private static final ClassDesc SELF = ClassDesc.of(CallSites.class.getName());
     private static final ClassDesc MATH = ClassDesc.of(Math.class.getName());
     private static final ClassDesc STRICT_MATH = ClassDesc.of(StrictMath.class.getName());
-    private static final String STOPWATCH = "currentTimeMillis";
-    private static final String JODA_CLOCK = "org/joda/time/DateTimeUtils$SystemMillisProvider";
-    private static final Pattern DATES = Pattern.compile(
-            "java/(util/(Date|.*Calendar)|sql/.*|time/Instant)\\.(<init>|setTime|setTimeInMillis|ofEpochMilli)\\(J\\).*");
 
     private static final Map<MathFunction, String> FINGERPRINTS = new ConcurrentHashMap<>();
 
@@ -60,7 +55,7 @@ public final class CallSites {
         for (PoolEntry constant : model.constantPool()) {
             if (constant instanceof MethodRefEntry method) {
                 String name = method.name().stringValue();
-                usesStopwatch |= name.equals(STOPWATCH);
+                usesStopwatch |= name.equals(ClockFlow.STOPWATCH);
                 MathFunction function = method.owner().matches(MATH) ? MathFunction.named(name) : null;
                 if (function != null) {
                     machine.note(function.entry());
@@ -75,27 +70,21 @@ public final class CallSites {
         if (redirected.isEmpty() && !usesStopwatch) {
             return bytes;
         }
-        boolean isClock = model.thisClass().asInternalName().endsWith(JODA_CLOCK);
+        String className = model.thisClass().asInternalName();
+        boolean isOwn = machine.isOwn(className.replace('/', '.'));
         return files.transformClass(
                 model,
-                ClassTransform.transformingMethodBodies(CodeTransform.ofStateful(() -> edits(redirected, isClock))));
+                ClassTransform.transformingMethodBodies(CodeTransform.ofStateful(() -> edits(redirected, new ClockFlow(className, isOwn)))));
     }
 
-    private static CodeTransform edits(Map<String, Target> redirected, boolean isClock) {
+    private static CodeTransform edits(Map<String, Target> redirected, ClockFlow clock) {
         return new CodeTransform() {
-            private boolean afterStopwatch;
-
             @Override
             public void accept(CodeBuilder code, CodeElement element) {
+                if (element instanceof Instruction instruction && clock.makesDate(instruction)) {
+                    code.invokestatic(SELF, "readingClock", MethodTypeDesc.of(CD_void));
+                }
                 if (element instanceof InvokeInstruction call) {
-                    String called = call.owner().asInternalName() + "." + call.name() + call.type();
-                    boolean stopwatch = called.equals("java/lang/System." + STOPWATCH + "()J");
-                    if (stopwatch
-                            ? isClock
-                            : afterStopwatch && DATES.matcher(called).matches()) {
-                        code.invokestatic(SELF, "readingClock", MethodTypeDesc.of(CD_void));
-                    }
-                    afterStopwatch = stopwatch;
                     Target target = call.owner().matches(MATH)
                             ? redirected.get(call.name().stringValue())
                             : null;
@@ -103,8 +92,6 @@ public final class CallSites {
                         code.invokestatic(target.owner, target.name, call.typeSymbol());
                         return;
                     }
-                } else if (element instanceof Instruction) {
-                    afterStopwatch = false;
                 }
                 if (element instanceof InvokeDynamicInstruction site && !redirected.isEmpty()) {
                     code.invokedynamic(DynamicCallSiteDesc.of(

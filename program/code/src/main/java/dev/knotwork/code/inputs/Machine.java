@@ -118,7 +118,7 @@ public final class Machine {
 
     /** Refuses a read of something that can change between two runs, unless that is the function's own business. */
     Object outside(Asker asker, String deed) {
-        if (asker.inLogger() || call.acceptsFirstAnswer()) {
+        if (asker.inLogger() || isAccepted(asker, deed)) {
             return PROCEED;
         }
         throw refuse(
@@ -130,13 +130,25 @@ public final class Machine {
 
     /** Refuses a read of something that this worker cannot give as {@code main} sees it. */
     Object differing(Asker asker, String what) {
-        if (call.acceptsFirstAnswer()) {
+        if (isAccepted(asker, "reads " + what)) {
             return PROCEED;
         }
         throw refuse(
                 asker,
                 "reads " + what,
                 "The worker cannot see there what your process sees. Read it in main, and pass it as an argument.");
+    }
+
+    private boolean isAccepted(Asker asker, String deed) {
+        boolean accepted = call.acceptsFirstAnswer();
+        if (accepted && !Scope.mayReadOutside()) {
+            throw refuse(
+                    asker,
+                    deed,
+                    "A class initializer would keep that for every function, which acceptFirstAnswer does not cover."
+                            + " Read it in the declared function itself, and call that where the value is needed.");
+        }
+        return accepted;
     }
 
     Object refuseChange(Asker asker) {

@@ -61,7 +61,7 @@ public final class Facts {
     final Set<String> made = new LinkedHashSet<>();
 
     /** Classes whose literals it may hand to other code. */
-    final Set<String> literals = new LinkedHashSet<>();
+    public final Set<String> literals = new LinkedHashSet<>();
     /** Those of them whose names it takes. */
     final Set<String> nameTaken = new LinkedHashSet<>();
 

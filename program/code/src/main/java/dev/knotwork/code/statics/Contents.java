@@ -1,5 +1,6 @@
 package dev.knotwork.code.statics;
 
+import java.util.function.BiPredicate;
 import dev.knotwork.Ref;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Says what an object holds, for a {@link Fingerprint}. All fields of the authors' objects count. A library's object
- * counts by its elements and by the fields that have setters, since the others may be caches.
+ * counts by its elements, by the fields that have setters and by its {@link LibraryFields}. The others may be caches.
  */
 final class Contents {
     private static final Pattern TOLD_BY_TEXT = Pattern.compile("java\\.(lang\\.(String|StringBu\\w+|Boolean|Character"
@@ -45,9 +46,11 @@ final class Contents {
     };
 
     private final Predicate<Class<?>> isAuthored;
+    private final BiPredicate<Class<?>, Field> isLibraryState;
     private final Map<Class<?>, List<Field>> fields = new HashMap<>();
 
-    Contents(Predicate<Class<?>> isAuthored) {
+    Contents(Predicate<Class<?>> isAuthored, BiPredicate<Class<?>, Field> isLibraryState) {
+        this.isLibraryState = isLibraryState;
         this.isAuthored = isAuthored;
     }
 
@@ -128,11 +131,11 @@ final class Contents {
     private List<Field> fieldsOf(Class<?> type) {
         return Stream.<Class<?>>iterate(type, owner -> owner != null && !isJdk(owner), Class::getSuperclass)
                 .flatMap(owner -> Arrays.stream(owner.getDeclaredFields()).sorted(Comparator.comparing(Field::getName)))
-                .filter(field -> !Modifier.isStatic(field.getModifiers()) && counts(field) && field.trySetAccessible())
+                .filter(field -> !Modifier.isStatic(field.getModifiers()) && counts(type, field) && field.trySetAccessible())
                 .toList();
     }
 
-    private boolean counts(Field field) {
+    private boolean counts(Class<?> type, Field field) {
         Class<?> owner = field.getDeclaringClass();
         if (isCache(field)
                 || Ref.class.isAssignableFrom(owner)
@@ -143,7 +146,13 @@ final class Contents {
                 || owner.isRecord()
                 || Modifier.isPublic(field.getModifiers())
                 || Arrays.stream(owner.getMethods())
-                        .anyMatch(method -> method.getName().equalsIgnoreCase("set" + field.getName()));
+                        .anyMatch(method -> method.getName().equalsIgnoreCase("set" + field.getName()))
+                || (!hasElements(type) && isLibraryState.test(type, field));
+    }
+
+    /** The elements tell all about a collection, whose fields depend on its history and on identity hash codes. */
+    private static boolean hasElements(Class<?> type) {
+        return Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type);
     }
 
     private static boolean extendsConcreteJdkClass(Class<?> type) {

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.ServiceConfigurationError;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,9 +43,8 @@ final class Fingerprint {
         }
     }
 
-    /** @param isAuthored whether a class is the authors', and not a library's */
-    Fingerprint(Predicate<Class<?>> isAuthored) {
-        contents = new Contents(isAuthored);
+    Fingerprint(Contents contents) {
+        this.contents = contents;
     }
 
     /** Stands for a field's null. */

@@ -36,6 +36,8 @@ public final class StaticChecks {
     private final Set<String> verified = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Set<Symbol> settable;
 
+    private volatile @Nullable LibraryFields libraryFields;
+
     public StaticChecks(Catalog catalog, ClassLoader loader) {
         this.catalog = catalog;
         this.loader = loader;
@@ -131,10 +133,19 @@ public final class StaticChecks {
     }
 
     private String fingerprint(Symbol field) {
-        return Fingerprint.valueOf(loader, field)
-                .map(new Fingerprint(
-                        type -> catalog.authored.contains(type.getName().replace('.', '/')))::of)
-                .orElse("");
+        Contents contents = new Contents(
+                type -> catalog.authored.contains(type.getName().replace('.', '/')),
+                (type, member) -> libraryFields().isState(type, member));
+        return Fingerprint.valueOf(loader, field).map(new Fingerprint(contents)::of).orElse("");
+    }
+
+    private LibraryFields libraryFields() {
+        LibraryFields known = libraryFields;
+        if (known == null) {
+            known = new LibraryFields(catalog);
+            libraryFields = known;
+        }
+        return known;
     }
 
     private List<Symbol> comparedFor(String routine) {

@@ -1,5 +1,7 @@
 package dev.knotwork.code.statics;
 
+import dev.knotwork.code.reach.Facts;
+import java.util.regex.Pattern;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.Reach;
@@ -17,6 +19,10 @@ import java.util.stream.Stream;
 
 /** Finds the static fields that a function's code names, of those that can change or hold what can. */
 public final class StaticReads {
+    /** The JDK's ways to find a field, and those of libraries' helpers such as {@code FieldUtils}. */
+    private static final Pattern FIELD_LOOKUP = Pattern.compile("java/lang/Class\\.get(Declared)?Fields?"
+            + "|java/lang/invoke/.*\\.findStatic(Getter|VarHandle)|.*/(Field|Reflect)\\w*Utils?\\..*Field.*");
+
     private StaticReads() {}
 
     /** They are in order of name. An enum's constants count if one of its changeable fields is read. */
@@ -66,7 +72,31 @@ public final class StaticReads {
                 }
             }
         });
+        addReflected(catalog, reach, found);
         return List.copyOf(found);
+    }
+
+    /** If the authors' code looks up fields by name, it may read any of a class that it names or loads. */
+    private static void addReflected(Catalog catalog, Reach reach, Set<Symbol> found) {
+        List<Facts> own = reach.methods.entrySet().stream()
+                .filter(method -> catalog.authored.contains(method.getKey().owner()))
+                .map(method -> catalog.facts(method.getValue()))
+                .toList();
+        List<String> calls = own.stream()
+                .flatMap(facts -> Stream.concat(facts.direct.stream(), facts.virtual.stream()))
+                .map(call -> call.owner() + "." + call.name())
+                .toList();
+        if (calls.stream().noneMatch(FIELD_LOOKUP.asMatchPredicate())) {
+            return;
+        }
+        Stream<String> owners = calls.contains("java/lang/Class.forName")
+                ? catalog.authored.stream()
+                : own.stream().flatMap(facts -> facts.literals.stream()).filter(catalog.authored::contains);
+        owners.flatMap(owner -> Objects.requireNonNull(catalog.classes.model(owner)).fields().stream())
+                .filter(field -> field.flags().has(AccessFlag.STATIC))
+                .map(Symbol::of)
+                .filter(catalog::mayBeState)
+                .forEach(found::add);
     }
 
     /** Those that one method names. */

@@ -71,6 +71,10 @@ final class Initializer extends Scope {
         return found;
     }
 
+    boolean isPrograms() {
+        return layout.author == Layout.Author.PROGRAM;
+    }
+
     static boolean isRunning(Class<?> type) {
         for (Scope scope = current(); scope instanceof Initializer running; scope = scope.outer()) {
             if (running.layout.type == type) {

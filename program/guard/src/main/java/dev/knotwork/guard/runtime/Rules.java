@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * object. Whatever it stores is marked in turn, so the program cannot change a cached value either.
  *
  * <p>Any other write is refused in a function, and recorded in {@code main}. The cheap tests come first: a stack walk
- * takes microseconds, so an object that has passed one is marked as part of a cache and not asked about again.
+ * takes microseconds, so most objects that have passed one are marked as part of a cache and not asked about again.
  */
 final class Rules {
     private Rules() {}
@@ -85,10 +85,16 @@ final class Rules {
         boolean isAllowed = Marks.state(target) == Marks.SHARED
                 ? ((kind & Store.LAZY) != 0 && writer.isLibrary()) || writer.isFillingCache(kind, isVolatile(field))
                 : writer.isLibrary() && !writer.isCommanded();
+        isAllowed |= (kind & Store.SETTER) != 0 && writer.isWithinLibrary() && Trust.schedulesWork(target);
         if (isAllowed || writer.isHousekeeping()) {
             Class<?> type = target.getClass();
             if (type.isArray() && type.componentType().isPrimitive()) {
                 Marks.exempt(target);
+            } else if (Trust.mayHoldSettings(target) && !writer.isInCache()) {
+                // A getter has filled it, but a command may yet change it, so later writes are looked at too.
+                if (Layout.of(type).author == Author.JDK) {
+                    Marks.setState(target, Marks.CACHED);
+                }
             } else if (type.isArray()
                     || Layout.of(type).author == Author.JDK
                     || (Marks.state(target) == Marks.CACHED && field == null)) {
@@ -113,6 +119,10 @@ final class Rules {
             return;
         }
         if ((kind & Store.CONSTANT) != 0) {
+            Scope scope = Scope.current();
+            if (scope != null && scope.hasReadOutside && field.owner().author == Author.PROGRAM) {
+                throw refuse(program, Wording.ofKeptInput(field, Writer.find()));
+            }
             program.register(field.owner());
             Marks.markAll(value, field.owner().author == Author.PROGRAM ? Marks.SHARED : Marks.CACHED);
             return;

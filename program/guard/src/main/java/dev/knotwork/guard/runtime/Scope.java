@@ -24,6 +24,9 @@ public class Scope {
     private @Nullable Scope outer;
     private @Nullable Refusal refusal;
 
+    /** Whether it has read a file, the network or the date, as a function that accepts its first answer may. */
+    boolean hasReadOutside;
+
     /** @param label what errors call it, such as {@code Pricing.value} */
     public Scope(Kind kind, String label) {
         this.kind = kind;
@@ -50,6 +53,23 @@ public class Scope {
             }
         }
         return refusal;
+    }
+
+    /**
+     * Notes that this thread reads an input that can change between runs. Returns false if it does so for one of the
+     * program's own initializers, which would keep the input for functions that have not accepted a first answer.
+     */
+    public static boolean mayReadOutside() {
+        Scope scope = current();
+        for (; scope instanceof Initializer running; scope = scope.outer) {
+            if (running.isPrograms()) {
+                return false;
+            }
+        }
+        if (scope != null) {
+            scope.hasReadOutside = true;
+        }
+        return true;
     }
 
     /** Makes this the current scope until {@link #exit}, which belongs in a {@code finally}. */

@@ -1,5 +1,9 @@
 package dev.knotwork.guard.runtime;
 
+import java.lang.reflect.Modifier;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.Collection;
+import java.util.Map;
 import java.io.File;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -174,6 +178,9 @@ final class Trust {
             "define",
             "use");
 
+    /** A collection's method with one of these anywhere in its name, such as {@code getIfAbsentPut}, is a command too. */
+    private static final Set<String> STORING_WORDS = Set.of("put", "add", "compute", "merge", "replace", "update");
+
     private static final Pattern WORD_BREAK =
             Pattern.compile("[^A-Za-z]+|(?<=[a-z])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z])");
 
@@ -228,6 +235,11 @@ final class Trust {
         return KNOWN_FIELDS.contains(fullName) || hasWord(words(name), POOL_WORDS);
     }
 
+    /** Whether some of this class's methods are {@link #isQuestion questions}. */
+    static boolean takesQuestions(Class<?> type) {
+        return isQuestion(type, "get") || isQuestion(type, "new");
+    }
+
     /** Methods of the JDK that write to their object only to work out an answer, and leave it meaning the same. */
     static boolean isQuestion(Class<?> type, String method) {
         if ("java.xml".equals(type.getModule().getName()) && type.getName().contains("Factory")) {
@@ -251,6 +263,27 @@ final class Trust {
     static boolean isCommand(String method) {
         String[] words = words(method);
         return method.startsWith("getAnd") || (words.length > 0 && COMMANDS.contains(words[0]));
+    }
+
+    /** A library's collection is no more a cache than the JDK's is: the program decides what goes into it. */
+    static boolean storesInCollection(Class<?> type, String method) {
+        return (Map.class.isAssignableFrom(type) || Iterable.class.isAssignableFrom(type))
+                && hasWord(words(method), STORING_WORDS);
+    }
+
+    /** The places where a library may keep a setting or a registry, as well as a cache. */
+    static boolean mayHoldSettings(Object target) {
+        return target instanceof Map || target instanceof Collection || target instanceof AtomicReference;
+    }
+
+    /** An object that hands work to an executor. Its settings say how the work is shared out, and not what it is. */
+    static boolean schedulesWork(Object target) {
+        for (Layout.Slot field : Layout.of(target.getClass()).declared()) {
+            if (!Modifier.isStatic(field.modifiers()) && field.valueIn(target) instanceof Executor) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Objects that are kept for each thread because they are not thread-safe, and that forget each use. */

@@ -51,6 +51,12 @@ final class Wording {
                 + (path.isEmpty() ? "" : " " + exception(path.getFirst()));
     }
 
+    static String ofKeptInput(Slot field, Writer writer) {
+        return who() + " has read an input from the machine, and fills the static field " + field.fullName() + " at "
+                + writer.place() + ", where other functions would find it. Return the value instead. "
+                + exception(field);
+    }
+
     private static String exception(Slot field) {
         return "If " + field.name() + " is a thread-safe cache that never changes an answer, "
                 + (field.owner().author == Author.PROGRAM

@@ -100,19 +100,34 @@ final class Writer {
         return programLine == null && (library.isEmpty() ? !isKnotwork : Scope.current() == null);
     }
 
+    /** The JDK may pass a question on, as {@code String.valueOf} does to {@code Date.toString}. */
     boolean isJdkQuestion() {
-        return !jdk.isEmpty()
-                && Trust.isQuestion(
-                        jdk.getLast().getDeclaringClass(), jdk.getLast().getMethodName());
+        for (StackFrame frame : jdk.reversed()) {
+            if (Trust.takesQuestions(frame.getDeclaringClass())) {
+                return Trust.isQuestion(frame.getDeclaringClass(), frame.getMethodName());
+            }
+        }
+        return false;
+    }
+
+    /** Whether the write comes from within a class that is known as a cache or a logger. */
+    boolean isInCache() {
+        return inCache;
+    }
+
+    /** Whether one of a library's methods has called another of its own accord. */
+    boolean isWithinLibrary() {
+        return library.size() > 1 && !isCommanded();
     }
 
     /** Whether the program asked a library for this very change, as with {@code register} or {@code nextId}. */
     boolean isCommanded() {
-        return programLine != null
-                && !inCache
-                && !library.isEmpty()
-                && library.size() <= COMMAND_DEPTH
-                && Trust.isCommand(library.getLast().getMethodName());
+        if (programLine == null || inCache || library.isEmpty()) {
+            return false;
+        }
+        StackFrame asked = library.getLast();
+        return (library.size() <= COMMAND_DEPTH && Trust.isCommand(asked.getMethodName()))
+                || Trust.storesInCollection(asked.getDeclaringClass(), asked.getMethodName());
     }
 
     /**

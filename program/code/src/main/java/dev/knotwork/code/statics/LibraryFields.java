@@ -1,0 +1,105 @@
+package dev.knotwork.code.statics;
+
+import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.reach.Facts;
+import java.lang.classfile.MethodModel;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Finds the private fields of a library's object that belong in a {@link Fingerprint}. They cannot all count, because
+ * caches differ between any two processes. Two kinds are taken for state: those that its {@code equals} compares, and
+ * those used by a method that the authors call for its effect, which is one that returns nothing or the object itself.
+ */
+final class LibraryFields {
+    private static final Pattern CACHE = Pattern.compile("(?i)cache|hash|memo|lazy|pool|recycler");
+    private static final Pattern COMMAND = Pattern.compile("(set|put|add|remove|increment|next|getAnd)([A-Z].*)?");
+
+    private record Used(Set<String> byEquals, Set<String> byCommands) {}
+
+    private final Catalog catalog;
+
+    /** The names and descriptors of the methods that the authors' code calls on objects. */
+    private final Set<String> called;
+
+    private final Map<Class<?>, Used> used = new ConcurrentHashMap<>();
+
+    LibraryFields(Catalog catalog) {
+        this.catalog = catalog;
+        called = catalog.authored.stream()
+                .flatMap(type -> catalog.classes.methods(type).stream())
+                .flatMap(method -> catalog.facts(method).virtual.stream())
+                .map(LibraryFields::signature)
+                .collect(Collectors.toSet());
+    }
+
+    /** @param type the class of the object, which declares or inherits the field */
+    boolean isState(Class<?> type, Field field) {
+        boolean isNumber = field.getType().isPrimitive();
+        if (CACHE.matcher(field.getName()).find() || (!isNumber && Modifier.isTransient(field.getModifiers()))) {
+            return false;
+        }
+        Used fields = used.computeIfAbsent(type, this::find);
+        return fields.byCommands.contains(field.getName())
+                || (fields.byEquals.contains(field.getName()) && (isNumber || Modifier.isFinal(field.getModifiers())));
+    }
+
+    private Used find(Class<?> type) {
+        String name = type.getName().replace('.', '/');
+        if (!catalog.classes.isBundled(name)) {
+            return new Used(Set.of(), Set.of());
+        }
+        Set<String> owners = catalog.classes.ancestors(name);
+        List<MethodModel> methods = owners.stream()
+                .filter(catalog.classes::isBundled)
+                .flatMap(owner -> catalog.classes.methods(owner).stream())
+                .toList();
+        return new Used(
+                fieldsUsed(owners, methods, method -> method.name().equals("equals")),
+                fieldsUsed(owners, methods, method -> called.contains(signature(method)) && isCommand(method)));
+    }
+
+    private static boolean isCommand(Symbol method) {
+        return method.descriptor().endsWith(")V")
+                || method.descriptor().endsWith(")L" + method.owner() + ";")
+                || COMMAND.matcher(method.name()).matches();
+    }
+
+    /** The fields that some methods use, themselves or through the object's other methods. */
+    private Set<String> fieldsUsed(Set<String> owners, List<MethodModel> methods, Predicate<Symbol> isEntry) {
+        Map<String, List<MethodModel>> bySignature =
+                methods.stream().collect(Collectors.groupingBy(method -> signature(Symbol.of(method))));
+        ArrayDeque<Symbol> open = new ArrayDeque<>(
+                methods.stream().map(Symbol::of).filter(isEntry).toList());
+        Set<String> seen = new HashSet<>();
+        Set<String> found = new HashSet<>();
+        while (!open.isEmpty()) {
+            Symbol next = open.remove();
+            if (owners.contains(next.owner()) && !next.name().equals("<init>") && seen.add(signature(next))) {
+                for (MethodModel method : bySignature.getOrDefault(signature(next), List.of())) {
+                    Facts facts = catalog.facts(method);
+                    facts.fields.stream()
+                            .filter(field -> owners.contains(field.owner()))
+                            .forEach(field -> found.add(field.name()));
+                    Stream.concat(facts.direct.stream(), facts.virtual.stream()).forEach(open::add);
+                }
+            }
+        }
+        return found;
+    }
+
+    private static String signature(Symbol method) {
+        return method.name() + method.descriptor();
+    }
+}
