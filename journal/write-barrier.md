@@ -67,9 +67,9 @@ Other things that we guessed wrong:
 
 - A library's cache, pool or logger is known by its name or type. State that matters under such a name is missed.
 - A key that is too coarse is caught only if the method that stores it leaves out a whole parameter.
-- After a library has filled one of its maps, a later command to the same map is not looked at.
+- Writes to the fields of a shared exception are not seen.
 - A library's thread-local is its own. A worker's calls never share one, whereas plain Java's do.
 - Native code, native memory, classes that a library generates in a loader of its own, and JDK modules outside `JdkPatch.MODULES` have no checks.
 - An initializer too large to take checks goes without them.
 
-The probes and the rules have one author, so they show that the rules are enough for these uses and not how often they fail.
+The probes and the rules have one author, so they show that the rules are enough for these uses and not how often they fail. [An independent batch](independent-batch-1.md) does that.

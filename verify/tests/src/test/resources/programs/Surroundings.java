@@ -33,6 +33,8 @@ public class Surroundings {
                         yield "moved";
                     }
                     case "main-hashes" -> hashes();
+                    case "main-inserts-provider" -> "at " + Security.insertProviderAt(new Provider("Bank", "1", "") {}, 1);
+                    case "declared-initializer", "declared-getter" -> declaredAndKept(name);
                     case "declared" -> declared(dir);
                     case "large" -> IntStream.range(0, 40).map(i -> large(256 * 1024 - 3 * i).length).sum() + "";
                     case "parent" -> parent(dir);
@@ -58,6 +60,46 @@ public class Surroundings {
             }
         }
         return read(dir, name);
+    }
+
+    @Knot(acceptFirstAnswer = true)
+    static String declaredAndKept(String name) {
+        return name.endsWith("getter") ? keptRate() : Kept.RATE;
+    }
+
+    static class Kept {
+        static final String RATE = readRate();
+    }
+
+    private static String keptRate;
+
+    static String keptRate() {
+        if (keptRate == null) {
+            keptRate = readRate();
+        }
+        return keptRate;
+    }
+
+    static String readRate() {
+        try {
+            return Files.readString(Path.of("FOLDER", "rate"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static Object tomorrow() {
+        long now = System.currentTimeMillis();
+        return new Date(now + 86_400_000L);
+    }
+
+    static long daysLeft(long maturity) {
+        return (maturity - System.currentTimeMillis()) / 86_400_000L;
+    }
+
+    static boolean lap() {
+        long began = System.currentTimeMillis();
+        return new Date(System.currentTimeMillis() - began).getTime() >= 0;
     }
 
     @Knot(acceptFirstAnswer = true)
@@ -140,6 +182,10 @@ public class Surroundings {
             case "today" -> LocalDate.now(ZoneOffset.UTC);
             case "date" -> new Date().getTime();
             case "date-of-stopwatch" -> Instant.ofEpochMilli(System.currentTimeMillis());
+            case "tomorrow" -> tomorrow();
+            case "days-left" -> daysLeft(2_000_000_000_000L);
+            case "lap" -> lap();
+            case "digest" -> java.security.MessageDigest.getInstance("SHA-256").getProvider().getName();
             case "this-year" -> Calendar.getInstance().get(Calendar.YEAR);
             case "set-zone" -> done(() -> TimeZone.setDefault(TimeZone.getTimeZone("Asia/Kabul")));
             case "set-locale" -> done(() -> Locale.setDefault(Locale.Category.FORMAT, Locale.ITALY));

@@ -270,4 +270,20 @@ public final class Sound {
     public static Object vouchedField() throws Throwable {
         return Tables.lookUp("a");
     }
+
+    record Dated(Date day) {}
+
+    static final Dated DATED = new Dated(new Date(0));
+
+    public static Object dateInARecord() {
+        return DATED.toString();
+    }
+
+    public static Object librarySharesOutItsWork() {
+        return Tables.product(6, 7);
+    }
+
+    public static Object libraryFillsItsMapOften() {
+        return IntStream.range(0, 100).mapToObj(i -> Tables.alias(" " + i)).toList();
+    }
 }

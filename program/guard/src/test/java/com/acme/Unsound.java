@@ -261,6 +261,31 @@ public final class Unsound {
         return 0;
     }
 
+    public static Object librarySettingAfterItsGetter() throws Throwable {
+        Tables.zone();
+        Tables.setZone("Tokyo");
+        return 0;
+    }
+
+    public static Object libraryRegistryAfterItsGetter() throws Throwable {
+        Tables.alias("a");
+        Tables.alias("b");
+        try {
+            Tables.addAlias("c", "d");
+        } finally {
+            if (!Tables.alias("c").equals("c")) {
+                System.exit(1); // The refused entry is in the map.
+            }
+        }
+        return 0;
+    }
+
+    static final Tables.Pairs PAIRS = new Tables.Pairs();
+
+    public static Object memoInALibrarysCollection() throws Throwable {
+        return PAIRS.getIfAbsentPut("EUR", () -> 1);
+    }
+
     public static Object libraryTicket() throws Throwable {
         return Tables.ticket();
     }

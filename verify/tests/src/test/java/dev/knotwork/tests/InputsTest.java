@@ -96,10 +96,10 @@ class InputsTest {
     void filesTheNetworkAndTheDateAreRefusedEvenIfTheErrorIsCaught() throws Exception {
         List<String> lines = run(
                 HERE,
-                "file stream channel random-access size attributes folder working-folder socket process today date date-of-stopwatch this-year"
+                "file stream channel random-access size attributes folder working-folder socket process today date date-of-stopwatch tomorrow days-left this-year"
                         + " hiding-file hiding-today file-in-pool hiding-file-in-initializer hiding-file-in-initializer");
 
-        assertThat(lines).hasSize(19).allMatch(line -> line.startsWith("refused"));
+        assertThat(lines).hasSize(21).allMatch(line -> line.startsWith("refused"));
         assertThat(lines.getFirst()).contains("reads the file " + dir.resolve("rate"), "acceptFirstAnswer");
     }
 
@@ -112,8 +112,24 @@ class InputsTest {
     }
 
     @Test
+    void aDeclaredFunctionMayNotKeepAnInputForOthers() throws Exception {
+        List<String> lines = run(HERE, "declared-getter declared-initializer");
+
+        assertThat(lines.getFirst()).startsWith("refused").contains("Surroundings.keptRate");
+        assertThat(lines.getLast()).startsWith("refused").contains("A class initializer would keep that");
+    }
+
+    @Test
+    void aProviderThatMainPutsFirstIsNotPassedOver() throws Exception {
+        List<String> lines = run(HERE, "digest main-inserts-provider digest");
+
+        assertThat(lines.getFirst()).isEqualTo("SUN");
+        assertThat(lines.getLast()).startsWith("refused").contains("another order: Bank, SUN");
+    }
+
+    @Test
     void stopwatchesLogsScratchFilesAndResourcesAreAllowed() throws Exception {
-        String probes = "stopwatch log scratch resource";
+        String probes = "stopwatch lap log scratch resource";
 
         assertThat(run(HERE, probes)).isEqualTo(plain(HERE, probes));
     }

@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 
 /**
  * Follows the value of {@code System.currentTimeMillis} through one method, in the order of its instructions, to see
- * whether it becomes a date. It is followed through local variables, offsets and changes of unit. The difference of two
+ * whether it becomes a date or a number of days. It is followed through local variables, offsets and changes of unit. The difference of two
  * readings is a duration, and is followed no further.
  */
 final class ClockFlow {
@@ -24,7 +24,10 @@ final class ClockFlow {
     private static final Pattern JDK_DATES = Pattern.compile(
             "java/(util/(Date|.*Calendar)|sql/.*|time/Instant)\\.(<init>|setTime|setTimeInMillis|ofEpochMilli)");
     private static final Pattern ANY_DATES =
-            Pattern.compile(".*/\\w*(Date|Calendar|Instant|Timestamp)\\w*\\..*|.*\\.ofEpoch\\w+");
+            Pattern.compile(".*/\\w*(Date|Calendar|Instant|Timestamp)\\w*\\..*|.*\\.(ofEpoch\\w+|toDays)");
+
+    /** In milliseconds. */
+    private static final double DAY = 86_400_000;
 
     private final boolean isClock;
     private final boolean isOwn;
@@ -32,6 +35,8 @@ final class ClockFlow {
 
     /** One bit for each value on top of the stack, from the top down, which is set if it is a reading. */
     private long stack;
+
+    private boolean afterDayLength;
 
     /** @param isOwn whether the authors wrote the class. Libraries put times in dates for their own records. */
     ClockFlow(String className, boolean isOwn) {
@@ -41,17 +46,23 @@ final class ClockFlow {
 
     /** Takes the method's next instruction, and says whether that turns a reading into a date. */
     boolean makesDate(Instruction instruction) {
+        Opcode opcode = instruction.opcode();
+        boolean countsDays = isOwn && afterDayLength && (opcode == Opcode.LDIV || opcode == Opcode.DDIV) && (stack & 2) != 0;
+        afterDayLength = false;
         switch (instruction) {
             case InvokeInstruction call -> {
                 return call(call);
             }
             case LoadInstruction load -> push(isOwn && variables.get(load.slot()));
             case StoreInstruction store -> variables.set(store.slot(), pop());
-            case ConstantInstruction _ -> push(false);
+            case ConstantInstruction constant -> {
+                afterDayLength = constant.constantValue() instanceof Number number && number.doubleValue() >= DAY;
+                push(false);
+            }
             case ConvertInstruction _ -> {}
-            default -> calculate(instruction.opcode());
+            default -> calculate(opcode);
         }
-        return false;
+        return countsDays;
     }
 
     private boolean call(InvokeInstruction call) {
@@ -81,7 +92,7 @@ final class ClockFlow {
             case LADD, LMUL, IADD, IMUL, LSUB, LDIV -> {
                 boolean right = pop();
                 boolean left = pop();
-                push(isOwn && (opcode == Opcode.LSUB || opcode == Opcode.LDIV ? left && !right : left != right));
+                push(isOwn && (opcode == Opcode.LDIV ? left && !right : left != right));
             }
             default -> stack = 0;
         }

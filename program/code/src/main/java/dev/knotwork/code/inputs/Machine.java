@@ -85,6 +85,7 @@ public final class Machine {
             case STANDARD_INPUT -> outside(asker, "reads standard input");
             case CLOCK, TODAY -> Clocks.check(asker, source);
             case PROVIDERS -> registries.checkProviders(asker);
+            case PROVIDER_ORDER -> registries.checkProviderOrder(asker);
             case PROVIDER_LIST, DRIVERS, DRIVERS_LOADED -> registries.field(source, first, second != null);
             case NATIVE_LIBRARY -> registries.nativeLibrary(Objects.requireNonNull(first));
             case SET_PROVIDERS -> asker.own() && !asker.inInitializer() ? refuseChange(asker) : PROCEED;

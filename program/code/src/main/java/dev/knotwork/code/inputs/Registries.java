@@ -33,6 +33,9 @@ final class Registries {
 
     private final Map<Path, File> libraries = new HashMap<>();
 
+    /** Whether the providers are known to come in the same order as in {@code main}. */
+    volatile boolean isOrderChecked;
+
     Registries(Machine machine) {
         this.machine = machine;
     }
@@ -63,6 +66,25 @@ final class Registries {
             }
         }
         return PROCEED;
+    }
+
+    /** A provider that {@code main} has put before the others may give an algorithm other defaults. */
+    Object checkProviderOrder(Asker asker) {
+        if (asker.inLogger()) {
+            return PROCEED;
+        }
+        machine.note(Environment.PROVIDERS);
+        String theirs = machine.environment.get(Environment.PROVIDERS);
+        String ours = EnvironmentProbe.namesOf(Security.getProviders());
+        if (theirs.startsWith(ours) || ours.endsWith(theirs) || ours.startsWith(theirs)) {
+            isOrderChecked = true;
+            return PROCEED;
+        }
+        throw machine.refuse(
+                asker,
+                "takes an algorithm from the security providers",
+                "Your process has them in another order: " + theirs
+                        + ". Insert yours in the initializer of the class that uses it.");
     }
 
     static boolean isSecurityProperty(@Nullable Object name, @Nullable Object value) {

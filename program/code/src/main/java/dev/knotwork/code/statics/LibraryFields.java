@@ -30,8 +30,8 @@ final class LibraryFields {
 
     private final Catalog catalog;
 
-    /** The names and descriptors of the methods that the authors' code calls on objects. */
-    private final Set<String> called;
+    /** The methods that the authors' code calls on objects. */
+    private final Set<Symbol> called;
 
     private final Map<Class<?>, Used> used = new ConcurrentHashMap<>();
 
@@ -40,7 +40,6 @@ final class LibraryFields {
         called = catalog.authored.stream()
                 .flatMap(type -> catalog.classes.methods(type).stream())
                 .flatMap(method -> catalog.facts(method).virtual.stream())
-                .map(LibraryFields::signature)
                 .collect(Collectors.toSet());
     }
 
@@ -65,9 +64,13 @@ final class LibraryFields {
                 .filter(catalog.classes::isBundled)
                 .flatMap(owner -> catalog.classes.methods(owner).stream())
                 .toList();
+        Set<String> asked = called.stream()
+                .filter(call -> owners.contains(call.owner()))
+                .map(LibraryFields::signature)
+                .collect(Collectors.toSet());
         return new Used(
                 fieldsUsed(owners, methods, method -> method.name().equals("equals")),
-                fieldsUsed(owners, methods, method -> called.contains(signature(method)) && isCommand(method)));
+                fieldsUsed(owners, methods, method -> asked.contains(signature(method)) && isCommand(method)));
     }
 
     private static boolean isCommand(Symbol method) {

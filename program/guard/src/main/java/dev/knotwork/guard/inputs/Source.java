@@ -38,6 +38,9 @@ public enum Source {
             "java/security/NoSuchAlgorithmException.<init>",
             "java/security/NoSuchProviderException.<init>"),
 
+    /** An algorithm is taken from the first provider that has it. */
+    PROVIDER_ORDER("java/security/Provider$Service.newInstance"),
+
     READ_FILE("java/io/FileInputStream.open(", "sun/nio/fs/UnixFileSystemProvider.copy"),
     WRITE_FILE("java/io/FileOutputStream.open("),
     OPEN_FILE(

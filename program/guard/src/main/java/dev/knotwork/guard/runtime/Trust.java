@@ -273,7 +273,7 @@ final class Trust {
 
     /** The places where a library may keep a setting or a registry, as well as a cache. */
     static boolean mayHoldSettings(Object target) {
-        return target instanceof Map || target instanceof Collection || target instanceof AtomicReference;
+        return target instanceof Map || target instanceof Map.Entry[] || target instanceof Collection || target instanceof AtomicReference;
     }
 
     /** An object that hands work to an executor. Its settings say how the work is shared out, and not what it is. */

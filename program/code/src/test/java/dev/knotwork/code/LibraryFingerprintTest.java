@@ -1,0 +1,52 @@
+package dev.knotwork.code;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.statics.StaticChecks;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.ClassUtils;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A client's fingerprint follows a change to a library's object, and not the filling of its caches. */
+class LibraryFingerprintTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            true  | ObjectNode X = JsonNodeFactory.instance.objectNode().put("a", 1) | X.put("a", 2)
+            true  | ObjectMapper X = new ObjectMapper() | X.enable(SerializationFeature.INDENT_OUTPUT)
+            true  | HashCodeBuilder X = new HashCodeBuilder() | X.append(3)
+            true  | List<Fraction> X = new ArrayList<>(List.of(Fraction.ONE)) | X.set(0, Fraction.ONE_HALF)
+            false | List<Fraction> X = List.of(Fraction.getFraction(1, 7)) | X.hashCode(); X.toString()
+            false | ObjectMapper X = new ObjectMapper() | X.writeValue(new java.io.StringWriter(), X.readValue("{}", Map.class))
+            """)
+    void privateFieldsCountUnlessTheyAreCaches(boolean changes, String field, String statement) throws Throwable {
+        Sample sample = Sample.compileWith(
+                Stream.of(ObjectMapper.class, JsonFactory.class, JsonProperty.class, ClassUtils.class)
+                        .map(Sample::jarOf)
+                        .toList(),
+                """
+                import com.fasterxml.jackson.databind.*;
+                import com.fasterxml.jackson.databind.node.*;
+                import org.apache.commons.lang3.builder.*;
+                import org.apache.commons.lang3.math.*;
+                class Model {
+                    static final %s;
+                    @Knot static Object read() { return X; }
+                    static Object test() throws Exception { %s; return 0; }
+                }""".formatted(field, statement));
+
+        Object changed = sample.inPlainJava(loader -> {
+            StaticChecks checks = sample.bundle().staticsIn(loader);
+            String routine = Routine.nameOf(Sample.method(loader, "read"));
+            String before = checks.withFingerprint(routine);
+            Sample.test(loader);
+            return !checks.withFingerprint(routine).equals(before);
+        });
+
+        assertThat(changed).isEqualTo(changes);
+    }
+}
