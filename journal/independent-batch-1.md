@@ -31,7 +31,7 @@ A test for a flag file cannot be told from a function that waits for a marker fi
 promises are written in those ways. Putting the answer in the result's stamp would need the caller to look at the worker's disk. So it stays the user's duty, and the manual says so.
 
 My first version of the fingerprint matched called methods by name alone. `Cluster.close()` then counted as a call of `LazyInitializer.close()`, and a sound
-program was refused. The call's class must now be one of the object's.
+program was refused. The call's class must now be one of the object's. It also missed `ObjectMapper.enable`, which swaps one immutable configuration for another, so the fields that `with` methods copy count too.
 
 ## Sound programs that were refused
 

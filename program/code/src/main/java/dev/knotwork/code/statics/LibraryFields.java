@@ -19,14 +19,15 @@ import java.util.stream.Stream;
 
 /**
  * Finds the private fields of a library's object that belong in a {@link Fingerprint}. They cannot all count, because
- * caches differ between any two processes. Two kinds are taken for state: those that its {@code equals} compares, and
- * those used by a method that the authors call for its effect, which is one that returns nothing or the object itself.
+ * caches differ between any two processes. Two kinds are taken for state: those that its {@code equals} compares or
+ * its {@code with} methods copy, and those used by a method that the authors call for its effect, which is one that
+ * returns nothing or the object itself.
  */
 final class LibraryFields {
     private static final Pattern CACHE = Pattern.compile("(?i)cache|hash|memo|lazy|pool|recycler");
     private static final Pattern COMMAND = Pattern.compile("(set|put|add|remove|increment|next|getAnd)([A-Z].*)?");
 
-    private record Used(Set<String> byEquals, Set<String> byCommands) {}
+    private record Used(Set<String> asValue, Set<String> byCommands) {}
 
     private final Catalog catalog;
 
@@ -51,7 +52,7 @@ final class LibraryFields {
         }
         Used fields = used.computeIfAbsent(type, this::find);
         return fields.byCommands.contains(field.getName())
-                || (fields.byEquals.contains(field.getName()) && (isNumber || Modifier.isFinal(field.getModifiers())));
+                || (fields.asValue.contains(field.getName()) && (isNumber || Modifier.isFinal(field.getModifiers())));
     }
 
     private Used find(Class<?> type) {
@@ -69,13 +70,22 @@ final class LibraryFields {
                 .map(LibraryFields::signature)
                 .collect(Collectors.toSet());
         return new Used(
-                fieldsUsed(owners, methods, method -> method.name().equals("equals")),
+                fieldsUsed(owners, methods, LibraryFields::definesValue),
                 fieldsUsed(owners, methods, method -> asked.contains(signature(method)) && isCommand(method)));
+    }
+
+    /** A setting is often kept in an object that has no {@code equals}, and that a {@code with} method replaces. */
+    private static boolean definesValue(Symbol method) {
+        return method.name().equals("equals") || (method.name().startsWith("with") && returnsOwnClass(method));
+    }
+
+    private static boolean returnsOwnClass(Symbol method) {
+        return method.descriptor().endsWith(")L" + method.owner() + ";");
     }
 
     private static boolean isCommand(Symbol method) {
         return method.descriptor().endsWith(")V")
-                || method.descriptor().endsWith(")L" + method.owner() + ";")
+                || returnsOwnClass(method)
                 || COMMAND.matcher(method.name()).matches();
     }
 
