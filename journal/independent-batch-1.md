@@ -46,7 +46,7 @@ program was refused. The call's class must now be one of the object's. It also m
 ## Also closed, and left open
 
 A security provider that `main` puts first used to be passed over silently. Taking any algorithm now compares the order, once for each loaded program.
-That refuses a function whose digest would have been the same, which is the price of failing closed.
+That refuses a function whose digest would have been the same, which is the price of failing closed. Its first version also refused four sound programs, because Eclipse's jars are signed and the JDK verifies those with a list of its own. Only rerunning the whole batch showed that.
 
 These remain: a reading of the clock that is passed to another method before it becomes a date, a file that a library's initializer reads under a declared function,
 the fields of a shared exception, and a client's change to a library by a method that does not look like a command. H2 and JEXL are still refused unless their fields are listed.

@@ -1,13 +1,13 @@
 package org.library;
 
-import java.util.function.Supplier;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.Executor;
-import java.util.Set;
-import java.util.HashMap;
 import java.util.AbstractMap;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 
 /** A third party's class with registries, settings and two counters, of which the tests vouch for one. */
 public final class Tables {

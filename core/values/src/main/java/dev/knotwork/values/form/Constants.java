@@ -1,6 +1,5 @@
 package dev.knotwork.values.form;
 
-import java.util.Comparator;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.form.ProgramClasses.StaticField;
@@ -11,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -93,7 +93,8 @@ public final class Encoder extends ByteSink {
     /** Whether parts of two objects encode alike, where each may refer back to its own object, as a view does. */
     boolean areAlike(Object part, Object owner, @Nullable Object otherPart, Object otherOwner) {
         IdentityHashMap<Object, Integer> around = open;
-        IdentityHashMap<Object, Integer> both = around == null ? new IdentityHashMap<>() : new IdentityHashMap<>(around);
+        IdentityHashMap<Object, Integer> both =
+                around == null ? new IdentityHashMap<>() : new IdentityHashMap<>(around);
         both.putIfAbsent(owner, both.size());
         both.put(otherOwner, both.get(owner));
         open = both;

@@ -74,7 +74,8 @@ public final class CallSites {
         boolean isOwn = machine.isOwn(className.replace('/', '.'));
         return files.transformClass(
                 model,
-                ClassTransform.transformingMethodBodies(CodeTransform.ofStateful(() -> edits(redirected, new ClockFlow(className, isOwn)))));
+                ClassTransform.transformingMethodBodies(
+                        CodeTransform.ofStateful(() -> edits(redirected, new ClockFlow(className, isOwn)))));
     }
 
     private static CodeTransform edits(Map<String, Target> redirected, ClockFlow clock) {

@@ -47,7 +47,8 @@ final class ClockFlow {
     /** Takes the method's next instruction, and says whether that turns a reading into a date. */
     boolean makesDate(Instruction instruction) {
         Opcode opcode = instruction.opcode();
-        boolean countsDays = isOwn && afterDayLength && (opcode == Opcode.LDIV || opcode == Opcode.DDIV) && (stack & 2) != 0;
+        boolean countsDays =
+                isOwn && afterDayLength && (opcode == Opcode.LDIV || opcode == Opcode.DDIV) && (stack & 2) != 0;
         afterDayLength = false;
         switch (instruction) {
             case InvokeInstruction call -> {

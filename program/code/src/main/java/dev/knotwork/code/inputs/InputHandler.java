@@ -73,7 +73,8 @@ public final class InputHandler implements Inputs.Handler {
         if (likely != null && source.isField()) {
             return likely.registries.field(source, first, second != null);
         }
-        if ((likely != null && source == Source.PROVIDER_ORDER && likely.registries.isOrderChecked) || !busy.add(thread)) {
+        if ((likely != null && source == Source.PROVIDER_ORDER && likely.registries.isOrderChecked)
+                || !busy.add(thread)) {
             return PROCEED;
         }
         try {

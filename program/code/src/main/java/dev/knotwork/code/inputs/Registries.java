@@ -70,7 +70,9 @@ final class Registries {
 
     /** A provider that {@code main} has put before the others may give an algorithm other defaults. */
     Object checkProviderOrder(Asker asker) {
-        if (asker.inLogger()) {
+        // The JDK verifies a signed jar with a list of its own.
+        if (asker.inLogger()
+                || asker.jdk().stream().anyMatch(frame -> frame.getClassName().startsWith("java.util.jar."))) {
             return PROCEED;
         }
         machine.note(Environment.PROVIDERS);

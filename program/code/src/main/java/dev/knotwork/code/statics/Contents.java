@@ -1,6 +1,5 @@
 package dev.knotwork.code.statics;
 
-import java.util.function.BiPredicate;
 import dev.knotwork.Ref;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -22,6 +21,7 @@ import java.util.SequencedMap;
 import java.util.TimeZone;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -131,7 +131,8 @@ final class Contents {
     private List<Field> fieldsOf(Class<?> type) {
         return Stream.<Class<?>>iterate(type, owner -> owner != null && !isJdk(owner), Class::getSuperclass)
                 .flatMap(owner -> Arrays.stream(owner.getDeclaredFields()).sorted(Comparator.comparing(Field::getName)))
-                .filter(field -> !Modifier.isStatic(field.getModifiers()) && counts(type, field) && field.trySetAccessible())
+                .filter(field ->
+                        !Modifier.isStatic(field.getModifiers()) && counts(type, field) && field.trySetAccessible())
                 .toList();
     }
 

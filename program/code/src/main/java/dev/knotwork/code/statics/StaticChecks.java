@@ -136,7 +136,9 @@ public final class StaticChecks {
         Contents contents = new Contents(
                 type -> catalog.authored.contains(type.getName().replace('.', '/')),
                 (type, member) -> libraryFields().isState(type, member));
-        return Fingerprint.valueOf(loader, field).map(new Fingerprint(contents)::of).orElse("");
+        return Fingerprint.valueOf(loader, field)
+                .map(new Fingerprint(contents)::of)
+                .orElse("");
     }
 
     private LibraryFields libraryFields() {

@@ -1,9 +1,8 @@
 package dev.knotwork.code.statics;
 
-import dev.knotwork.code.reach.Facts;
-import java.util.regex.Pattern;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.reach.Facts;
 import dev.knotwork.code.reach.Reach;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
@@ -15,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Finds the static fields that a function's code names, of those that can change or hold what can. */

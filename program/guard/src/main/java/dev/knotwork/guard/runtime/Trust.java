@@ -1,9 +1,5 @@
 package dev.knotwork.guard.runtime;
 
-import java.lang.reflect.Modifier;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.Collection;
-import java.util.Map;
 import java.io.File;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -11,6 +7,7 @@ import java.io.FileWriter;
 import java.io.PrintStream;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.SoftReference;
+import java.lang.reflect.Modifier;
 import java.net.URI;
 import java.net.URL;
 import java.nio.charset.Charset;
@@ -22,10 +19,12 @@ import java.security.SecureRandom;
 import java.text.Collator;
 import java.text.Format;
 import java.util.Calendar;
+import java.util.Collection;
 import java.util.Currency;
 import java.util.Date;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.ResourceBundle;
 import java.util.Set;
 import java.util.Timer;
@@ -36,6 +35,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.AbstractOwnableSynchronizer;
 import java.util.regex.Pattern;
@@ -273,7 +273,10 @@ final class Trust {
 
     /** The places where a library may keep a setting or a registry, as well as a cache. */
     static boolean mayHoldSettings(Object target) {
-        return target instanceof Map || target instanceof Map.Entry[] || target instanceof Collection || target instanceof AtomicReference;
+        return target instanceof Map
+                || target instanceof Map.Entry[]
+                || target instanceof Collection
+                || target instanceof AtomicReference;
     }
 
     /** An object that hands work to an executor. Its settings say how the work is shared out, and not what it is. */
