@@ -78,6 +78,17 @@ public final class Call {
         }
     }
 
+    /** Takes the answer of an identical call that has been sent, in place of being sent itself. */
+    public void follow(Call sent) {
+        var _ = sent.outcome.whenComplete((bytes, failure) -> {
+            if (failure == null) {
+                answer(bytes);
+            } else {
+                outcome.completeExceptionally(failure);
+            }
+        });
+    }
+
     void whenDone(Runnable action) {
         var _ = outcome.whenComplete((_, _) -> action.run());
     }

@@ -11,6 +11,7 @@ import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.guard.runtime.StaticState;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.form.Immutability;
 import dev.knotwork.values.form.Values;
 import java.lang.classfile.AnnotationValue;
 import java.lang.classfile.Attributes;
@@ -51,6 +52,7 @@ public final class Program {
         this.runsMain = !fetched;
         this.statics = new StaticChecks(catalog, loader);
         this.values = ProgramValues.of(bundle, loader, chunks);
+        loader.immutables = object -> Immutability.isImmutable(object, values);
     }
 
     /** Fetches a published bundle. This blocks until all of it is here, so that loading a class never has to. */

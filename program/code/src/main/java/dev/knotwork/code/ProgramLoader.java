@@ -1,6 +1,7 @@
 package dev.knotwork.code;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.ahead.ProgramCode;
 import dev.knotwork.code.branch.Branching;
 import dev.knotwork.code.classfile.CodeAnnotations;
 import dev.knotwork.code.hooks.Dispatcher;
@@ -9,6 +10,7 @@ import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.inputs.CallSites;
 import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.code.library.Classes;
+import dev.knotwork.code.library.Library;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.code.weave.Weaver;
@@ -26,7 +28,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Weaves one bundle's classes as they load, and is their way to the program that they belong to. */
-final class ProgramLoader extends BundleLoader implements Hooks.Host, GuardedLoader, Machine.Owner {
+final class ProgramLoader extends BundleLoader implements Hooks.Host, GuardedLoader, Machine.Owner, ProgramCode {
     static {
         registerAsParallelCapable();
     }
@@ -43,6 +45,9 @@ final class ProgramLoader extends BundleLoader implements Hooks.Host, GuardedLoa
 
     /** See {@link ByNameCheck}. */
     final Predicate<String> mayLoadByName;
+
+    /** It is set once the program has its values, which need this loader. */
+    volatile Predicate<Object> immutables = _ -> false;
 
     /** Few programs bind a scoped value, and this spares the rest a check in each call. */
     volatile boolean hasBound;
@@ -114,6 +119,29 @@ final class ProgramLoader extends BundleLoader implements Hooks.Host, GuardedLoa
         if (!hasBound) {
             hasBound = true;
         }
+    }
+
+    @Override
+    public boolean isAuthored(Class<?> type) {
+        return bundle.classes().authored().contains(type.getName().replace('.', '/'));
+    }
+
+    @Override
+    public boolean isImmutable(Object object) {
+        return immutables.test(object);
+    }
+
+    /** Few classes are asked for, so they are woven again and not kept. */
+    @Override
+    public byte @Nullable [] definedBytes(Class<?> type) {
+        String file = type.getName().replace('.', '/') + Library.CLASS;
+        for (Library library : bundle.libraries()) {
+            byte[] bytes = library.read(file);
+            if (bytes != null) {
+                return prepare(type.getName(), bytes);
+            }
+        }
+        return null;
     }
 
     @Override

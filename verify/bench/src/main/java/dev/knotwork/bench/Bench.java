@@ -31,6 +31,8 @@ public final class Bench {
         shapes.put("chain", seed -> Graphs.direct(new Graph.Chain(seed, 2000, 5000)));
         shapes.put("hop", seed -> Graphs.direct(new Graph.Chain(seed, 5000, 0)));
         shapes.put("fork-join", seed -> Recursions.forkJoin(seed, 10_000 * cores, 1000));
+        shapes.put("plain-tree", seed -> Recursions.plainTree(seed, 10_000 * cores, 1000));
+        shapes.put("plain-loop", seed -> Recursions.plainLoop(seed, 10_000 * cores, 1000));
         shapes.put("lambdas", seed -> Recursions.lambdas(seed, 10_000 * cores, 1000));
         shapes.put("hot", seed -> LargeValues.hotResults(seed, 20 * cores, 5000));
         shapes.put("hot-many", seed -> LargeValues.manyHotResults(seed, 40 * cores, 5000));

@@ -38,6 +38,36 @@ final class Recursions {
         return values.stream().mapToLong(value -> value).sum();
     }
 
+    /** A function's loop of plain calls, which only running ahead makes parallel. */
+    static Trial plainLoop(long seed, int items, int micros) {
+        return new Trial(
+                () -> looped(seed, items, micros), total(seed, items), items + 1L, (long) items * micros, micros);
+    }
+
+    @Knot
+    static long looped(long seed, int items, int micros) {
+        long total = 0;
+        for (int i = 0; i < items; i++) {
+            total += item(seed, i, micros);
+        }
+        return total;
+    }
+
+    /** The same split as {@link #forkJoin}, with two plain calls. */
+    static Trial plainTree(long seed, int items, int micros) {
+        return new Trial(
+                () -> split(seed, 0, items, micros), total(seed, items), 3L * items - 1, (long) items * micros, micros);
+    }
+
+    @Knot
+    static long split(long seed, int from, int to, int micros) {
+        if (to - from == 1) {
+            return item(seed, from, micros);
+        }
+        int split = from + (int) ((to - from) * 0.618);
+        return split(seed, split, to, micros) + split(seed, from, split, micros);
+    }
+
     @Knot
     static long item(long seed, int index, int micros) {
         return Work.hash(seed, index) + Work.spend(index, micros);

@@ -5,6 +5,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.client.Call;
 import dev.knotwork.client.CallStream;
 import dev.knotwork.client.Session;
+import dev.knotwork.code.ahead.Forecast;
 import dev.knotwork.code.branch.Batch;
 import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.code.hooks.Dispatcher;
@@ -40,6 +41,10 @@ sealed class MainDispatcher implements Dispatcher permits Children {
 
     /** The locks and class initializers that a thread is inside. A branch on another thread could wait for those. */
     private final ThreadLocal<int[]> held = ThreadLocal.withInitial(() -> new int[1]);
+
+    private final Forecast forecast = new Forecast();
+    private final ThreadLocal<MainLookahead> lookahead =
+            ThreadLocal.withInitial(() -> new MainLookahead(this, recent, forecast));
 
     private final Runnable beforeCall;
     private volatile Consumer<String> notices = _ -> {};
@@ -93,7 +98,7 @@ sealed class MainDispatcher implements Dispatcher permits Children {
         }
         beforeWaiting();
         try {
-            return receive(send(function, call));
+            return receive(lookahead.get().send(function, call, !mayBranch()));
         } finally {
             recent.keep(function, call);
         }
@@ -154,14 +159,14 @@ sealed class MainDispatcher implements Dispatcher permits Children {
         }
     }
 
-    private Call encode(Routine function, @Nullable Object[] arguments) {
+    Call encode(Routine function, @Nullable Object[] arguments) {
         return unchecked(() -> {
             beforeCall.run();
             return new Call(function.bundle(), function.name(), function.signature(), arguments);
         });
     }
 
-    private Sent send(Routine function, Call call) {
+    Sent send(Routine function, Call call) {
         stream.send(call);
         return new Sent(call, verifier == null ? null : verifier.sample(function, call));
     }

@@ -16,7 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class RecentCalls {
     private static final long MOST_BYTES = 32 << 20;
 
-    private record Name(Key bundle, Routine function, ByteBuffer arguments) {}
+    record Name(Key bundle, Routine function, ByteBuffer arguments) {
+        static Name of(Routine function, Call call) {
+            return new Name(call.bundle(), function, ByteBuffer.wrap(call.arguments()));
+        }
+    }
 
     private final Cache<Name, Call> saved = Caffeine.newBuilder()
             .maximumWeight(MOST_BYTES)
@@ -28,16 +32,22 @@ final class RecentCalls {
     /** An answered call that is identical to this one, if there is any. */
     @Nullable
     Call find(Routine function, Call call) {
-        Call same = saved.getIfPresent(new Name(call.bundle(), function, ByteBuffer.wrap(call.arguments())));
+        Call same = peek(function, call);
         if (same != null) {
             hits.computeIfAbsent(function.label(), _ -> new LongAdder()).increment();
         }
         return same;
     }
 
+    /** The same, without counting a request. */
+    @Nullable
+    Call peek(Routine function, Call call) {
+        return saved.getIfPresent(Name.of(function, call));
+    }
+
     void keep(Routine function, Call call) {
         if (call.isSaved()) {
-            saved.put(new Name(call.bundle(), function, ByteBuffer.wrap(call.arguments())), call);
+            saved.put(Name.of(function, call), call);
         }
     }
 

@@ -120,6 +120,7 @@ public final class RunCommand implements Callable<Integer> {
     }
 
     private Exit execute(JarRun run, Session session, PrintWriter err) {
+        WorkerNotices fromWorkers = null;
         if (!quiet) {
             Consumer<String> notices = text -> {
                 err.println("knotwork: " + Table.printable(text));
@@ -127,6 +128,8 @@ public final class RunCommand implements Callable<Integer> {
             };
             notices.accept("Run " + session.id());
             run.dispatcher().sendNoticesTo(notices);
+            fromWorkers = new WorkerNotices(session, notices);
+            fromWorkers.start();
         }
         MainThread main = new MainThread(run, arguments, status -> exit.complete(new Exit(status, false)));
         System.setProperty("java.class.path", jar.toString());
@@ -137,7 +140,8 @@ public final class RunCommand implements Callable<Integer> {
             main.start();
             Exit end = exit.join();
             if (main.silence()) {
-                if (!quiet && session.answered() > 0) {
+                if (fromWorkers != null && session.answered() > 0) {
+                    fromWorkers.finish();
                     summarize(run, session, err);
                 }
                 Throwable uncaught = main.uncaught();

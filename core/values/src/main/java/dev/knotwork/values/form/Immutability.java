@@ -37,6 +37,13 @@ public final class Immutability {
         return look.holds(value) && arrays.stream().allMatch(values.store::protect);
     }
 
+    /** Like {@link #share}, but it only asks, and protects nothing. */
+    public static boolean isImmutable(@Nullable Object value, Values values) {
+        Immutability look = new Immutability(values.forms, true);
+        look.vouchedFor = new ArrayList<>(0);
+        return look.holds(value);
+    }
+
     static boolean isFixed(@Nullable Object value, Forms forms) {
         return new Immutability(forms, false).holds(value);
     }

@@ -154,6 +154,11 @@ public final class Hooks {
         return bindings.where(SCOPED, true).call(action);
     }
 
+    /** Stops the JIT from keeping the iterator of a loop of calls in registers, where running ahead cannot see it. */
+    public static void keepInHeap(@Nullable Object iterator) {
+        var _ = System.identityHashCode(iterator);
+    }
+
     public static void initializing(int change) {
         DISPATCHER.initializing(change);
     }

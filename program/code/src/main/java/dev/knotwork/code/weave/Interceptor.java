@@ -126,6 +126,16 @@ final class Interceptor implements CodeTransform {
                 }
             } else if (instruction instanceof InvokeInstruction call && call.opcode() != Opcode.INVOKESPECIAL) {
                 planCall(at, call);
+                if (authored
+                        && call.name().equalsString("iterator")
+                        && !call.typeSymbol().returnType().isPrimitive()
+                        && Waiting.isIn(method, classes)) {
+                    edits.put(
+                            at,
+                            out -> out.with(call)
+                                    .dup()
+                                    .invokestatic(Emit.HOOKS, "keepInHeap", MethodTypeDesc.of(CD_void, CD_Object)));
+                }
             } else if (instruction instanceof FieldInstruction read && readsException(read)) {
                 edits.put(
                         at,

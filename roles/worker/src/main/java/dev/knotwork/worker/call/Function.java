@@ -1,5 +1,6 @@
 package dev.knotwork.worker.call;
 
+import dev.knotwork.code.ahead.Forecast;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
@@ -34,6 +35,7 @@ final class Function implements Callee {
     final Routine routine;
     final CallDispatcher dispatcher;
     final OrderCheck orderCheck = new OrderCheck(this);
+    final Forecast forecast = new Forecast();
     final Footprint footprint = new Footprint();
     private final KeyCache<Outcome> cache;
 
@@ -166,7 +168,8 @@ final class Function implements Callee {
         }
     }
 
-    private @Nullable Object decode(Outcome outcome) throws Throwable {
+    @Nullable
+    Object decode(Outcome outcome) throws Throwable {
         if (outcome.decoded instanceof Shared shared && shared.owner() == this) {
             Object result = shared.result() instanceof Reference<?> soft ? soft.get() : shared.result();
             if (result != null) {

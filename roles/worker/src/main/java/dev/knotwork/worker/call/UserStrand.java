@@ -23,6 +23,10 @@ abstract class UserStrand extends Strand {
     @Nullable
     Throwable taint;
 
+    /** The calls that it has started before reaching them. */
+    @Nullable
+    EarlyCalls early;
+
     /** How many locks it holds, and how many class initializers it is inside. */
     int locks;
 

@@ -19,6 +19,11 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
     private volatile @Nullable Outcome outcome;
     private volatile @Nullable Attempt toRunHere;
 
+    /** Whether it is to look for its next calls once slots are idle, and whether they now are. */
+    private boolean isUnforeseen;
+
+    private volatile boolean shouldLook;
+
     private Wait(UserStrand strand, Function function, Key key, byte[] arguments) {
         super(strand.frame, function, key, arguments);
         this.strand = strand;
@@ -26,11 +31,18 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
     }
 
     static Outcome forCall(UserStrand strand, Function function, Key key, byte[] arguments) {
+        EarlyCalls.Early early = EarlyCalls.reached(strand, key);
+        Outcome known = early == null ? null : early.take();
+        if (known != null) {
+            return known;
+        }
         Wait wait = new Wait(strand, function, key, arguments);
+        wait.isUnforeseen = early == null;
         Branches.Turn turn = strand.turn;
         if (turn == null || !turn.beforeWaiting(wait.waiter == Waiter.BRANCH ? wait : null)) {
             strand.post(wait);
         }
+
         while (true) {
             strand.await(wait);
             Outcome outcome = wait.outcome;
@@ -40,6 +52,9 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
                 runNested(strand, body);
             } else if (outcome != null) {
                 return outcome;
+            } else {
+                wait.shouldLook = false;
+                EarlyCalls.beforeWaiting(strand);
             }
         }
     }
@@ -70,8 +85,19 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
     }
 
     @Override
+    protected boolean mayFindWork() {
+        return isUnforeseen;
+    }
+
+    @Override
+    protected void wakeToFindWork() {
+        shouldLook = true;
+        LockSupport.unpark(thread);
+    }
+
+    @Override
     public boolean hasHappened() {
-        return outcome != null || toRunHere != null;
+        return outcome != null || toRunHere != null || shouldLook;
     }
 
     @Override

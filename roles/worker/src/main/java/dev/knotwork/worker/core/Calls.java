@@ -311,11 +311,11 @@ final class Calls {
             detach(call, request, outcome);
             if (tooDeep) {
                 request.frame.run.abstain(ABSTAIN_NANOS);
-                if (request.frame.depth > TRACED_DEPTH) {
+                if (request.frame.depth > TRACED_DEPTH && !request.isEarly()) {
                     doomed.add(request.frame);
                 }
             }
-            if (hopeless) {
+            if (hopeless && !request.isEarly()) {
                 giveUp(request.frame, outcome);
             }
         }
@@ -338,7 +338,7 @@ final class Calls {
         call.remove(request);
         request.frame.remove(request);
         request.frame.activeAt = outbox.now;
-        if (outcome.isCycle && request.isNeeded()) {
+        if (outcome.isCycle && request.isNeeded() && !request.isEarly()) {
             request.frame.endless = outcome;
         }
         answer(request, outcome);

@@ -72,6 +72,18 @@ public abstract class Request {
         return true;
     }
 
+    /** Whether its frame has only foreseen it. Nothing waits for it yet, so it closes no cycle and dooms no frame. */
+    protected boolean isEarly() {
+        return false;
+    }
+
+    /** Whether its thread could look ahead for more calls while it waits. */
+    protected boolean mayFindWork() {
+        return false;
+    }
+
+    protected void wakeToFindWork() {}
+
     /** Reads what answering it will need, for {@code KeyTable.prefetch}. */
     protected long prefetch() {
         Request previous = previousOfFrame;

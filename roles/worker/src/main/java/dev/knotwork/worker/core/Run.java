@@ -33,6 +33,7 @@ final class Run {
     final Window window;
     final ParkedParentDetector surge;
     final Backlog backlog = new Backlog();
+    final IdleTimeWork idleTimeWork = new IdleTimeWork();
     final Postponed postponed;
     final TaskQueue tasks = new TaskQueue();
     final Set<Attempt> taskFrames = new LinkedHashSet<>();
@@ -130,6 +131,9 @@ final class Run {
 
     /** Opens requests, and then tasks, until the window is full. */
     void fill() {
+        if (window.patience == 0) {
+            idleTimeWork.wake(2 * engine.slots() - load.ready());
+        }
         expected = load.ready() + load.blocked();
         surge.update(Math.max(0, held - load.ready() - load.running()), window.callNanos(), outbox.now);
         // New work may have filled the window, so lost work has one of its own on top.

@@ -59,6 +59,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
     public void ask(Request request) {
         request.charge();
         calls.open(request);
+        request.frame.run.idleTimeWork.add(request);
         if (request.waiter() == Request.Waiter.LOCK_HOLDER) {
             stalls.watchLockHolder(request);
         }

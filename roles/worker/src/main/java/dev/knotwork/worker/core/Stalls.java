@@ -58,7 +58,10 @@ final class Stalls {
             for (Request request = child.waiters; request != null; request = request.nextOfCall) {
                 Attempt frame = request.frame;
                 Call parent = frame.call;
-                if (parent == null || outbox.now < frame.activeAt + STALLED_NANOS || outbox.now < request.reportAt) {
+                if (parent == null
+                        || request.isEarly()
+                        || outbox.now < frame.activeAt + STALLED_NANOS
+                        || outbox.now < request.reportAt) {
                     continue;
                 }
                 if (isMoving(frame.run) && ++ofMoving > EDGES_WHILE_MOVING) {

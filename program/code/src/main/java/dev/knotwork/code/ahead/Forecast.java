@@ -1,0 +1,51 @@
+package dev.knotwork.code.ahead;
+
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * What running ahead has been worth in one function, or in {@code main}. It rations the steps that find nothing. Threads
+ * may race to update it, which costs a pass at most.
+ */
+public final class Forecast {
+    private final Set<String> told = ConcurrentHashMap.newKeySet();
+    private volatile long wasteFrom = System.nanoTime() - Limits.WASTE_BURST.toNanos();
+    private volatile long longestGap;
+    private volatile int fruitless;
+
+    private final int wasteShare;
+
+    public Forecast() {
+        this(Limits.WASTE_SHARE);
+    }
+
+    /** @param wasteShare fruitless steps may take one part in so many of the time, or any amount if it is 0 */
+    public Forecast(int wasteShare) {
+        this.wasteShare = wasteShare;
+    }
+
+    /** How many steps a pass may now take between calls, or 0 if there is to be no pass. */
+    long mostGap(long now) {
+        if (now - wasteFrom >= 0) {
+            return Limits.MOST_GAP_STEPS;
+        }
+        return fruitless >= Limits.FRUITLESS_PASSES
+                ? 0
+                : Math.min(Limits.MOST_GAP_STEPS - 1, Limits.LEAST_GAP_STEPS + 2 * longestGap);
+    }
+
+    void record(Pass pass, boolean startedAny, long now) {
+        long wasted = startedAny
+                ? (pass.steps - pass.lastCallStep) * Limits.STEP_NANOS
+                : pass.steps * Limits.STEP_NANOS + Limits.PASS_NANOS;
+        long burst = Limits.WASTE_BURST.toNanos();
+        wasteFrom = Math.min(now + burst, Math.max(wasteFrom, now - burst) + wasted * wasteShare);
+        longestGap = Math.max(longestGap, pass.longestGap);
+        fruitless = startedAny ? 0 : fruitless + 1;
+    }
+
+    /** Whether the user has yet to hear this. */
+    boolean isNews(String message) {
+        return told.add(message);
+    }
+}

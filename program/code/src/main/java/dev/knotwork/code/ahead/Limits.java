@@ -1,0 +1,48 @@
+package dev.knotwork.code.ahead;
+
+import java.time.Duration;
+
+/** The limits and times of running ahead. None can change an answer. The reasons are in journal/running-ahead.md. */
+final class Limits {
+    /** How many calls a body's first pass looks at. Each pass that fills its window has a larger one next time. */
+    static final int FIRST_WINDOW = 4096;
+
+    static final int MOST_WINDOW = 65_536;
+
+    /** The arguments and results that a body may hold for calls that it has not reached. */
+    static final long MOST_BYTES = 32 << 20;
+
+    /** A pass gives up on code that takes this many steps without reaching a call. */
+    static final long MOST_GAP_STEPS = 1_000_000;
+
+    static final long LEAST_GAP_STEPS = 500;
+
+    /** Passes that find nothing may take one part in so many of the time, after a first burst. */
+    static final int WASTE_SHARE = 100;
+
+    static final Duration WASTE_BURST = Duration.ofSeconds(10);
+
+    /** A thread whose calls have gone one at a time may spend one part in so many of that time on a pass, rations or not. */
+    static final int ALONE_SHARE = 8;
+
+    /** What waste is charged at. Counting steps keeps a cold JVM's slowness out of it. */
+    static final long STEP_NANOS = 20;
+
+    static final long PASS_NANOS = 30_000;
+
+    /** After so many fruitless passes in a row, a function's passes are rationed. */
+    static final int FRUITLESS_PASSES = 16;
+
+    /** The most frames that are read from the stack, and that the interpreter adds to them. */
+    static final int MOST_FRAMES = 100;
+
+    /** How often a loop under an unknown condition is tried again because the heap has changed. */
+    static final int MOST_REVISITS = 8;
+
+    /** A body that has repeated a line at least so often with no other call under way, for so long, is named to the user. */
+    static final int NOTICE_CALLS = 3;
+
+    static final Duration NOTICE_AFTER = Duration.ofSeconds(1);
+
+    private Limits() {}
+}

@@ -1,0 +1,106 @@
+package dev.knotwork.code.ahead;
+
+import java.lang.StackWalker.Option;
+import java.lang.StackWalker.StackFrame;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads this thread's frames with their locals and operands, through the JDK's {@code LiveStackFrame}. It works for
+ * compiled frames too, so no code has to be woven for it, and the JDK's own frames, as in a stream, come with the rest.
+ */
+final class LiveStack {
+    private static final int INTERPRETED = 1;
+
+    private static final StackWalker WALKER;
+    private static final Field LOCALS;
+    private static final Field OPERANDS;
+    private static final Field MODE;
+    private static final Field BITS;
+
+    static {
+        try {
+            Method walker = Class.forName("java.lang.LiveStackFrame").getMethod("getStackWalker", Set.class);
+            walker.setAccessible(true);
+            WALKER =
+                    (StackWalker) walker.invoke(null, Set.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_HIDDEN_FRAMES));
+            LOCALS = field("LiveStackFrameInfo", "locals");
+            OPERANDS = field("LiveStackFrameInfo", "operands");
+            MODE = field("LiveStackFrameInfo", "mode");
+            BITS = field("LiveStackFrameInfo$PrimitiveSlot64", "value");
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("Running ahead needs JDK 25", e);
+        }
+    }
+
+    private LiveStack() {}
+
+    private static Field field(String owner, String name) throws ReflectiveOperationException {
+        Field field = Class.forName("java.lang." + owner).getDeclaredField(name);
+        field.setAccessible(true);
+        return field;
+    }
+
+    /** The frames from the program's innermost to where Knotwork or reflection called it. Each is at a call. */
+    static List<Frame> read() throws IllegalAccessException {
+        List<Frame> frames = new ArrayList<>();
+        for (StackFrame live : WALKER.walk(LiveStack::ofProgram)) {
+            Code code = Shape.of(live.getDeclaringClass()).declared(live.getMethodName() + live.getDescriptor());
+            int position = code == null || !code.hasBody ? -1 : code.positionOf(live.getByteCodeIndex());
+            if (code == null || position < 0 || !(code.ops()[position].source instanceof InvokeInstruction)) {
+                break;
+            }
+            Frame frame = new Frame(code);
+            frame.position = position;
+            frame.top = 0;
+            boolean isCompiled = MODE.getInt(live) != INTERPRETED;
+            for (Object slot : (Object[]) LOCALS.get(live)) {
+                frame.push(valueOf(slot, isCompiled));
+            }
+            frame.top = code.locals;
+            for (Object slot : (Object[]) OPERANDS.get(live)) {
+                frame.push(valueOf(slot, isCompiled));
+            }
+            frames.add(frame);
+        }
+        return frames;
+    }
+
+    private static List<StackFrame> ofProgram(Stream<StackFrame> stack) {
+        List<StackFrame> frames = new ArrayList<>();
+        int bundled = 0;
+        for (Iterator<StackFrame> each = stack.iterator(); each.hasNext() && frames.size() < Limits.MOST_FRAMES; ) {
+            StackFrame frame = each.next();
+            Shape shape = Shape.of(frame.getDeclaringClass());
+            if (shape.isLambda || (frames.isEmpty() && !shape.isBundled())) {
+                continue;
+            }
+            if (shape.author == Shape.Author.KNOTWORK || shape.type.isHidden() || isReflection(shape.type)) {
+                break;
+            }
+            frames.add(frame);
+            bundled = shape.isBundled() ? frames.size() : bundled;
+        }
+        return frames.subList(0, bundled);
+    }
+
+    private static boolean isReflection(Class<?> type) {
+        return type.getPackageName().equals("java.lang.invoke")
+                || type.getPackageName().endsWith(".reflect");
+    }
+
+    /** The JIT can keep an object in registers alone, and the JVM then reports null in its place. */
+    private static @Nullable Object valueOf(@Nullable Object slot, boolean isCompiled) throws IllegalAccessException {
+        if (slot == null) {
+            return isCompiled ? Unknown.VALUE : null;
+        }
+        return slot.getClass() == BITS.getDeclaringClass() ? Long.valueOf(BITS.getLong(slot)) : slot;
+    }
+}

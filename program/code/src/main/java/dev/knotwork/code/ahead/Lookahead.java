@@ -1,0 +1,200 @@
+package dev.knotwork.code.ahead;
+
+import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.guard.runtime.Scope;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls that one thread has started early, and when it should look for more: at a wait that was not foreseen, and
+ * halfway through a window that was full.
+ *
+ * @param <K> what identifies a call
+ * @param <C> a call that has been started
+ */
+public abstract class Lookahead<K, C> {
+    /** Stands for a result that is not to be had yet. */
+    protected static final Object PENDING = Unknown.VALUE;
+
+    private static final class Early<C> {
+        final C call;
+
+        /** How many calls came before it in the latest pass, or -1 if that did not get to it. */
+        int rank;
+
+        boolean isReached;
+
+        Early(C call, int rank) {
+            this.call = call;
+            this.rank = rank;
+        }
+    }
+
+    /** Without an open {@code java.lang}, calls simply go one at a time. */
+    private static final boolean AVAILABLE = Object.class.getModule().isOpen("java.lang", Lookahead.class.getModule());
+
+    private static final System.Logger LOG = System.getLogger(Lookahead.class.getName());
+
+    private final Forecast forecast;
+    private final boolean inMain;
+    private Map<K, Early<C>> early = Map.of();
+    private int window = Limits.FIRST_WINDOW;
+    private int refillAt = Integer.MAX_VALUE;
+
+    /** A pass has met a call that it could not start, so results are worth decoding a second time. */
+    private boolean needsResults;
+
+    /** Since when, for how many calls and why this thread has waited with no other call under way. */
+    private long aloneSince;
+
+    private int aloneCalls;
+    private final Set<String> alonePlaces = new HashSet<>();
+    private @Nullable String complaint;
+
+    protected Lookahead(Forecast forecast, boolean inMain) {
+        this.forecast = forecast;
+        this.inMain = inMain;
+    }
+
+    /** Encodes a call that a pass has found, without starting it. */
+    protected abstract C prepare(Routine function, @Nullable Object[] arguments);
+
+    protected abstract K keyOf(C call);
+
+    /** Starts a call, unless its answer is at hand, and returns whether it did. */
+    protected abstract boolean start(C call);
+
+    /** About how much memory a call holds. */
+    protected abstract long bytesOf(C call);
+
+    /** A new copy of a call's result, or {@link #PENDING}. It throws what the call threw. */
+    protected abstract @Nullable Object resultOf(C call) throws Throwable;
+
+    /** A pass has ended. */
+    protected void flush() {}
+
+    protected abstract void notice(String message);
+
+    /** The call that the thread has now reached, if it was started early. It may look further ahead first. */
+    public final @Nullable C reached(K key) {
+        Early<C> found = early.get(key);
+        if (found == null) {
+            return null;
+        }
+        aloneCalls = 0;
+        found.isReached = true;
+        if (found.rank >= refillAt) {
+            window = Math.min(Limits.MOST_WINDOW, 2 * window);
+            look();
+        }
+        return found.call;
+    }
+
+    /**
+     * The thread has asked for a call that was not started early, and is about to wait for it.
+     *
+     * @param isLocked it holds a lock, which a callee on another thread might need
+     */
+    public final void beforeWaiting(boolean isLocked) {
+        if (aloneCalls++ == 0) {
+            aloneSince = System.nanoTime();
+            complaint = null;
+            alonePlaces.clear();
+        }
+        if (!isLocked) {
+            look();
+        }
+        if (aloneCalls - alonePlaces.size() >= Limits.NOTICE_CALLS
+                && System.nanoTime() - aloneSince > Limits.NOTICE_AFTER.toNanos()) {
+            if (isLocked && AVAILABLE && complaint == null) {
+                quietly(() -> complaint = Pass.complaint(Pass.placeOf(LiveStack.read()), Obstacle.LOCK));
+            }
+            if (complaint != null && forecast.isNews(complaint)) {
+                notice(complaint);
+            }
+        }
+    }
+
+    private void look() {
+        refillAt = Integer.MAX_VALUE;
+        long now = System.nanoTime();
+        long mostGap = forecast.mostGap(now);
+        if (aloneCalls > 1 && Integer.bitCount(aloneCalls) == 1) {
+            long earned = (now - aloneSince) / Limits.ALONE_SHARE / Limits.STEP_NANOS;
+            mostGap = Math.clamp(earned, mostGap, Limits.MOST_GAP_STEPS);
+        }
+        Scope scope = Scope.current();
+        if (!AVAILABLE || mostGap == 0 || (scope != null && scope.kind() == Scope.Kind.RUNTIME)) {
+            return;
+        }
+        Search search = new Search();
+        Pass pass = new Pass(search, inMain, mostGap);
+        quietly(() -> pass.run(LiveStack.read()));
+        flush();
+        refillAt = pass.isCutShort && !search.found.isEmpty() ? search.found.size() / 2 : Integer.MAX_VALUE;
+        early.forEach((key, older) -> {
+            older.rank = -1;
+            if (!older.isReached && search.found.size() < 2 * window) {
+                search.found.putIfAbsent(key, older);
+            }
+        });
+        early = search.found;
+        needsResults |= pass.held > 0;
+        alonePlaces.add(pass.waitingAt);
+        complaint = pass.complaint != null || mostGap == Limits.MOST_GAP_STEPS ? pass.complaint : complaint;
+        aloneCalls = search.started > 0 ? 0 : aloneCalls;
+
+        forecast.record(pass, search.started > 0, System.nanoTime());
+    }
+
+    private interface Work {
+        void run() throws IllegalAccessException;
+    }
+
+    /** Whatever goes wrong in a pass, the thread only has fewer calls started. */
+    private static void quietly(Work work) {
+        Scope scope = new Scope(Scope.Kind.RUNTIME, "").enter();
+        try {
+            work.run();
+        } catch (IllegalAccessException | RuntimeException | LinkageError | StackOverflowError failure) {
+            LOG.log(System.Logger.Level.DEBUG, "A pass ended early", failure);
+        } finally {
+            scope.exit();
+        }
+    }
+
+    private final class Search implements Pass.Finder {
+        final Map<K, Early<C>> found = new HashMap<>();
+        int started;
+        private int seen;
+        private long bytes;
+
+        @Override
+        public @Nullable Object found(Routine function, @Nullable Object[] arguments) {
+            C fresh = prepare(function, arguments);
+            K key = keyOf(fresh);
+            seen++;
+            Early<C> known = found.get(key);
+            if (known == null) {
+                Early<C> older = early.get(key);
+                known = new Early<>(older == null ? fresh : older.call, found.size());
+                found.put(key, known);
+                started += older == null && start(fresh) ? 1 : 0;
+                bytes += bytesOf(known.call);
+            }
+            try {
+                return needsResults ? resultOf(known.call) : PENDING;
+            } catch (Throwable thrown) {
+                throw Halt.THROWS;
+            }
+        }
+
+        @Override
+        public boolean wantsMore(int held) {
+            return found.size() < window && held + seen < 4 * window && bytes < Limits.MOST_BYTES;
+        }
+    }
+}

@@ -1,0 +1,177 @@
+package dev.knotwork.code.ahead;
+
+import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.hooks.TailCall;
+import java.lang.reflect.Array;
+import java.util.IdentityHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One look ahead from where a thread stands. It is of no use once the thread has moved on. */
+final class Pass {
+    /** Takes the calls that a pass finds. */
+    interface Finder {
+        /** The call will be made. Returns its result, or {@link Unknown}. */
+        @Nullable
+        Object found(Routine function, @Nullable Object[] arguments);
+
+        /** Whether to look for another, given how many could not be started. */
+        boolean wantsMore(int held);
+    }
+
+    final ShadowHeap heap = new ShadowHeap();
+
+    long steps;
+    long lastCallStep;
+
+    /** The most steps that it took to get from one call to the next. */
+    long longestGap;
+
+    /** The innermost frame of the authors' code. */
+    @Nullable
+    Frame authored;
+
+    /** How many calls it could not start, and why and where for the first. */
+    int held;
+
+    @Nullable
+    String complaint;
+
+    /** The line that the thread stands at. */
+    String waitingAt = "";
+
+    /** It stopped with more to find. */
+    boolean isCutShort;
+
+    private final Finder finder;
+    private final boolean inMain;
+    private final long mostGap;
+    private final IdentityHashMap<Object, Boolean> immutable = new IdentityHashMap<>();
+    private @Nullable ProgramCode program;
+    private long deadline;
+
+    Pass(Finder finder, boolean inMain, long mostGap) {
+        this.finder = finder;
+        this.inMain = inMain;
+        this.mostGap = mostGap;
+        deadline = mostGap;
+    }
+
+    void run(List<Frame> stack) {
+        if (stack.isEmpty()) {
+            return;
+        }
+        program = (ProgramCode) stack.getFirst().code.owner.type.getClassLoader();
+        waitingAt = placeOf(stack);
+        try {
+            new Interpreter(this).resume(stack);
+        } catch (Halt halt) {
+            if (halt == Halt.TOO_LONG && mostGap == Limits.MOST_GAP_STEPS) {
+                hold(Obstacle.LONG);
+            }
+        }
+    }
+
+    /** The line that called the stub on top of a stack. */
+    static String placeOf(List<Frame> stack) {
+        return stack.stream()
+                .filter(Pass::isAuthorsLine)
+                .findFirst()
+                .map(frame -> frame.code.place(frame.position))
+                .orElse("an unknown place");
+    }
+
+    /** A stub has no lines. */
+    private static boolean isAuthorsLine(Frame frame) {
+        return frame.code.owner.author == Shape.Author.PROGRAM && frame.ops[frame.position].line > 0;
+    }
+
+    void step(Frame frame) {
+        if (++steps > deadline) {
+            throw Halt.TOO_LONG;
+        }
+        if (authored != frame && isAuthorsLine(frame)) {
+            authored = frame;
+        }
+    }
+
+    /** Gives back the steps of a call that is to be skipped for its length, if it had most of a whole allowance. */
+    boolean forgive(long began) {
+        boolean earned = steps - began > Limits.MOST_GAP_STEPS / 2;
+        deadline += earned ? steps - began : 0;
+        return earned;
+    }
+
+    void enterDoubt() {
+        heap.doubt++;
+    }
+
+    boolean mayChangeStatics() {
+        return inMain;
+    }
+
+    boolean isImmutable(Object object) {
+        ProgramCode code = program;
+        // As values, the JDK's entries and views count as immutable, although what is behind them is not.
+        boolean mayBe = Shape.of(object.getClass()).isBundled()
+                || object.getClass().getName().startsWith("java.util.ImmutableCollections");
+        return code != null
+                && mayBe
+                && !heap.isMadeHere(object)
+                && immutable.computeIfAbsent(object, code::isImmutable);
+    }
+
+    /** A deferring lambda returns its last call for the dispatcher to make. */
+    @Nullable
+    Object complete(@Nullable Object result) {
+        if (!(result instanceof TailCall tail) || !heap.isMadeHere(tail)) {
+            return result;
+        }
+        if (tail.function() == null) { // It was made in doubt, so its fields were never filled.
+            hold(Obstacle.CONDITION);
+            return Unknown.VALUE;
+        }
+        return call(tail.function(), tail.arguments());
+    }
+
+    /** The program has reached a {@code @Knot} call, with its arguments in an array. */
+    @Nullable
+    Object call(Routine function, Object array) {
+        longestGap = Math.max(longestGap, steps - lastCallStep);
+        lastCallStep = steps;
+        deadline = steps + mostGap;
+        Object result = Unknown.VALUE;
+        if (heap.doubt > 0) {
+            hold(Obstacle.CONDITION);
+        } else {
+            @Nullable Object[] arguments = new Object[Array.getLength(array)];
+            for (int i = 0; i < arguments.length; i++) {
+                arguments[i] = heap.realize(heap.read(array, HeapOps.offsetIn(array, i, 'L'), 'L'));
+            }
+            if (Unknown.isAmong(arguments)) {
+                hold(Obstacle.ARGUMENTS);
+            } else {
+                result = finder.found(function, arguments);
+            }
+        }
+        if (!finder.wantsMore(held) || heap.isFull()) {
+            isCutShort = true;
+            throw Halt.END;
+        }
+        return result;
+    }
+
+    void hold(Obstacle obstacle) {
+        if (held++ == 0) {
+            Frame frame = authored;
+            boolean atCall = obstacle == Obstacle.ARGUMENTS || obstacle == Obstacle.CONDITION;
+            complaint = complaint(
+                    atCall && frame != null && !frame.hasReturned() ? frame.code.place(frame.position) : waitingAt,
+                    obstacle);
+        }
+    }
+
+    static String complaint(String place, Obstacle obstacle) {
+        return "The calls at " + place + " run one at a time, because " + obstacle.reason + ".";
+    }
+}

@@ -1,0 +1,123 @@
+package dev.knotwork.code.ahead;
+
+import static org.objectweb.asm.Opcodes.*;
+
+import dev.knotwork.code.hooks.StopCheck;
+import dev.knotwork.guard.runtime.Barrier;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.reflect.Modifier;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** How the interpreter deals with a method, which depends only on the method. */
+enum Treatment {
+    /** A check of the write barrier, or printing. It changes nothing that the program reads. */
+    IGNORE,
+
+    /** A method of one of the JDK's value classes. Given values, it is called for real. */
+    VALUE,
+
+    /** A static method that touches nothing but numbers and arrays of its own. It is called for real too. */
+    NUMERIC,
+
+    /** It writes nothing and makes no call, so with an unknown argument there is nothing to learn from it. */
+    READ,
+
+    /** It is interpreted whatever its arguments: the authors' own code, and streams. */
+    FOLLOW,
+
+    /** It is interpreted if its arguments are known and it is certain to run. Otherwise it is skipped. */
+    LIBRARY;
+
+    private static final Pattern PRINTING = Pattern.compile(
+            "java\\.io\\.(PrintStream|Console)|java\\.lang\\.IO|(java\\.util\\.logging|org\\.slf4j|ch\\.qos\\.logback"
+                    + "|org\\.apache\\.(logging|log4j|commons\\.logging))\\..*");
+
+    private static final int MOST_METHODS = 64;
+
+    static Treatment of(Code code) {
+        Treatment known = code.treatment;
+        if (known == null) {
+            code.treatment = known = decide(code);
+        }
+        return known;
+    }
+
+    private static Treatment decide(Code code) {
+        Class<?> owner = code.owner.type;
+        if (code.name.startsWith(Barrier.FIELD_CHECK)
+                || PRINTING.matcher(owner.getName()).matches()) {
+            return IGNORE;
+        }
+        if (Natives.isValueMethod(code)) {
+            return VALUE;
+        }
+        boolean takesNumbers = code.isStatic && code.result != 'L' && new String(code.parameters).indexOf('L') < 0;
+        if (takesNumbers && code.owner.isBundled() && isClosed(code, true, new HashSet<>())) {
+            return NUMERIC;
+        }
+        if (isClosed(code, false, new HashSet<>())) {
+            return READ;
+        }
+        return code.owner.author == Shape.Author.PROGRAM
+                        || owner.getPackageName().matches("java\\.util\\.(stream|function)|dev\\.knotwork")
+                        || owner.getName().startsWith("java.util.Optional")
+                ? FOLLOW
+                : LIBRARY;
+    }
+
+    /** Whether a method and all that it calls are {@link #NUMERIC}, or else whether they are {@link #READ}. */
+    private static boolean isClosed(Code code, boolean numeric, Set<Code> seen) {
+        if (!seen.add(code)) {
+            return true;
+        }
+        if (!code.hasBody || seen.size() > MOST_METHODS || (numeric && !code.owner.isReady())) {
+            return false;
+        }
+        Op[] ops = code.ops();
+        try {
+            for (int at = 0; at < ops.length; at++) {
+                if ((numeric || code.joins().returnsFrom(at)) && !isClosed(code, ops[at], numeric, seen)) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (Halt missingClass) {
+            return false;
+        }
+    }
+
+    private static boolean isClosed(Code code, Op op, boolean numeric, Set<Code> seen) {
+        return switch (op.opcode) {
+            case PUTFIELD, PUTSTATIC, MONITORENTER -> false;
+            case IASTORE, LASTORE, FASTORE, DASTORE, AASTORE, BASTORE, CASTORE, SASTORE -> numeric;
+            case GETSTATIC -> !numeric || isConstant(HeapOps.fieldOf(code, op));
+            case INVOKEDYNAMIC -> ((InvokeDynamicInstruction) op.source).name().equalsString("makeConcatWithConstants");
+            default -> !(op.source instanceof InvokeInstruction) || isClosed(Site.of(code, op), numeric, seen);
+        };
+    }
+
+    private static boolean isConstant(Shape.Field field) {
+        return field.kind() != 'L'
+                && Modifier.isFinal(field.modifiers())
+                && field.owner().isReady();
+    }
+
+    private static boolean isClosed(Site site, boolean numeric, Set<Code> seen) {
+        Class<?> owner = site.owner.type;
+        if (owner == StopCheck.class || owner == Barrier.class) {
+            return true;
+        }
+        if (site.declared == null || site.isVirtual) {
+            return false;
+        }
+        if (site.owner.author == Shape.Author.JDK) {
+            return (Natives.isValueMethod(site.declared) && site.result != 'V')
+                    || (site.isConstructor() && Throwable.class.isAssignableFrom(owner))
+                    || (!numeric && isClosed(site.declared, false, seen));
+        }
+        return isClosed(site.declared, numeric, seen);
+    }
+}

@@ -1,0 +1,78 @@
+package dev.knotwork.code;
+
+import dev.knotwork.code.ahead.Forecast;
+import dev.knotwork.code.ahead.Lookahead;
+import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.hooks.TailCall;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Looks ahead at every call that it has not foreseen, and notes which calls were started early and which were made. */
+final class Foreseer extends Recorder {
+    final Set<String> started = new HashSet<>();
+    final Set<String> made = new HashSet<>();
+
+    /** The calls that a real caller would have waited for alone. */
+    final List<String> unforeseen = new ArrayList<>();
+
+    private final Lookahead<String, TailCall> lookahead = new Lookahead<>(new Forecast(0), true) {
+        @Override
+        protected TailCall prepare(Routine function, Object[] arguments) {
+            byte[] encoded = function.signature().pass(arguments).bytes();
+            return new TailCall(function, function.signature().decodeArguments(encoded));
+        }
+
+        @Override
+        protected String keyOf(TailCall call) {
+            return nameOf(call.function(), call.arguments());
+        }
+
+        @Override
+        protected boolean start(TailCall call) {
+            return started.add(keyOf(call));
+        }
+
+        @Override
+        protected long bytesOf(TailCall call) {
+            return 0;
+        }
+
+        /** A call is answered by the time of the pass after the one that started it. */
+        @Override
+        protected Object resultOf(TailCall call) throws Throwable {
+            return answered.contains(keyOf(call)) ? call.function().runBody(call.arguments()) : PENDING;
+        }
+
+        @Override
+        protected void flush() {
+            answered.addAll(started);
+        }
+
+        @Override
+        protected void notice(String message) {
+            events.add(message);
+        }
+    };
+
+    private final Set<String> answered = new HashSet<>();
+
+    private static String nameOf(Routine function, Object[] arguments) {
+        return function.label() + Arrays.deepToString(arguments);
+    }
+
+    @Override
+    Object run(String how, Routine function, Object[] given) throws Throwable {
+        Object[] arguments = function.signature()
+                .decodeArguments(function.signature().pass(given).bytes());
+        String name = nameOf(function, arguments);
+        made.add(name);
+        if (lookahead.reached(name) == null) {
+            unforeseen.add(name);
+            lookahead.beforeWaiting(locks > 0);
+        }
+        return function.runBody(arguments);
+    }
+}

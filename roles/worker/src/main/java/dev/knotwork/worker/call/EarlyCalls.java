@@ -1,0 +1,183 @@
+package dev.knotwork.worker.call;
+
+import dev.knotwork.code.ahead.Lookahead;
+import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.call.Arguments;
+import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.worker.core.MapItems;
+import dev.knotwork.worker.core.Outcome;
+import dev.knotwork.worker.core.Request;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The plain calls that a strand has started before reaching them. They go to the scheduler as the items of a {@code map}
+ * do, so they keep to its window and can be stolen.
+ */
+final class EarlyCalls extends Lookahead<Key, EarlyCalls.Early> {
+    private static final int MOST_IN_AN_OFFER = 256;
+
+    private final UserStrand strand;
+    private final Function caller;
+    private final Group group;
+    private List<Request> made = new ArrayList<>();
+
+    /** It doubles, so that the first calls leave at once and later ones in batches. */
+    private int offerSize = 4;
+
+    private EarlyCalls(UserStrand strand, Function caller) {
+        super(caller.forecast, false);
+        this.strand = strand;
+        this.caller = caller;
+        group = new Group(strand);
+    }
+
+    /** The call that the strand has now reached, if it was started early. */
+    static @Nullable Early reached(UserStrand strand, Key key) {
+        EarlyCalls calls = strand.early;
+        return calls == null || calls.group.frame != strand.frame ? null : calls.reached(key);
+    }
+
+    /** The strand has asked for a call, which it had not foreseen, and slots are idle. */
+    static void beforeWaiting(UserStrand strand) {
+        Function caller = strand.function;
+        if (caller == null) {
+            return;
+        }
+        if (strand.early == null) {
+            strand.early = new EarlyCalls(strand, caller);
+        }
+        if (strand.early.group.frame == strand.frame) {
+            strand.early.beforeWaiting(strand.locks > 0);
+        }
+    }
+
+    @Override
+    protected Early prepare(Routine routine, @Nullable Object[] arguments) {
+        Function function = Function.of(routine);
+        Arguments passed = routine.signature().pass(arguments);
+        return new Early(strand, function, function.keyOf(passed.bytes(), strand), passed);
+    }
+
+    @Override
+    protected Key keyOf(Early call) {
+        return call.key;
+    }
+
+    @Override
+    protected boolean start(Early call) {
+        call.outcome = call.function.recall(call.key);
+        if (call.outcome != null || strand.frame.depth() >= Heap.MAX_DEPTH) {
+            return false;
+        }
+        made.add(call);
+        if (made.size() >= offerSize) {
+            offerSize = Math.min(MOST_IN_AN_OFFER, 2 * offerSize);
+            flush();
+        }
+        return true;
+    }
+
+    @Override
+    protected void flush() {
+        List<Request> requests = made;
+        if (!requests.isEmpty()) {
+            made = new ArrayList<>();
+            strand.post(scheduler -> scheduler.offer(group, requests));
+        }
+    }
+
+    @Override
+    protected long bytesOf(Early call) {
+        Outcome outcome = call.outcome;
+        return call.arguments.length + (outcome == null ? 0L : outcome.bytes.length);
+    }
+
+    @Override
+    protected @Nullable Object resultOf(Early call) throws Throwable {
+        Outcome outcome = call.outcome;
+        return outcome == null || Outcomes.needsArguments(outcome.bytes) ? PENDING : call.function.decode(outcome);
+    }
+
+    @Override
+    protected void notice(String message) {
+        caller.dispatcher.notice(message);
+    }
+
+    /** Once the strand has reached it, the strand's own request takes its place. */
+    static final class Early extends Request {
+        private final Function function;
+
+        private volatile @Nullable Outcome outcome;
+        private volatile boolean isReached;
+
+        private Early(UserStrand strand, Function function, Key key, Arguments passed) {
+            super(strand.frame, function, key, passed.bytes());
+            this.function = function;
+        }
+
+        /** Its outcome, or null if the strand must ask as usual. A failure is never saved, and may have come of starting early. */
+        @Nullable
+        Outcome take() {
+            Outcome known = outcome;
+            isReached = true;
+            return known == null || Outcomes.isFailure(known.bytes) ? null : known;
+        }
+
+        @Override
+        protected Waiter waiter() {
+            return Waiter.NOBODY;
+        }
+
+        @Override
+        protected boolean isNeeded() {
+            return !isReached;
+        }
+
+        /** The strand counts the request when it reaches it. */
+        @Override
+        protected boolean isCounted() {
+            return false;
+        }
+
+        @Override
+        protected boolean isEarly() {
+            return true;
+        }
+
+        @Override
+        protected void answer(Outcome answer) {
+            outcome = answer;
+        }
+    }
+
+    /** All its requests are made by the strand itself, so the scheduler has no turns to queue. */
+    private static final class Group extends MapItems {
+        Group(UserStrand strand) {
+            super(strand.frame);
+        }
+
+        @Override
+        protected int untouched() {
+            return 0;
+        }
+
+        @Override
+        protected int requestsPerTurn() {
+            return 1;
+        }
+
+        @Override
+        protected int queuedTurns() {
+            return 0;
+        }
+
+        @Override
+        protected void queueTurn() {}
+
+        @Override
+        protected void abandon() {}
+    }
+}
