@@ -24,6 +24,7 @@ Many figures are single runs on a busy machine, and each entry says so. Trust th
 | [lambdas-on-trial](lambdas-on-trial.md) | Lambdas are tried at once, stopped before a write, and run again in order. | Yes |
 | [changed-statics](changed-statics.md) | `run` records what `main` changes, and a client sends hashes of it. | Yes |
 | [machine-inputs](machine-inputs.md) | The JDK reports each input, and a result carries a stamp of what was read. | Yes |
+| [independent-batch-1](independent-batch-1.md) | Forty fresh programs found eight wrong answers and five needless refusals, and all but one of each were fixed. | Yes. It lists the gaps that remain. |
 | [static-state](static-state.md) | A data-flow analysis predicted what `main` changes. | No. [changed-statics](changed-statics.md) replaced it. |
 | [following-objects](following-objects.md) | A points-to analysis found scratch state. | No. [write-barrier](write-barrier.md) replaced it. |
 | [shared-objects](shared-objects.md) | A changed argument is an error, and lambdas that share state took turns. | Only for arguments and results. [lambdas-on-trial](lambdas-on-trial.md) replaced the rest. |
@@ -61,6 +62,7 @@ Many figures are single runs on a busy machine, and each entry says so. Trust th
 | [held-memory](held-memory.md) | Parents are admitted by the memory that they hold. | Yes |
 | [sharing](sharing.md) | Reserve slots keep small runs moving. | Yes, but small calls now [wait a little](coordinator-cost.md) to share a Raft entry. |
 | [stopping-calls](stopping-calls.md) | A mutable call site in each loop stops an unwanted call. | Yes |
+| [cold-runs](cold-runs.md) | The stop check is cheap before it is optimized, and the worker's own methods are inlined less. | Yes |
 | [few-cores](few-cores.md) | Small machines get fewer shards and less optimizing. | Yes |
 | [starting-nodes](starting-nodes.md) | Each build has a folder of its own, and small machines compile later. | Yes. The cache of loaded classes that it rejected was adopted later. |
 
