@@ -46,7 +46,7 @@ That is too few samples to prove the goal of 1%, and old and new were not timed 
 - **Deciding at the wait.** At first a body looked ahead only if slots were idle as it began to wait. One busy moment then stopped the wave that discovers a grid, and the rest ran a column at a time,
   at about 160 calls a second. A body that has not looked must stay wakeable for as long as it waits.
 - **The JIT hides objects.** An object that it keeps in registers is reported as null, so a null in a compiled frame counts as unknown. A loop's iterator is the one such object that matters. The weaver asks for its
-  identity hash in the authors' methods that make calls, which keeps it in the heap. This is the only weaving.
+  identity hash in the authors' methods that make calls, which keeps it in the heap. This is the only weaving. It is a precaution, whose gain was not measured by itself.
 - **Rations alone starve.** Passes that find nothing may take 1% of the time. One long fruitless pass in `main` then cut short those of the next eight seconds. Now a thread whose calls have gone one at a time may also
   spend an eighth of that time on another pass.
 - **Views.** As a value, a map's entry counts as immutable, and `keySet().clear()` changes an object of another type. Both let a test start a call from stale contents.

@@ -9,13 +9,16 @@ class PlainCallsTest {
     @Test
     void independentCallsOverlapAndDependentOnesAreNamed() throws Exception {
         try (TestCluster cluster = TestCluster.start("--coordinators=1", "--workers=1", "--slots=4");
-                Command run = cluster.knotwork("run", UserProgram.named("PlainCalls").jar())) {
+                Command run =
+                        cluster.knotwork("run", UserProgram.named("PlainCalls").jar())) {
             Command.Result result = run.await();
 
-            assertThat(result.output().lines()).containsExactly("3 3 true", "[true, true, true] For input string: \"first\" 15");
+            assertThat(result.output().lines())
+                    .containsExactly("3 3 true", "[true, true, true] For input string: \"first\" 15");
             assertThat(result.err())
                     .containsOnlyOnce("one at a time")
-                    .containsPattern("PlainCalls.chained\\(PlainCalls.java:\\d+\\) run one at a time, because their arguments depend");
+                    .containsPattern(
+                            "PlainCalls.chained\\(PlainCalls.java:\\d+\\) run one at a time, because their arguments depend");
         }
     }
 }

@@ -28,14 +28,22 @@ final class Tally {
 
     private record Row(long incarnation, String worker, String function) {}
 
-    /** Totals only grow, so one that was overtaken on its way through another hub is ignored. */
+    /** One that was overtaken on its way through another hub is ignored. */
     void add(Report report, Usage usage) {
         Row row = new Row(report.incarnation(), report.worker(), usage.function());
         Usage old = rows.get(row);
-        if (old == null || (usage.requests() >= old.requests() && usage.executions() >= old.executions())) {
+        if (old == null || !isOlder(usage, old)) {
             rows.put(row, usage);
             executions += usage.executions() - (old == null ? 0 : old.executions());
         }
+    }
+
+    /** Requests can fall as bodies end, so they decide only if no work lies between the two. */
+    private static boolean isOlder(Usage usage, Usage other) {
+        boolean sameWork = usage.executions() == other.executions() && usage.cpuNanos() == other.cpuNanos();
+        return sameWork
+                ? usage.requests() < other.requests()
+                : usage.executions() < other.executions() || usage.cpuNanos() < other.cpuNanos();
     }
 
     void inherit(List<RunSummary.Totals> functions) {
