@@ -1,5 +1,6 @@
 package dev.knotwork.guard.runtime;
 
+import java.lang.invoke.MethodHandles;
 import java.util.Iterator;
 import java.util.ResourceBundle;
 import java.util.ServiceLoader;
@@ -94,7 +95,8 @@ public final class ProgramLoaders {
                 || type.getNestHost() == ServiceLoader.class
                 || type.getNestHost() == ResourceBundle.class
                 || ClassLoader.class.isAssignableFrom(type)
-                || name.equals("java.lang.invoke")
+                // A lookup asks in order to keep for good whatever the system loader has defined.
+                || (name.equals("java.lang.invoke") && type != MethodHandles.Lookup.class)
                 || name.endsWith(".reflect");
     }
 }
