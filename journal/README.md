@@ -36,6 +36,7 @@ Many figures are single runs on a busy machine, and each entry says so. Trust th
 | Entry | What was chosen | Does it stand? |
 | --- | --- | --- |
 | [weaving](weaving.md) | The class loader turns a `@Knot` method into a stub, and a lambda's last call needs no thread. | Yes |
+| [running-ahead](running-ahead.md) | A waiting thread's frames are interpreted onward, to start its plain calls early. | Yes |
 | [function-identity](function-identity.md) | An identity covers the code that a function can reach, and more when in doubt. | Yes, for the program's own code |
 | [identity-and-libraries](identity-and-libraries.md) | A large or reflective library counts by its digest, with all that it can get at. | Yes |
 | [real-jars](real-jars.md) | Jars are real files, prepared once on each machine. | Yes |
