@@ -137,6 +137,19 @@ class CensusScenarioTest extends Scenario implements Forget.Leader {
     }
 
     @Test
+    void aNewLeaderCountsAJobWhoseClientSaidGoodbye() throws IOException {
+        say(client(0, RUN), job(RUN, 0, 1, false), new Close(RUN));
+        give(new ShardOrder.Retire(TICKET, 1));
+        elect(1);
+        network.run(20_000);
+
+        assertThat(census(1, TICKET))
+                .satisfiesAnyOf(
+                        result -> assertThat(result.obstacle()).isNotNull(),
+                        result -> assertThat(result.names()).contains(KEY));
+    }
+
+    @Test
     void aNewLeaderWaitsForClientsThatItHasNotHeardOf() throws IOException {
         give(new ShardOrder.Retire(TICKET, 1));
         elect(1);

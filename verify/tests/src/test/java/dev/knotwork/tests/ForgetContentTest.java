@@ -50,6 +50,11 @@ class ForgetContentTest {
         static int hash(Ref<long[]> table) {
             return Arrays.hashCode(table.get());
         }
+
+        @Knot
+        static int hashOfTable(int seed) {
+            return hash(table(seed));
+        }
     }
 
     @BeforeAll
@@ -84,8 +89,11 @@ class ForgetContentTest {
         Command forget;
         long young;
         try (Cluster client = connect()) {
+            // A process holds a name until it collects its garbage. This one never leaves a worker, which then dies.
+            client.call(() -> Functions.hashOfTable(3));
+            cluster.kill("worker-1");
+            cluster.restart();
             client.call(() -> Functions.table(2));
-            client.call(() -> Functions.table(3));
             // No census succeeds for some seconds after this, which holds the forgetting between its steps.
             cluster.kill(cluster.status().controlLeader());
             forget = Command.start(
@@ -102,7 +110,7 @@ class ForgetContentTest {
         cluster.kill(cluster.status().shards().getLast().leader());
         assertThat(forget.await().output())
                 .contains("which newer results or runs name")
-                .doesNotContain("Kept 0 B");
+                .doesNotContain("Freed 0 B", "Kept 0 B");
 
         cluster.killAll();
         cluster.restart();

@@ -17,6 +17,9 @@ final class Ballast {
     /** Returns when a coordinator has none of the segments that its shards' logs have now. */
     static void saveUntilTrimmed(Load load, LocalNode coordinator) {
         List<String> old = Disks.logSegments(coordinator);
+        if (old.isEmpty()) {
+            throw new KnotworkException("Found no log of a shard in " + coordinator.dir() + ".");
+        }
         for (long saved = 0; !Collections.disjoint(old, Disks.logSegments(coordinator)); saved += STEP) {
             if (saved > MOST) {
                 throw new KnotworkException(

@@ -11,11 +11,20 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Schedules that have lost acknowledged entries. The oracle throws as soon as one could be lost. Seat 0 leads at first. */
+@ParameterizedClass
+@ValueSource(ints = {5, 3})
 class LostEntriesTest {
     private final Clock clock = new Clock(1);
-    private final SimGroup group = new SimGroup(clock, Placement.everywhere(5, 0));
+    private final SimGroup group;
+
+    /** The control group has five holders, and a shard has three. */
+    LostEntriesTest(int holders) {
+        group = new SimGroup(clock, new Placement(5, 0, holders, 1L << 30, 30_000));
+    }
 
     @BeforeEach
     void form() {
