@@ -208,14 +208,14 @@ public class Sharing {
         return sum;
     }
 
-    /** What no cluster can do as one thread does. */
+    /** What no cluster can do as one thread does, except for the format, which is allowed. */
     static Object wrong(String kind) {
         long[] cells = new long[100_000];
         Ref<long[]> ref = Ref.of(cells);
         return switch (kind) {
             case "scratch" -> scratch(1);
             case "kept" -> kept(1);
-            case "format" -> format(1);
+            case "formats" -> Knotwork.map(IntStream.range(0, 40).boxed().toList(), n -> format(n));
             case "memo" -> memo(5);
             case "bound" -> bound(1);
             case "captured" -> captured(1);

@@ -4,11 +4,11 @@ import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.code.library.ClassPath;
 import dev.knotwork.code.library.WovenCache;
 import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.guard.jdk.ClassLocation;
 import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.guard.weave.WriteChecks;
 import java.io.File;
 import java.io.IOException;
-import java.net.URISyntaxException;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,19 +25,18 @@ final class LibraryWeaving {
         this.catalog = catalog;
         try {
             cache = open(catalog);
-        } catch (IOException | URISyntaxException e) {
+        } catch (IOException e) {
             throw ClassPath.unreadable("the cache", e);
         }
     }
 
-    private static @Nullable WovenCache open(Catalog catalog) throws IOException, URISyntaxException {
+    private static @Nullable WovenCache open(Catalog catalog) throws IOException {
         if (!catalog.libraries.exist() || catalog.libraries.referToOwnCode()) {
             return null;
         }
         Digest key = new Digest().add("woven", Runtime.version(), Guard.isInstalled(), catalog.libraries.digest());
         for (Class<?> weaver : List.of(LibraryWeaving.class, WriteChecks.class)) {
-            File jar = new File(
-                    weaver.getProtectionDomain().getCodeSource().getLocation().toURI());
+            File jar = ClassLocation.of(weaver).toFile();
             if (!jar.isFile()) {
                 return null; // A folder's time says nothing about the classes in it.
             }

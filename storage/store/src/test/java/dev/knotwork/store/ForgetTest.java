@@ -9,8 +9,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.knotwork.Ref;
 import dev.knotwork.store.Trees.Tree;
+import dev.knotwork.store.base.Limits;
 import dev.knotwork.store.forget.Forget;
 import dev.knotwork.store.forget.ShardOrder;
+import dev.knotwork.store.log.Log;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Content;
 import java.io.IOException;
@@ -56,6 +58,22 @@ class ForgetTest {
         assertThat(total.freedContentBytes()).isGreaterThan(600_000);
         assertThat(shards.records()).isZero();
         assertThat(shards.store(0).wantsCheckpoint()).isTrue();
+    }
+
+    @Test
+    void theCopiesOfWhatIsKeptDoNotHoldTheOldFileOnDisk() throws IOException {
+        shards.close();
+        shards = new Shards(new Limits(1, 500, 200_000, 100 << 20, 2_000, 2, 1_000));
+        shards.held = Content.namedBy(shards.save(OLD, new Trees(shards).encode(nested())));
+        IntStream.range(0, 600).forEach(number -> shards.save(key(number), value(number)));
+
+        shards.forget(0);
+
+        assertThat(shards.records()).isEqualTo(7);
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            Log log = shards.store(shard).log();
+            assertThat(log.infos()).allMatch(segment -> segment.start() >= log.floor());
+        }
     }
 
     @Test

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.store.base.Limits;
 import dev.knotwork.store.forget.Forget;
 import dev.knotwork.store.forget.Forgetting;
 import dev.knotwork.store.forget.ShardOrder;
@@ -48,6 +49,7 @@ final class Shards implements Forgetting.Cluster, ChunkStore, AutoCloseable {
     long stepBytes = 2_000;
 
     private final Path root;
+    private final Limits limits;
     private final SplittableRandom random = new SplittableRandom(1);
     private final ResultStore[] stores = new ResultStore[COUNT];
     private final List<List<byte[]>> logs = new ArrayList<>();
@@ -55,10 +57,15 @@ final class Shards implements Forgetting.Cluster, ChunkStore, AutoCloseable {
     private long epoch;
 
     Shards() throws IOException {
+        this(Samples.TINY);
+    }
+
+    Shards(Limits limits) throws IOException {
+        this.limits = limits;
         root = Files.createTempDirectory("shards");
         for (int shard = 0; shard < COUNT; shard++) {
             logs.add(new ArrayList<>());
-            stores[shard] = ResultStore.open(root.resolve("" + shard), Samples.TINY);
+            stores[shard] = ResultStore.open(root.resolve("" + shard), limits);
         }
     }
 
@@ -102,7 +109,7 @@ final class Shards implements Forgetting.Cluster, ChunkStore, AutoCloseable {
     /** A member that was behind, at the last checkpoint, catches up and takes the lead. */
     void elect(int shard) throws IOException {
         stores[shard].close();
-        stores[shard] = ResultStore.open(root.resolve("" + shard), Samples.TINY);
+        stores[shard] = ResultStore.open(root.resolve("" + shard), limits);
         for (long index = stores[shard].openedAt() + 1; index < logs.get(shard).size(); index++) {
             stores[shard].apply(index, ByteBuffer.wrap(logs.get(shard).get((int) index)));
         }

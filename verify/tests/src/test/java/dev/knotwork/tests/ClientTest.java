@@ -193,10 +193,11 @@ class ClientTest {
     void sharedMutableObjectsBehaveAsInPlainJavaOrFail() throws Exception {
         UserProgram sharing = UserProgram.named("Sharing");
         assertThat(cluster.run(sharing)).isEqualTo(sharing.plainOutput());
+        assertThat(cluster.run(sharing, "formats")).isEqualTo(sharing.plainOutput("formats"));
         List<String> kinds =
-                List.of("scratch", "kept", "format", "memo", "bound", "captured", "got", "seeded", "bump", "hidden");
+                List.of("scratch", "kept", "memo", "bound", "captured", "got", "seeded", "bump", "hidden");
         List<String> named = List.of(
-                "SCRATCH", "SCRATCH", "FORMAT", "MEMO", "BOUND", "CLOSURE", "singleton", "RANDOM", "Ref", "Ref");
+                "SCRATCH", "SCRATCH", "MEMO", "BOUND", "CLOSURE", "singleton", "RANDOM", "Ref", "Ref");
         assertThat(cluster.run(sharing, kinds).lines())
                 .zipSatisfy(
                         named,
@@ -220,10 +221,10 @@ class ClientTest {
     }
 
     @Test
-    void verifyOnlyRemarksOnTheOrderOfHashedEnums() throws Exception {
+    void verifyFindsHashedEnumsInTheSameOrderAsOnTheCluster() throws Exception {
         Command.Result result =
                 cluster.knotwork("run", "--verify", habits.jar(), "groups").await();
-        assertThat(result.err()).contains("Habits.scripts() returned the same entries here in another order");
+        assertThat(result.err()).contains("Verified 1 calls of 1 functions. All agree with the cluster.");
         assertThat(result.status()).isZero();
     }
 

@@ -34,9 +34,13 @@ class DistributionIT {
     }
 
     @Test
-    void theArchiveCachesItsClassesAndRunsTheMainJobOnAClusterOfItsOwn() throws Exception {
+    void theArchiveCachesItsClassesAndAfterAMoveRunsTheMainJobOnAClusterOfItsOwn() throws Exception {
         StressCase job = StressCase.ONE_SCENARIO;
-        Command.start(Map.of(), home.resolve("bin/cache-classes")).await().output();
+        Path before = Files.move(home, home.resolveSibling("before"));
+        Command.start(Map.of(), before.resolve("bin/cache-classes")).await().output();
+        Files.move(before, home);
+        assertThat(home.resolve("lib/jdk").toRealPath()).startsWith(home);
+        assertThat(home.resolve("python/knotwork.py")).isNotEmptyFile();
 
         // In this mode a JVM fails if it cannot use its cache.
         Map<String, String> strict = Map.of("KNOTWORK_JAVA_OPTS", "-XX:AOTMode=on");

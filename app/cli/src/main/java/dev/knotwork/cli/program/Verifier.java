@@ -9,10 +9,8 @@ import java.io.PrintWriter;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -30,21 +28,10 @@ final class Verifier {
 
     private final Map<Routine, AtomicLong> seen = new ConcurrentHashMap<>();
     private final Map<String, String> impure = new ConcurrentSkipListMap<>();
-    private final Set<String> reordered = new ConcurrentSkipListSet<>();
     private final AtomicLong checked = new AtomicLong();
 
     /** @param identity the encoded result, or the class and message of the exception */
-    private record Outcome(Object identity, @Nullable Object result, String text) {
-        /** Whether the two are equal and print the same characters, as hash tables with enums for keys are. */
-        boolean isReordering(Outcome other) {
-            return result != null
-                    && Objects.deepEquals(result, other.result)
-                    && !text.equals(other.text)
-                    && Arrays.equals(
-                            text.chars().sorted().toArray(),
-                            other.text.chars().sorted().toArray());
-        }
-    }
+    private record Outcome(Object identity, String text) {}
 
     final class Sample {
         private final Routine function;
@@ -65,9 +52,7 @@ final class Verifier {
             Outcome here = outcomeOf(signature, () -> function.runBody(arguments));
             if (here != null) {
                 checked.incrementAndGet();
-                if (there.isReordering(here)) {
-                    reordered.add(function.label());
-                } else if (!Objects.deepEquals(there.identity, here.identity)) {
+                if (!Objects.deepEquals(there.identity, here.identity)) {
                     impure.putIfAbsent(
                             function.label(),
                             "for " + signature.describeArguments(call.arguments()) + " it " + shortened(there.text)
@@ -95,10 +80,10 @@ final class Verifier {
             Object result = body.run();
             String text = Arrays.deepToString(new Object[] {result});
             return new Outcome(
-                    signature.encodeResult(result), result, "returned " + text.substring(1, text.length() - 1));
+                    signature.encodeResult(result), "returned " + text.substring(1, text.length() - 1));
         } catch (Throwable thrown) {
             String text = thrown.getClass().getName() + ": " + thrown.getMessage();
-            return Outcomes.isCircumstance(thrown) ? null : new Outcome(text, null, "threw " + text);
+            return Outcomes.isCircumstance(thrown) ? null : new Outcome(text, "threw " + text);
         }
     }
 
@@ -108,9 +93,6 @@ final class Verifier {
 
     /** Says what was found, and returns whether every function passed. */
     boolean report(PrintWriter err) {
-        reordered.forEach(function -> err.println("knotwork: " + Table.printable(function)
-                + " returned the same entries here in another order, as a HashMap with enums for keys does."
-                + " A sum over them can differ in its last digits, so prefer an EnumMap or a TreeMap."));
         impure.forEach((function, evidence) ->
                 err.println("knotwork: " + Table.printable(function + " is impure: " + evidence + ".")));
         err.println("knotwork: Verified " + checked + " calls of " + seen.size() + " functions. "

@@ -8,7 +8,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.knotwork.guard.runtime.Guard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.URISyntaxException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -217,14 +216,6 @@ public final class PatchedJdk {
 
     /** This module's jar or folder. */
     private static Path source() throws IOException {
-        try {
-            return Path.of(PatchedJdk.class
-                    .getProtectionDomain()
-                    .getCodeSource()
-                    .getLocation()
-                    .toURI());
-        } catch (URISyntaxException e) {
-            throw new IOException(e);
-        }
+        return ClassLocation.of(PatchedJdk.class);
     }
 }

@@ -69,6 +69,7 @@ public final class Retirement {
             if (time > old.retiredBefore()) {
                 end = log.firstSince(time);
             }
+            log.expectCutAt(end);
             marks = new Marks(ticket, time, old.epoch(), old.sweptBefore());
         } else if (ticket == old.ticket()) {
             switch (directive.kind()) {

@@ -57,6 +57,9 @@ public final class Log implements Closeable {
     private volatile long end;
     private long clock;
 
+    /** A segment that starts before this position takes no more batches. It only saves room, so it is not stored. */
+    private long closedBefore;
+
     /** The replicated log's name for the file that was shared last, since the store was opened. */
     private @Nullable Path lastShared;
 
@@ -127,6 +130,7 @@ public final class Log implements Closeable {
             endSharing();
             if (segments.isEmpty()
                     || isLastShared()
+                    || segments.getLast().info().start() < closedBefore
                     || segments.getLast().info().length() >= segmentBytes) {
                 add(Segment.create(folder, end));
             }
@@ -260,6 +264,14 @@ public final class Log implements Closeable {
             }
         }
         return end;
+    }
+
+    /**
+     * Says that a cut is coming at this position, so that later batches stay out of the file that it falls in. Otherwise
+     * the copies of what is kept could make the rest of that file too long to rewrite, and nothing in it would be freed.
+     */
+    public void expectCutAt(long position) {
+        closedBefore = position;
     }
 
     /**
