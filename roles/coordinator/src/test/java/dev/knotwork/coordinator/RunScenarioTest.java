@@ -407,6 +407,17 @@ class RunScenarioTest extends Scenario {
     }
 
     @Test
+    void aLaterReportCountsEvenIfItHasFewerRequests() throws IOException {
+        Probe worker = worker(0);
+        for (Usage usage : List.of(new Usage(RUN, "f", 2, 2, 5, 0), new Usage(RUN, "f", 0, 9, 20, 0))) {
+            worker.send(new Report("w", 1, 1, 0, usage.executions(), 0, Vitals.NONE, List.of(usage)));
+            network.run(2000);
+        }
+        assertThat(query(RunSummary.class, "run", "abc").functions())
+                .containsExactly(new RunSummary.Totals("f", 0, 9, 20, 0));
+    }
+
+    @Test
     void aBadQuerySaysWhatToAsk() {
         assertThat(ask("dance").text()).contains("status, runs");
         assertThat(ask("run", "xyz").text()).contains("hex");

@@ -194,10 +194,9 @@ class ClientTest {
         UserProgram sharing = UserProgram.named("Sharing");
         assertThat(cluster.run(sharing)).isEqualTo(sharing.plainOutput());
         assertThat(cluster.run(sharing, "formats")).isEqualTo(sharing.plainOutput("formats"));
-        List<String> kinds =
-                List.of("scratch", "kept", "memo", "bound", "captured", "got", "seeded", "bump", "hidden");
-        List<String> named = List.of(
-                "SCRATCH", "SCRATCH", "MEMO", "BOUND", "CLOSURE", "singleton", "RANDOM", "Ref", "Ref");
+        List<String> kinds = List.of("scratch", "kept", "memo", "bound", "captured", "got", "seeded", "bump", "hidden");
+        List<String> named =
+                List.of("SCRATCH", "SCRATCH", "MEMO", "BOUND", "CLOSURE", "singleton", "RANDOM", "Ref", "Ref");
         assertThat(cluster.run(sharing, kinds).lines())
                 .zipSatisfy(
                         named,

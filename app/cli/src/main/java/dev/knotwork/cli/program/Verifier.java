@@ -79,8 +79,7 @@ final class Verifier {
         try {
             Object result = body.run();
             String text = Arrays.deepToString(new Object[] {result});
-            return new Outcome(
-                    signature.encodeResult(result), "returned " + text.substring(1, text.length() - 1));
+            return new Outcome(signature.encodeResult(result), "returned " + text.substring(1, text.length() - 1));
         } catch (Throwable thrown) {
             String text = thrown.getClass().getName() + ": " + thrown.getMessage();
             return Outcomes.isCircumstance(thrown) ? null : new Outcome(text, "threw " + text);
