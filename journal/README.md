@@ -30,6 +30,7 @@ Many figures are single runs on a busy machine, and each entry says so. Trust th
 | [shared-objects](shared-objects.md) | A changed argument is an error, and lambdas that share state took turns. | Only for arguments and results. [lambdas-on-trial](lambdas-on-trial.md) replaced the rest. |
 | [thread-context](thread-context.md) | Lambdas stay on their thread while the program has a thread-local set. | Yes, but the barrier replaced its flow analysis. |
 | [a-new-model](a-new-model.md) | Models written from the manual found faults, and `explain` came of it. | The method does. Its rules for locales and static objects gave way to [machine-inputs](machine-inputs.md) and [write-barrier](write-barrier.md). |
+| [a-finmath-model](a-finmath-model.md) | A model with plain loops on finmath filled 85% of 8 slots, once four fields were listed as caches. | Yes. |
 
 ## Code and values
 
