@@ -59,3 +59,4 @@ That is too few samples to prove the goal of 1%, and old and new were not timed 
   for real on immutable arguments would lift that.
 - Calls under a lock, and bodies in a child process, do not look ahead. Nor does a thread that waits in `map` or `join`.
 - `main` encodes and tracks each call twice on one thread, which shows when calls take under about 10 us each across the cluster.
+- `main` does not look ahead in a program that has a function with `acceptFirstAnswer`. Such a call, started early, could read a file before `main` had written it, and that answer would be saved.

@@ -20,6 +20,7 @@ import java.lang.reflect.AccessFlag;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bundle, loaded and woven so that its calls go to a dispatcher. Programs share no classes or static state, and one
@@ -35,6 +36,7 @@ public final class Program {
     private final boolean runsMain;
     private final Map<String, Routine> routines = new ConcurrentHashMap<>();
     private volatile Bundle published;
+    private volatile @Nullable Boolean readsOutside;
 
     private Program(Bundle bundle, ChunkStore chunks, Dispatcher dispatcher, boolean fetched) {
         this.bundle = bundle;
@@ -52,6 +54,7 @@ public final class Program {
         this.runsMain = !fetched;
         this.statics = new StaticChecks(catalog, loader);
         this.values = ProgramValues.of(bundle, loader, chunks);
+        loader.readsOutside = this::readsOutside;
         loader.immutables = object -> Immutability.isImmutable(object, values);
     }
 
@@ -147,6 +150,14 @@ public final class Program {
         if (loader.hasBound) {
             statics.checkUnbound(function);
         }
+    }
+
+    private boolean readsOutside() {
+        Boolean known = readsOutside;
+        if (known == null) {
+            readsOutside = known = classes.functions().stream().map(Symbol::of).anyMatch(this::acceptsFirstAnswer);
+        }
+        return known;
     }
 
     boolean acceptsFirstAnswer(Symbol function) {

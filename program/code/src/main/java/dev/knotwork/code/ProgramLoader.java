@@ -23,6 +23,7 @@ import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,8 @@ final class ProgramLoader extends BundleLoader implements Hooks.Host, GuardedLoa
 
     /** It is set once the program has its values, which need this loader. */
     volatile Predicate<Object> immutables = _ -> false;
+
+    volatile BooleanSupplier readsOutside = () -> true;
 
     /** Few programs bind a scoped value, and this spares the rest a check in each call. */
     volatile boolean hasBound;
@@ -124,6 +127,11 @@ final class ProgramLoader extends BundleLoader implements Hooks.Host, GuardedLoa
     @Override
     public boolean isAuthored(Class<?> type) {
         return bundle.classes().authored().contains(type.getName().replace('.', '/'));
+    }
+
+    @Override
+    public boolean readsOutside() {
+        return readsOutside.getAsBoolean();
     }
 
     @Override

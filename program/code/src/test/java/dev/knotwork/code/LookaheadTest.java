@@ -110,6 +110,17 @@ class LookaheadTest {
                 .hasSize(2);
     }
 
+    @Test
+    void mainStartsNothingEarlyIfAFunctionMayReadWhatItWrites() throws Throwable {
+        Foreseer foreseer = new Foreseer();
+        Sample sample = Sample.of(
+                MODEL
+                        + "@Knot(acceptFirstAnswer = true) static int read() { return 1; } static Object test() { return f(1) + f(2) + read(); }");
+        Sample.test(sample.load(foreseer).loader());
+        assertThat(foreseer.made).hasSize(3);
+        assertThat(foreseer.started).isEmpty();
+    }
+
     static Stream<String> dependent() {
         return """
             int x = 1; for (int i = 0; i < 9; i++) x = f(x); return x;

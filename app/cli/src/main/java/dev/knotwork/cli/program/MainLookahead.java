@@ -11,6 +11,9 @@ final class MainLookahead extends Lookahead<RecentCalls.Name, MainLookahead.Earl
     private final MainDispatcher dispatcher;
     private final RecentCalls recent;
 
+    /** The call that the thread is waiting for. If that fails, a repeat of it must be a new try. */
+    private RecentCalls.@Nullable Name awaited;
+
     static final class Early {
         private final Routine function;
         private Call call;
@@ -32,7 +35,9 @@ final class MainLookahead extends Lookahead<RecentCalls.Name, MainLookahead.Earl
 
     /** Sends a call that the thread has reached, unless it was sent early, and looks for those that will follow. */
     MainDispatcher.Sent send(Routine function, Call call, boolean isLocked) {
-        Early early = reached(RecentCalls.Name.of(function, call));
+        RecentCalls.Name name = RecentCalls.Name.of(function, call);
+        awaited = name;
+        Early early = reached(name);
         MainDispatcher.Sent sent = early == null ? null : early.sent;
         if (early != null && sent != null) {
             early.sent = null;
@@ -60,10 +65,10 @@ final class MainLookahead extends Lookahead<RecentCalls.Name, MainLookahead.Earl
         Call same = recent.peek(early.function, early.call);
         if (same != null) {
             early.call = same;
-        } else {
+        } else if (!keyOf(early).equals(awaited)) {
             early.sent = dispatcher.send(early.function, early.call);
         }
-        return same == null;
+        return early.sent != null;
     }
 
     @Override

@@ -63,6 +63,10 @@ final class Pass {
         }
         program = (ProgramCode) stack.getFirst().code.owner.type.getClassLoader();
         waitingAt = placeOf(stack);
+        if (inMain && program.readsOutside()) {
+            hold(Obstacle.OUTSIDE);
+            return;
+        }
         try {
             new Interpreter(this).resume(stack);
         } catch (Halt halt) {
