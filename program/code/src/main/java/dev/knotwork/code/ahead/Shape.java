@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -137,10 +138,19 @@ final class Shape {
     Optional<ClassModel> model() {
         if (!isRead) {
             byte[] bytes = bytes();
-            model = bytes == null ? null : ClassFile.of().parse(bytes);
+            model = bytes == null ? null : parse(bytes);
             isRead = true;
         }
         return Optional.ofNullable(model);
+    }
+
+    /** The JDK fills a class's table of bootstrap methods on first use, and another thread could see half of it. */
+    private static ClassModel parse(byte[] bytes) {
+        ClassModel parsed = ClassFile.of().parse(bytes);
+        if (parsed.constantPool().bootstrapMethodCount() > 0) {
+            var _ = parsed.constantPool().bootstrapMethodEntry(0);
+        }
+        return parsed;
     }
 
     private byte @Nullable [] bytes() {
@@ -169,7 +179,8 @@ final class Shape {
                     known = Optional.of(new Code(this, method));
                 }
             }
-            declared.put(selector, known);
+            // Threads must agree on one, since its lock is what guards the reading of its instructions.
+            known = Objects.requireNonNullElse(declared.putIfAbsent(selector, known), known);
         }
         return known.orElse(null);
     }
