@@ -42,6 +42,8 @@ public enum Fault {
     KILL_ALL,
     /** Three coordinators are frozen or killed. */
     NO_MAJORITY,
+    /** Two holders of a shard return with nothing while its third is frozen, so four are up and must wait. */
+    LOSE_HOLDERS,
     /** What was saved before the load, or before the last time, is forgotten, and a leader is killed meanwhile. */
     FORGET,
 

@@ -21,6 +21,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BiConsumer;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
@@ -99,6 +102,7 @@ public final class Injector {
                 note(HEALED, fault, List.of());
             }
             case NO_MAJORITY -> removeMajority(fault, coordinators.subList(0, 3));
+            case LOSE_HOLDERS -> loseHolders(fault, status);
             case FORGET -> forget(leader, "0s");
             case GAIN_STRIPES -> {
                 note(OUTAGE, fault, List.of());
@@ -144,6 +148,34 @@ public final class Injector {
                 case TEAR_FILES -> notes.accept(FAULT, victim.name() + ": " + Disks.tear(victim, random));
                 default -> Disks.wipe(victim);
             }
+        }
+    }
+
+    private void loseHolders(Fault fault, Status status) throws IOException, InterruptedException {
+        List<LocalNode> stripe = stripes(status).get(random.nextInt(status.stripes()));
+        // The holders of a stripe's shard n are its machine n and the next two.
+        int shard = random.nextInt(status.shards().size() / status.stripes());
+        List<LocalNode> holders = new ArrayList<>(IntStream.range(shard, shard + 3)
+                .mapToObj(place -> stripe.get(place % stripe.size()))
+                .toList());
+        Collections.shuffle(holders, random);
+        List<LocalNode> frozen = holders.subList(0, 1);
+        note(OUTAGE, fault, frozen);
+        nodes.signal("STOP", frozen);
+        damage(fault, holders.subList(1, 3));
+        // A restart returns only once all have caught up, which they cannot before the thaw.
+        FutureTask<Void> thaw = new FutureTask<>(() -> {
+            Thread.sleep(LONG_OUTAGE);
+            nodes.signal("CONT", frozen);
+            note(HEALED, fault, List.of());
+            return null;
+        });
+        Thread.ofPlatform().start(thaw);
+        nodes.restart();
+        try {
+            thaw.get();
+        } catch (ExecutionException e) {
+            throw new IOException(e.getCause());
         }
     }
 
