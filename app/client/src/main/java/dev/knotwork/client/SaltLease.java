@@ -1,8 +1,15 @@
 package dev.knotwork.client;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.Salts;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,30 +24,50 @@ public final class SaltLease {
     /** The term, and the time for which a leader that has been replaced may still answer. */
     public static final Duration LAPSES_WITHIN = Duration.ofSeconds(3);
 
-    private record Lease(Salts salts, long askedAt) {}
+    private record Lease(CompletableFuture<Salts> answer, long askedAt) {}
 
-    private final Session session;
-    private volatile @Nullable Lease lease;
+    private final Supplier<String> query;
+    private final LongSupplier clock;
+    private final AtomicReference<@Nullable Lease> lease = new AtomicReference<>();
+    private @Nullable Salts latest;
 
     public SaltLease(Session session) {
-        this.session = session;
+        this(() -> session.query(QUERY), System::nanoTime);
     }
 
-    /** The same object for as long as they have not changed. Any thread may call it. */
+    SaltLease(Supplier<String> query, LongSupplier clock) {
+        this.query = query;
+        this.clock = clock;
+    }
+
+    /**
+     * The same object for as long as they have not changed. Any thread may call it. All who come within one term share
+     * one query, answered yet or not, since a hub turns queries down when a few hundred are waiting.
+     */
     public Salts current() {
-        Lease known = lease;
-        long now = System.nanoTime();
-        if (known != null && now - known.askedAt < TERM_NANOS) {
-            return known.salts;
+        long now = clock.getAsLong();
+        Lease known = lease.get();
+        while (known == null || now - known.askedAt >= TERM_NANOS) {
+            Lease next = new Lease(new CompletableFuture<>(), now);
+            if (lease.compareAndSet(known, next)) {
+                var _ = next.answer.completeAsync(() -> intern(Salts.parse(query.get())), Runnable::run);
+                known = next;
+            } else {
+                known = lease.get();
+            }
         }
-        Salts answer;
         try {
-            answer = Salts.parse(session.query(QUERY));
-        } catch (KnotworkException e) {
-            throw new KnotworkException(e.getMessage() + " The call was not accepted.", e);
+            return known.answer.join();
+        } catch (CompletionException e) {
+            Throwable cause = requireNonNullElse(e.getCause(), e);
+            throw new KnotworkException(cause.getMessage() + " The call was not accepted.", cause);
         }
-        Salts salts = known != null && known.salts.equals(answer) ? known.salts : answer;
-        lease = new Lease(salts, now);
-        return salts;
+    }
+
+    private synchronized Salts intern(Salts answer) {
+        if (latest == null || !latest.equals(answer)) {
+            latest = answer;
+        }
+        return latest;
     }
 }
