@@ -31,9 +31,10 @@ public class HotKey {
     @Knot
     static double caller(String dir, int number) {
         mark(Path.of(dir, "start-callers", "" + ProcessHandle.current().pid()));
-        gate(dir, "start");
+        // The second call needs the first one's result, or it would be started early.
+        String next = gate(dir, "start") < 1 ? "hot" : "never";
         mark(Path.of(dir, "hot-callers", "" + ProcessHandle.current().pid()));
-        return gate(dir, "hot");
+        return gate(dir, next);
     }
 
     @Knot

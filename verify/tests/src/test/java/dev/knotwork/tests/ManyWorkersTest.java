@@ -45,6 +45,7 @@ class ManyWorkersTest {
     void twentyThousandCallersOfOneKeyCauseOneExecutionAndOneRequestForEachHub(@TempDir Path dir) throws Exception {
         Command run = cluster.knotwork("run", UserProgram.named("HotKey").jar(), dir, CALLERS);
         long before = shardRequestsWhenAllWait(dir.resolve("start-callers"));
+        assertThat(dir.resolve("hot-executions")).doesNotExist();
 
         Files.createFile(dir.resolve("start"));
         long after = shardRequestsWhenAllWait(dir.resolve("hot-callers"));
