@@ -39,14 +39,50 @@ class LibraryFingerprintTest {
                     static Object test() throws Exception { %s; return 0; }
                 }""".formatted(field, statement));
 
-        Object changed = sample.inPlainJava(loader -> {
+        assertThat(changesFingerprint(sample)).isEqualTo(changes);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            true  | X.setWeight("a", 2)
+            true  | org.other.Model.addEdge(X, "b")
+            false | X.total(); X.setWeight("a", 1)
+            """)
+    void aChangeIsFollowedThroughALibrarysHelpers(boolean changes, String statement) throws Throwable {
+        Sample library = Sample.compile("""
+                package org.other;
+                public class Model {
+                    public interface Graph { void setWeight(String edge, double weight); double total(); }
+                    interface Edges { Edge find(String name); }
+                    static final class Edge { double weight = 1; }
+                    static final class Table implements Edges {
+                        private final Map<String, Edge> all = new HashMap<>(Map.of("a", new Edge()));
+                        public Edge find(String name) { return all.computeIfAbsent(name, _ -> new Edge()); }
+                    }
+                    public static final class Weighted implements Graph {
+                        private final Edges edges = new Table();
+                        private Double total;
+                        public void setWeight(String edge, double weight) { edges.find(edge).weight = weight; }
+                        public double total() { return total = edges.find("a").weight; }
+                    }
+                    public static void addEdge(Graph graph, String name) { graph.setWeight(name, 1); }
+                }""");
+
+        Sample sample = library.linkedTo("""
+                static final org.other.Model.Graph X = new org.other.Model.Weighted();
+                @Knot static Object read() { return X; }
+                static Object test() { %s; return 0; }""".formatted(statement));
+
+        assertThat(changesFingerprint(sample)).isEqualTo(changes);
+    }
+
+    private static Object changesFingerprint(Sample sample) throws Throwable {
+        return sample.inPlainJava(loader -> {
             StaticChecks checks = sample.bundle().staticsIn(loader);
             String routine = Routine.nameOf(Sample.method(loader, "read"));
             String before = checks.withFingerprint(routine);
             Sample.test(loader);
             return !checks.withFingerprint(routine).equals(before);
         });
-
-        assertThat(changed).isEqualTo(changes);
     }
 }

@@ -48,6 +48,15 @@ class NaturalTypesTest {
                 }
                 static final class Line { final double slope; Line(double slope) { this.slope = slope; } }
 
+                public static final class Link {}
+                public static final class Network<E> {
+                    private final Map<String, E> links = new LinkedHashMap<>();
+                    private final Map<String, E> cache = new HashMap<>();
+                    public Network<E> add(String name, E link) { links.put(name, link); return this; }
+                    public E get(String name) { return links.get(name); }
+                    public E find(String name, Supplier<E> make) { return cache.computeIfAbsent(name, _ -> make.get()); }
+                }
+
                 public static final class Tally {
                     public static final class Count { public int n; }
                     private Count count;
@@ -64,6 +73,12 @@ class NaturalTypesTest {
             static final class Sides {
                 static final Side BUY = new Side("%s");
                 static final Map<String, Side> NAMED = Map.of("a", new Side("x"), "b", new Side("y"));
+            }
+            static final class Nets {
+                static final org.other.Model.Network<Side> SIDES =
+                        new org.other.Model.Network<Side>().add("a", new Side("p")).add("b", new Side("p"));
+                static final org.other.Model.Network<org.other.Model.Link> LINKS =
+                        new org.other.Model.Network<org.other.Model.Link>().add("a", new org.other.Model.Link());
             }
             static final class Feed {
                 static final Side LOADED = new Side("loaded");
@@ -106,6 +121,9 @@ class NaturalTypesTest {
             Sides.BUY                                  | Side       | x == Sides.BUY
             new Side("buy")                            | Side       | x != Sides.BUY
             Sides.NAMED.get("b")                       | Side       | x == Sides.NAMED.get("b")
+            Nets.SIDES.get("b")                        | Side       | x == Nets.SIDES.get("b") && x != Nets.SIDES.get("a")
+            Nets.LINKS.get("a")                        | Lib.Link   | x == Nets.LINKS.get("a")
+            Nets.SIDES.find("c", () -> new Side("c"))  | Side       | x.name.equals("c") && x != Nets.SIDES.get("a")
             also(new Memo(), Memo::fill)               | Memo       | x.fill()
             """)
     void aCopyBehavesAsItsOriginal(String made, String type, String check) throws Throwable {

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.classfile.Attributes;
-import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
@@ -84,7 +83,7 @@ public final class FieldUse {
 
     public static Optional<ClassModel> classFile(Class<?> type) {
         try (InputStream file = type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
-            return file == null ? Optional.empty() : Optional.of(ClassFile.of().parse(file.readAllBytes()));
+            return file == null ? Optional.empty() : Optional.of(SharedModels.parse(file.readAllBytes()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

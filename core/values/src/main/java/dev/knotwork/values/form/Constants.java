@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * any other also covers its content, so that editing it changes the key, and a JVM where it differs does not know it.
  */
 final class Constants {
+    /** The names of a library's classes and fields whose content depends on what a JVM has done so far. */
+    private static final Pattern FILLED_ON_USE = Pattern.compile("(?i)cache|memo|lazy|pool|supplier|intern(?!al)");
+
     /** @param content its digest when it was named, if it could have changed since */
     private record Constant(Key name, @Nullable Key content) {}
 
@@ -118,7 +122,7 @@ final class Constants {
                             : types.contains(field.getType()))) {
                 continue;
             }
-            for (Object held : within(read(field, found), identity)) {
+            for (Object held : within(read(field, found), identity, namesAsElement(Slot.of(field.getGenericType()), new HashSet<>()))) {
                 Key content = digest(held);
                 if (content != null) {
                     add(found, name, held, content);
@@ -200,12 +204,26 @@ final class Constants {
                 || Member.declaredBy(owner).stream().anyMatch(field -> mayHold(Slot.of(field.getGenericType()), seen));
     }
 
+    /**
+     * Whether a declaration gives this class as a type argument, as {@code Graph<String, Edge>} does. Only then are a
+     * library's objects searched, since the rest of what they hold is their own business and may differ between JVMs.
+     */
+    private boolean namesAsElement(Slot slot, Set<Class<?>> seen) {
+        return slot.arguments().stream()
+                        .anyMatch(argument -> (!Member.isJdk(argument.type) && argument.type.isAssignableFrom(form.type))
+                                || namesAsElement(argument, seen))
+                || (isOwn(slot.type)
+                        && seen.add(slot.type)
+                        && Member.declaredBy(slot.type).stream()
+                                .anyMatch(field -> namesAsElement(Slot.of(field.getGenericType()), seen)));
+    }
+
     private boolean isOwn(Class<?> type) {
         return !Member.isJdk(type) && !values.program.isLibrary(type);
     }
 
     /** The objects of this class that a value is, or if {@code deeply}, that it holds. */
-    private List<Object> within(@Nullable Object root, boolean deeply) {
+    private List<Object> within(@Nullable Object root, boolean deeply, boolean inLibraries) {
         List<Object> found = new ArrayList<>();
         Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
         Deque<Object> open = new ArrayDeque<>(root == null ? List.of() : List.of(root));
@@ -216,14 +234,14 @@ final class Constants {
                     found.add(next);
                 }
                 if (deeply) {
-                    Arrays.stream(partsOf(next)).filter(Objects::nonNull).forEach(open::add);
+                    Arrays.stream(partsOf(next, inLibraries)).filter(Objects::nonNull).forEach(open::add);
                 }
             }
         }
         return found;
     }
 
-    private @Nullable Object[] partsOf(Object value) {
+    private @Nullable Object[] partsOf(Object value, boolean inLibraries) {
         try {
             if (value instanceof Enum && isOwn(value.getClass())) {
                 return Member.declaredBy(((Enum<?>) value).getDeclaringClass()).stream()
@@ -231,7 +249,14 @@ final class Constants {
                         .toArray();
             }
             Form holder = values.forms.bind(value.getClass()).form();
-            return holder instanceof ObjectForm object && object.isLibrary() ? new Object[0] : holder.parts(value);
+            if (!(holder instanceof ObjectForm object && object.isLibrary())) {
+                return holder.parts(value);
+            }
+            return object.state().stream()
+                    .filter(member -> inLibraries
+                            && !FILLED_ON_USE.matcher(object.type.getName() + "." + member.field.getName()).find())
+                    .map(member -> member.get(value))
+                    .toArray();
         } catch (Refusal _) {
             return new Object[0];
         }

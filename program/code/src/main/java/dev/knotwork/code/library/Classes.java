@@ -3,13 +3,13 @@ package dev.knotwork.code.library;
 import dev.knotwork.code.classfile.CodeAnnotations;
 import dev.knotwork.code.classfile.Header;
 import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.values.fields.SharedModels;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.classfile.Annotation;
 import java.lang.classfile.AttributedElement;
 import java.lang.classfile.Attributes;
-import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
@@ -40,6 +40,7 @@ public final class Classes {
 
     private final Map<String, List<Part>> domains = new HashMap<>();
     private final Map<String, Optional<ClassModel>> models = new ConcurrentHashMap<>();
+    private final Map<String, List<MethodModel>> methods = new ConcurrentHashMap<>();
     private final Map<String, Set<String>> ancestors = new ConcurrentHashMap<>();
     private final Set<String> authoredDomains;
     private final Set<String> authored;
@@ -156,10 +157,10 @@ public final class Classes {
         return null;
     }
 
-    /** A class of the bundle, the JDK or Knotwork; null if there is none. */
+    /** A class of the bundle, the JDK or Knotwork; null if there is none. Read its code through {@link #methods}. */
     public @Nullable ClassModel model(String name) {
         return models.computeIfAbsent(
-                        name, _ -> Optional.ofNullable(bytes(name)).map(ClassFile.of()::parse))
+                        name, _ -> Optional.ofNullable(bytes(name)).map(SharedModels::parse))
                 .orElse(null);
     }
 
@@ -208,9 +209,12 @@ public final class Classes {
         }
     }
 
+    /** Any number of threads may read the code of these at once, if the class is the bundle's. */
     public List<MethodModel> methods(String owner) {
         ClassModel model = owner.startsWith("[") ? null : model(owner);
-        return model == null ? List.of() : model.methods();
+        return model == null
+                ? List.of()
+                : methods.computeIfAbsent(owner, _ -> isBundled(owner) ? SharedModels.withCodeParsed(model) : model.methods());
     }
 
     /** The {@code @Knot} methods, in order of class. */

@@ -51,7 +51,7 @@ final class NamedClasses {
                     addMentionedIn(text.stringValue());
                 }
             }
-            for (MethodModel method : model.methods()) {
+            for (MethodModel method : classes.methods(name)) {
                 catalog.facts(method).nameTaken.stream().filter(own::contains).forEach(found::add);
             }
         }

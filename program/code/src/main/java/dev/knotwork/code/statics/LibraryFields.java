@@ -21,7 +21,8 @@ import java.util.stream.Stream;
  * Finds the private fields of a library's object that belong in a {@link Fingerprint}. They cannot all count, because
  * caches differ between any two processes. Two kinds are taken for state: those that its {@code equals} compares or
  * its {@code with} methods copy, and those used by a method that the authors call for its effect, which is one that
- * returns nothing or the object itself.
+ * returns nothing or the object itself. A method that is named as a change, such as {@code setEdgeWeight}, often leaves
+ * the work to other objects, so the fields that {@link DelegatedChanges} finds count too.
  */
 final class LibraryFields {
     private static final Pattern CACHE = Pattern.compile("(?i)cache|hash|memo|lazy|pool|recycler");
@@ -34,6 +35,7 @@ final class LibraryFields {
     /** The methods that the authors' code calls on objects. */
     private final Set<Symbol> called;
 
+    private final DelegatedChanges delegated;
     private final Map<Class<?>, Used> used = new ConcurrentHashMap<>();
 
     LibraryFields(Catalog catalog) {
@@ -42,6 +44,7 @@ final class LibraryFields {
                 .flatMap(type -> catalog.classes.methods(type).stream())
                 .flatMap(method -> catalog.facts(method).virtual.stream())
                 .collect(Collectors.toSet());
+        delegated = new DelegatedChanges(catalog, CACHE.asPredicate());
     }
 
     /** @param type the class of the object, which declares or inherits the field */
@@ -52,6 +55,7 @@ final class LibraryFields {
         }
         Used fields = used.computeIfAbsent(type, this::find);
         return fields.byCommands.contains(field.getName())
+                || delegated.uses(field)
                 || (fields.asValue.contains(field.getName()) && (isNumber || Modifier.isFinal(field.getModifiers())));
     }
 
