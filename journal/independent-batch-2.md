@@ -26,6 +26,10 @@ The pass mark was no silent wrong answer, and at most two sound programs refused
 Both fixes are bounded on purpose. A fingerprint of every field of a library's object, or a search of all its objects for constants, would take in caches.
 Those differ between any two processes, so sound programs would be refused. The depth of six is a guess that was not tuned.
 
+To look for needless refusals, a client then used static objects of Jackson, Gson, Guava, Caffeine, Commons Math and JGraphT, before and after `main` had read them.
+The wider fingerprint refused none. But the write barrier refused Jackson's `new SimpleModule()`, which takes a number from a static counter to name itself.
+That counter is now trusted by name, so a function that returns an unnamed module's name is not caught.
+
 ## The JDK's class models are not safe for threads
 
 The Vavr program failed only when all its results were already saved, so that six threads decoded their first answers at once. Each looked for the program's

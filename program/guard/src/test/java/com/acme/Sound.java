@@ -1,6 +1,8 @@
 package com.acme;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
@@ -230,6 +232,11 @@ public final class Sound {
                 + MAPPER.readTree(json).toString()
                 + MAPPER.convertValue(trade, Map.class)
                 + MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(trade).length;
+    }
+
+    public static Object jacksonModule() throws Throwable {
+        SimpleModule module = new SimpleModule().addSerializer(Long.class, ToStringSerializer.instance);
+        return new ObjectMapper().registerModule(module).writeValueAsString(7L);
     }
 
     public static Object guava() throws Throwable {

@@ -122,7 +122,8 @@ final class Constants {
                             : types.contains(field.getType()))) {
                 continue;
             }
-            for (Object held : within(read(field, found), identity, namesAsElement(Slot.of(field.getGenericType()), new HashSet<>()))) {
+            for (Object held : within(
+                    read(field, found), identity, namesAsElement(Slot.of(field.getGenericType()), new HashSet<>()))) {
                 Key content = digest(held);
                 if (content != null) {
                     add(found, name, held, content);
@@ -210,8 +211,9 @@ final class Constants {
      */
     private boolean namesAsElement(Slot slot, Set<Class<?>> seen) {
         return slot.arguments().stream()
-                        .anyMatch(argument -> (!Member.isJdk(argument.type) && argument.type.isAssignableFrom(form.type))
-                                || namesAsElement(argument, seen))
+                        .anyMatch(
+                                argument -> (!Member.isJdk(argument.type) && argument.type.isAssignableFrom(form.type))
+                                        || namesAsElement(argument, seen))
                 || (isOwn(slot.type)
                         && seen.add(slot.type)
                         && Member.declaredBy(slot.type).stream()
@@ -234,7 +236,9 @@ final class Constants {
                     found.add(next);
                 }
                 if (deeply) {
-                    Arrays.stream(partsOf(next, inLibraries)).filter(Objects::nonNull).forEach(open::add);
+                    Arrays.stream(partsOf(next, inLibraries))
+                            .filter(Objects::nonNull)
+                            .forEach(open::add);
                 }
             }
         }
@@ -254,7 +258,9 @@ final class Constants {
             }
             return object.state().stream()
                     .filter(member -> inLibraries
-                            && !FILLED_ON_USE.matcher(object.type.getName() + "." + member.field.getName()).find())
+                            && !FILLED_ON_USE
+                                    .matcher(object.type.getName() + "." + member.field.getName())
+                                    .find())
                     .map(member -> member.get(value))
                     .toArray();
         } catch (Refusal _) {

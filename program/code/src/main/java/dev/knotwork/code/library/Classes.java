@@ -214,7 +214,8 @@ public final class Classes {
         ClassModel model = owner.startsWith("[") ? null : model(owner);
         return model == null
                 ? List.of()
-                : methods.computeIfAbsent(owner, _ -> isBundled(owner) ? SharedModels.withCodeParsed(model) : model.methods());
+                : methods.computeIfAbsent(
+                        owner, _ -> isBundled(owner) ? SharedModels.withCodeParsed(model) : model.methods());
     }
 
     /** The {@code @Knot} methods, in order of class. */

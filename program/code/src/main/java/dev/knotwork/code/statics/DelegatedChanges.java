@@ -77,7 +77,9 @@ final class DelegatedChanges {
     }
 
     private Stream<MethodModel> implementations(Symbol call) {
-        return subtypes.computeIfAbsent(Domain.of(call.owner()), this::subtypesIn).getOrDefault(call.owner(), List.of())
+        return subtypes
+                .computeIfAbsent(Domain.of(call.owner()), this::subtypesIn)
+                .getOrDefault(call.owner(), List.of())
                 .stream()
                 .map(type -> classes.resolve(new Symbol(type, call.name(), call.descriptor())))
                 .filter(Objects::nonNull)
@@ -89,7 +91,8 @@ final class DelegatedChanges {
         Map<String, List<String>> found = new HashMap<>();
         for (String type : classes.inDomains(Set.of(domain))) {
             classes.ancestors(type)
-                    .forEach(above -> found.computeIfAbsent(above, _ -> new ArrayList<>()).add(type));
+                    .forEach(above ->
+                            found.computeIfAbsent(above, _ -> new ArrayList<>()).add(type));
         }
         return found;
     }

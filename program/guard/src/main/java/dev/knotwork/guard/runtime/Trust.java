@@ -122,6 +122,7 @@ final class Trust {
 
     /** Counters that number a library's objects for its own use. */
     private static final Set<String> KNOWN_FIELDS = Set.of(
+            "com.fasterxml.jackson.databind.module.SimpleModule.MODULE_ID_SEQ",
             "net.finmath.montecarlo.automaticdifferentiation.backward.RandomVariableDifferentiableAAD.indexOfNextRandomVariable",
             "net.finmath.montecarlo.automaticdifferentiation.forward.RandomVariableDifferentiableAD.indexOfNextRandomVariable");
 
