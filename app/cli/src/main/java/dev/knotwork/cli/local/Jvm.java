@@ -62,7 +62,13 @@ public final class Jvm {
         Stream.of(System.getenv().getOrDefault("KNOTWORK_JAVA_OPTS", "").split("\\s+"))
                 .filter(flag -> !flag.isEmpty())
                 .forEach(command::add);
-        command.replaceAll(word -> word.startsWith(CACHE) ? cacheFor(guarded, word) : word);
+        List<String> caches =
+                command.stream().filter(word -> word.startsWith(CACHE)).toList();
+        if (!caches.isEmpty()) {
+            // The last one counts, as in the JVM, which refuses a cache beside the flag that stands for a missing one.
+            command.removeAll(caches);
+            command.add(cacheFor(guarded, caches.getLast()));
+        }
         command.addAll(List.of("-cp", classPath(), main));
         return command;
     }
