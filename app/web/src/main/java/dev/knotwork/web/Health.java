@@ -4,6 +4,7 @@ import dev.knotwork.protocol.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Gatherers;
 
 /** @param problems a sentence for each thing that is wrong, the worst first */
 public record Health(Level level, List<String> problems) {
@@ -20,7 +21,7 @@ public record Health(Level level, List<String> problems) {
     }
 
     public static Health of(Status status) {
-        List<String> problems = new ArrayList<>();
+        List<String> problems = new ArrayList<>(lostMajorities(status));
         status.shards().stream()
                 .filter(shard -> shard.leader().isEmpty())
                 .forEach(shard -> problems.add("Shard " + shard.number() + " has no leader."));
@@ -52,6 +53,20 @@ public record Health(Level level, List<String> problems) {
             problems.add("No worker is connected, so calls wait.");
         }
         return new Health(problems.isEmpty() ? Level.HEALTHY : ifAny, List.copyOf(problems));
+    }
+
+    /** A leader goes on answering for a moment after it has lost its majority, so having leaders proves nothing. */
+    private static List<String> lostMajorities(Status status) {
+        int each = Math.max(1, status.coordinators().size() / status.stripes());
+        return status.coordinators().stream()
+                .gather(Gatherers.windowFixed(each))
+                .map(stripe -> stripe.stream()
+                        .filter(node -> !node.up())
+                        .map(Status.Coordinator::address)
+                        .toList())
+                .filter(down -> 2 * down.size() >= each)
+                .map(down -> "There is no majority. Down or out of reach: " + String.join(", ", down) + ".")
+                .toList();
     }
 
     public static Health unanswered(String why) {

@@ -31,6 +31,19 @@ class HealthTest {
     }
 
     @Test
+    void aLostMajorityMakesItUnavailableBeforeTheLeadersStepDown() {
+        cluster.coordinators.set(0, coordinator(1, false, false, 0));
+        cluster.coordinators.set(2, coordinator(3, false, false, 0));
+        assertThat(verdict()).startsWith("degraded");
+
+        cluster.coordinators.set(4, coordinator(5, false, false, 0));
+        assertThat(verdict().lines())
+                .startsWith(
+                        "unavailable",
+                        "There is no majority. Down or out of reach: 10.2.0.1:7400, 10.2.0.3:7400, 10.2.0.5:7400.");
+    }
+
+    @Test
     void aShardWithoutALeaderMakesItUnavailable() {
         cluster.leaders.set(2, "");
 
