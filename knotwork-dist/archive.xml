@@ -25,6 +25,7 @@
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>README.md</include>
+        <include>CHANGELOG.md</include>
         <include>bin/jdk.sh</include>
         <include>python/knotwork.py</include>
         <include>docs/**</include>

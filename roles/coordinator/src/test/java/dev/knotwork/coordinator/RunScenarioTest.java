@@ -216,6 +216,7 @@ class RunScenarioTest extends Scenario {
         say(first, answer(0, 0));
         Status.Run before = query(Status.Run.class, "cancel", "abc");
         assertThat(before.finished()).isOne();
+        assertThat(query(Boolean.class, "failed", "abc")).isTrue();
         elect(1);
         network.run(600);
         assertThat(query(Status.Run[].class, "runs")).containsExactly(before);

@@ -96,8 +96,9 @@ final class Run {
         }
     }
 
+    /** A program whose run is cancelled ends with an error too, but that is not why the run ended. */
     void fail() {
-        failed = true;
+        failed |= !cancelled;
     }
 
     /** Whether its details are due to be written again. */

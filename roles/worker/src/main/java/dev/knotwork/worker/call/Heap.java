@@ -61,7 +61,7 @@ public final class Heap implements HeldMemory.Gauge {
         return budget / 4 * 3;
     }
 
-    @Override
+    /** How full the old generation is, from 0 to 1. */
     public double oldShare() {
         MemoryUsage old = tenured.getFirst().getUsage();
         return (double) old.getUsed() / old.getMax();

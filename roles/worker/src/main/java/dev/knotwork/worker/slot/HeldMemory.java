@@ -27,9 +27,6 @@ public final class HeldMemory {
     public interface Gauge {
         /** How much waiting strands may have allocated, however full the heap is. */
         long allowance();
-
-        /** How full the old generation is, from 0 to 1. */
-        double oldShare();
     }
 
     public HeldMemory(Gauge heap) {
