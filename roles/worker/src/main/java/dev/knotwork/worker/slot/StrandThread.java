@@ -105,7 +105,9 @@ final class StrandThread implements Executor, Runnable {
         if (accountedFor) {
             return STATE.compareAndSet(this, ON_SLOT, OFF_SLOT);
         }
-        if (thread.getState() == Thread.State.TIMED_WAITING) {
+        // A sleep stands for work, and keeps its slot. A timed wait for a lock or a future must not, since the thread
+        // that would end it may need that very slot. Caffeine waits for its own lock in this way, for 30 seconds.
+        if (thread.getState() == Thread.State.TIMED_WAITING && LockSupport.getBlocker(thread) == null) {
             while (state == ON_SLOT) {
                 LockSupport.park();
             }
