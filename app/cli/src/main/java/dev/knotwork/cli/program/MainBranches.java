@@ -159,6 +159,7 @@ final class MainBranches {
         if (index >= end.get()) {
             return false;
         }
+        long began = System.nanoTime();
         Object outcome;
         try {
             Object value = apply(index);
@@ -166,6 +167,10 @@ final class MainBranches {
         } catch (Throwable thrown) {
             end.accumulateAndGet(index + 1, Math::min);
             outcome = new Threw(thrown);
+        }
+        // Sending counts too, since passing a new Ref waits for a sync, which items side by side can share.
+        if (System.nanoTime() - began > Limits.SLOW_ITEM_NANOS) {
+            batch.slow();
         }
         outcomes.set(index, outcome);
         if (batch.hasStopped()) {
@@ -184,13 +189,9 @@ final class MainBranches {
         }
         Batch outer = MainDispatcher.BATCH.get();
         MainDispatcher.BATCH.set(batch);
-        long began = System.nanoTime();
         try {
             return batch.run(index);
         } finally {
-            if (System.nanoTime() - began > Limits.SLOW_ITEM_NANOS) {
-                batch.slow();
-            }
             MainDispatcher.BATCH.set(outer);
             spare.incrementAndGet();
         }
