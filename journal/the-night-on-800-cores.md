@@ -63,3 +63,7 @@ Why the first crawled was not found.
 | `skew` | Not finished in 55 s | Its 160 M requests are scattered, so no cache helps, and nearly each one reaches a shard. |
 | `refs` | Not finished in 55 s | A `map` in `main` passes one new `Ref` to each call. Encoding waits for that content to be durable, item by item: 522 calls in 14 s. The call should be held back in place of the thread. |
 | `hot` | Not finished in 55 s | By arithmetic: 100 workers each need much of 2.5 GB, which 20 machines need 52 s to send. |
+
+The wait in `refs` had a small cure. A `map` already goes over to running its items side by side when they are slow, but in `main` only the lambda was timed, and not the sending of its call.
+With the sending counted, 3,000 small `Ref`s took 0.6 to 1.8 s in place of 10 to 32 s, in four alternating runs of each on a busy machine, and a map of 600,000 plain items was unchanged.
+`refs` then finished on 8 slots at 47% of its bound, and its rerun took 4.5% of the cold time. It has not been run on 800 cores since.
