@@ -139,6 +139,7 @@ These entries record past runs. [Performance](../docs/performance.md) has the cu
 | [roofline](roofline.md) | The least that a result can cost in bytes and CPU, beside what it does cost |
 | [the-night-on-800-cores](the-night-on-800-cores.md) | Stripes, three writes and flat tables across machines, with the limit at each step |
 | [one-machine-after-stripes](one-machine-after-stripes.md) | The redesign on 32 cores, beside release 0.1.0 and the Hazelcast port |
+| [a-week-in-small](a-week-in-small.md) | Thirty minutes of large runs and 60 analysts, and the leak that it found |
 | [baseline](baseline.md) | The first commit that ran the stress model |
 | [figures-one-machine](figures-one-machine.md) | Release 0.1.0 on 32 cores, beside the Hazelcast port |
 | [figures-many-machines](figures-many-machines.md) | Release 0.1.0 on up to 986 machines, and in simulation |
