@@ -23,7 +23,7 @@ The wait is the slowest short call, from acceptance to answer. The runs are of a
 | `--drives --seed 39979`, with three crawls and two losses of power, and both fixes below | 45 to 80 | 235,161 | 5.3 s | Held, and the re-reads did not stall |
 
 The simulator passed 3,000 new seeds of `replication`, 200 of `chaos`, 100 of `stripes`, and the 26 named scenarios.
-All eight plants still apply. Seven were caught, and `checkpoint-without-sync` had no verdict yet when this was written. Nor had a repeat of `--stripes 2` with both fixes.
+All eight plants still apply, and all were caught. With both fixes, `--stripes 2 --seed 826288` held for 694,534 values, with a slowest call of 4.4 s at a load of 60 to 80.
 
 ## What was fixed
 
