@@ -4,7 +4,7 @@ package dev.knotwork.protocol;
  * Who opens a link, and to what. Only a node's credentials may give a role other than {@code CLIENT}, and a client
  * reaches only the {@link #HUB} service.
  *
- * @param service {@link #HUB}, {@link #CONTROL}, {@link #OPERATOR}, or the number of a shard
+ * @param service {@link #HUB}, {@link #CONTROL}, {@link #OPERATOR}, {@link #PEER}, or the number of a shard
  */
 public record Hello(Role role, String name, int service) {
     public static final int HUB = -1;
@@ -12,6 +12,9 @@ public record Hello(Role role, String name, int service) {
 
     /** Takes the orders that only the holder of a node's credentials may give. */
     public static final int OPERATOR = -3;
+
+    /** A worker that serves chunks to other workers. */
+    public static final int PEER = -4;
 
     public enum Role {
         CLIENT,

@@ -30,6 +30,12 @@ public sealed interface NodeMessage extends Message {
      */
     record Move(Address hub) implements NodeMessage {}
 
+    /**
+     * Where workers serve chunks to each other. Up, from a worker and on from its hub: all such workers at the sender, in
+     * place of the last list. Down, to those on it: all in the cluster.
+     */
+    record Peers(List<Address> workers) implements NodeMessage {}
+
     /** Down, from a hub to a worker: leave at least this long between frames. */
     record Pace(long nanos) implements NodeMessage {}
 

@@ -57,8 +57,12 @@ final class Network {
 
     Node listen(Address address, int service, Function<Loop, Endpoint> factory) {
         Node node = start(factory);
-        listeners.put(address + "/" + service, node);
+        alias(address, service, node);
         return node;
+    }
+
+    void alias(Address address, int service, Node node) {
+        listeners.put(address + "/" + service, node);
     }
 
     Node nodeOf(Link link) {

@@ -28,6 +28,7 @@ import dev.knotwork.protocol.NodeMessage.Leading;
 import dev.knotwork.protocol.NodeMessage.Leaving;
 import dev.knotwork.protocol.NodeMessage.Move;
 import dev.knotwork.protocol.NodeMessage.NoShardLeader;
+import dev.knotwork.protocol.NodeMessage.Peers;
 import dev.knotwork.protocol.NodeMessage.Poll;
 import dev.knotwork.protocol.NodeMessage.Polled;
 import dev.knotwork.protocol.NodeMessage.Query;
@@ -39,6 +40,7 @@ import dev.knotwork.protocol.RunMessage.Printed;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.protocol.WorkMessage.Answer;
+import dev.knotwork.protocol.peer.Roster;
 import dev.knotwork.protocol.relay.Patience;
 import dev.knotwork.protocol.relay.Polls;
 import dev.knotwork.values.Key;
@@ -85,6 +87,7 @@ public final class Hub implements Endpoint {
     private final EpochGate gate;
     private final HubCensus census;
     private final Referrals referrals;
+    private final Roster roster = new Roster();
     private @Nullable Directory directory;
     private long nextReport;
     private boolean stranded;
@@ -206,6 +209,7 @@ public final class Hub implements Endpoint {
             claims.closed(link, loss, loop.now());
             relays.closed(link, loss);
             polls.closed(link);
+            roster.closed(link);
             alarms.closed(link, loop.now());
             reportSoon();
         } else {
@@ -232,7 +236,7 @@ public final class Hub implements Endpoint {
             outages.tick(now, outage == 0);
             report();
         }
-        next = Math.min(next, workers.tick(now));
+        next = Math.min(next, Math.min(workers.tick(now), roster.tick(now, peers -> control.send(peers, 0))));
         next = Math.min(next, Math.min(claims.tick(now), relays.tick(now)));
         return Math.min(next, Math.min(polls.tick(now), nextReport));
     }
@@ -266,6 +270,7 @@ public final class Hub implements Endpoint {
             case Printed printed -> control.send(printed, Patience.LAZY);
             case Polled polled -> polls.polled(worker, polled.id());
             case Leaving unused -> workers.leaving(worker);
+            case Peers peers -> roster.heard(worker, peers);
             default -> {}
         }
     }
@@ -328,6 +333,7 @@ public final class Hub implements Endpoint {
             case WorkMessage work -> relays.fromControl(work);
             case RunMessage run -> clients.route(run.run(), run);
             case Alarm unused -> workers.noteLoss();
+            case Peers all -> roster.tellMembers(all);
             case Blocked all -> shardSilence.heard(all, loop.now());
             case Census round -> census.begin(round, loop.now());
             case Epoch settled -> endCensus(gate.settle(settled.number()));
@@ -369,6 +375,7 @@ public final class Hub implements Endpoint {
         report();
         clients.newLeader();
         relays.newLeader();
+        roster.repeat();
         shardSilence.newControlLeader(loop.now());
     }
 

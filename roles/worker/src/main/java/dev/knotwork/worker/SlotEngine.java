@@ -6,6 +6,7 @@ import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage;
+import dev.knotwork.protocol.peer.PeerChunks;
 import dev.knotwork.worker.call.Heap;
 import dev.knotwork.worker.call.Programs;
 import dev.knotwork.worker.call.Stopped;
@@ -30,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs frames as user code on slots, and carries their news back to the scheduler's thread. */
 final class SlotEngine implements Engine, RunLane.Owner {
@@ -53,12 +55,15 @@ final class SlotEngine implements Engine, RunLane.Owner {
     private long executionsOfClosedRuns;
     private long choresAt;
 
-    SlotEngine(Loop loop, Chunks chunks, Scheduler scheduler, WorkerConfig config) {
+    SlotEngine(Loop loop, Chunks chunks, @Nullable PeerChunks peers, Scheduler scheduler, WorkerConfig config) {
         this.loop = loop;
         this.scheduler = scheduler;
         name = config.name();
         this.chunks = chunks;
-        programs = new Programs(chunks);
+        programs = new Programs(peers == null ? chunks : peers);
+        if (peers != null) {
+            peers.serveFrom(programs.chunks());
+        }
         Restart.standBy();
         inbox = new Inbox(config.slots() + Slots.RESERVES, this::wakeScheduler);
         IsolatedFunctions functions = new IsolatedFunctions(config.slots(), loop.now());

@@ -12,6 +12,7 @@ import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.Uplink;
 import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.protocol.peer.PeerChunks;
 import dev.knotwork.values.Key;
 import dev.knotwork.worker.call.Printing;
 import dev.knotwork.worker.core.Scheduler;
@@ -19,6 +20,7 @@ import dev.knotwork.worker.restart.Restart;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,20 +34,27 @@ public final class Worker implements Endpoint {
     private final Loop loop;
     private final Uplink uplink;
     private final Chunks chunks;
+    private final @Nullable PeerChunks peers;
     private final Scheduler scheduler;
     private final CensusResponder census;
     private long lastWorkAt;
     private boolean hasWork;
     private final Absence hub = new Absence("link to a hub", LOG::warn, LOG::info);
 
-    public Worker(Loop loop, WorkerConfig config) {
+    /** @param network null if it shares no content with other workers */
+    public Worker(Loop loop, WorkerConfig config, @Nullable PeerNetwork network) {
         this.loop = loop;
         census = new CensusResponder(loop);
         Hello hello = new Hello(Hello.Role.WORKER, config.name(), Hello.HUB);
         uplink = new Uplink(
                 loop, hello, config.cluster(), ThreadLocalRandom.current().nextLong());
         chunks = new Chunks(loop, uplink);
-        scheduler = new Scheduler(loop, uplink, config.batching(), made -> new SlotEngine(loop, chunks, made, config));
+        peers = network == null
+                ? null
+                : network.start(own -> new PeerChunks(
+                        own, chunks, config.name(), network::listen, news -> loop.execute(() -> uplink.send(news, 0))));
+        scheduler = new Scheduler(
+                loop, uplink, config.batching(), made -> new SlotEngine(loop, chunks, peers, made, config));
         Printing.capture();
     }
 
@@ -62,6 +71,9 @@ public final class Worker implements Endpoint {
         }
         hub.present(loop.now());
         scheduler.opened(link);
+        if (peers != null) {
+            peers.repeat();
+        }
     }
 
     @Override
@@ -81,6 +93,8 @@ public final class Worker implements Endpoint {
             census.answer(link, round, !hasWork && loop.now() - lastWorkAt >= IDLE_NANOS);
         } else if (message instanceof NodeMessage.Directory directory) {
             chunks.learn(directory);
+        } else if (message instanceof NodeMessage.Peers roster && peers != null) {
+            peers.learn(roster);
         } else if (message instanceof NodeMessage.Outdated) {
             // Names of content are in caches, in running calls and in the programs' static fields.
             LOG.info("Starting again with empty memory, because content was freed while this worker was out of reach");

@@ -20,7 +20,7 @@ public final class Crowd {
         Credentials credentials = Credentials.find();
         for (int i = 1; i <= Integer.parseInt(args[2]); i++) {
             WorkerConfig config = new WorkerConfig(args[1] + "-" + i, cluster, 1, 1, List.of());
-            SocketLoop.start("worker", credentials, loop -> new Worker(loop, config));
+            SocketLoop.start("worker", credentials, loop -> new Worker(loop, config, null));
         }
         Thread.currentThread().join();
     }

@@ -24,9 +24,8 @@ import picocli.CommandLine.Option;
 @Command(
         name = "worker",
         header = "Runs one worker in the foreground.",
-        description =
-                "A worker runs calls. It keeps only a cache of jars, listens on no port, and waits for the cluster if"
-                        + " that is down. Its name is the machine's and its process id, unless given.")
+        description = "A worker runs calls. It keeps only a cache of jars, and waits for the cluster if"
+                + " that is down. Its name is the machine's and its process id, unless given.")
 public final class WorkerCommand extends NodeCommand {
     @Option(names = "--slots", paramLabel = "K", description = "Calls to run at once. Default: the machine's cores.")
     int slots = Runtime.getRuntime().availableProcessors();
@@ -44,6 +43,14 @@ public final class WorkerCommand extends NodeCommand {
             description = "How long it may take to finish its calls when told to stop, such as 5m. Default: 30s.")
     Duration drain = Duration.ofSeconds(30);
 
+    @Option(
+            names = "--peer-port",
+            paramLabel = "PORT",
+            description = "Where it serves large content to other workers, or 0 for nowhere. If that is taken, it tries"
+                    + " the next 15. Default: 7420, or 0 if the cluster is on loopback.")
+    @Nullable
+    Integer peerPort;
+
     /** The folder of the local cluster whose {@code cluster.json} lists this worker's process. */
     @Option(names = "--listed-in", hidden = true)
     @Nullable
@@ -52,6 +59,9 @@ public final class WorkerCommand extends NodeCommand {
     private WorkerConfig config() throws IOException {
         ClusterShape.requireRange("--slots", slots, 1, ClusterShape.MAX_SLOTS);
         ClusterShape.requireRange("--batching", batching, 1, 8);
+        if (peerPort != null) {
+            ClusterShape.requireRange("--peer-port", peerPort, 0, 65535);
+        }
         List<Address> addresses = cluster.required();
         String host = Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
         String name = nameOr(host + "-" + ProcessHandle.current().pid());
@@ -71,7 +81,7 @@ public final class WorkerCommand extends NodeCommand {
                 "worker",
                 credentials,
                 own -> {
-                    worker.complete(new Worker(own, config));
+                    worker.complete(new Worker(own, config, PeerPort.of(peerPort, credentials, config.cluster())));
                     return worker.join();
                 },
                 Restart::after));

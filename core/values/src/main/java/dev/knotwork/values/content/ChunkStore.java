@@ -15,6 +15,11 @@ public interface ChunkStore {
     /** Fetches a chunk that is known to be stored. */
     CompletableFuture<byte[]> read(Key key);
 
+    /** The same for a chunk that a manifest lists. It is large, so a longer way round can pay. */
+    default CompletableFuture<byte[]> readBulk(Key key) {
+        return read(key);
+    }
+
     /** Whether a chunk is durable. It may say no for one that is. */
     CompletableFuture<Boolean> has(Key key);
 

@@ -67,8 +67,13 @@ public final class Content {
         return names.isEmpty() ? Manifest.listedIn(saved) : names;
     }
 
+    /** Whether these are the bytes that the key names. They must never change. */
+    public static boolean matches(Key key, byte[] chunk) {
+        return key.equals(VERIFIED.get(chunk, Key::ofContent));
+    }
+
     static byte[] verified(Key key, byte[] chunk) {
-        if (!key.equals(VERIFIED.get(chunk, Key::ofContent))) {
+        if (!matches(key, chunk)) {
             throw new KnotworkException("Chunk " + key + " is damaged: its bytes do not match its digest");
         }
         return chunk;

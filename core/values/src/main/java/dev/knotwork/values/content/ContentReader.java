@@ -32,7 +32,7 @@ final class ContentReader extends InputStream {
             return tailTaken ? null : manifest.tail();
         }
         while (ahead.size() < Content.WINDOW && taken + ahead.size() < keys.size()) {
-            ahead.add(store.read(keys.get(taken + ahead.size())));
+            ahead.add(store.readBulk(keys.get(taken + ahead.size())));
         }
         // A chunk leaves the queue only once it is good, so that reading on after an error cannot skip it.
         byte[] next = Content.verified(keys.get(taken), Content.await(ahead.element()));

@@ -12,6 +12,7 @@ import dev.knotwork.protocol.NodeMessage.Counted;
 import dev.knotwork.protocol.NodeMessage.Departed;
 import dev.knotwork.protocol.NodeMessage.Holding;
 import dev.knotwork.protocol.NodeMessage.HubReport;
+import dev.knotwork.protocol.NodeMessage.Peers;
 import dev.knotwork.protocol.NodeMessage.Polled;
 import dev.knotwork.protocol.NodeMessage.Query;
 import dev.knotwork.protocol.NodeMessage.Report;
@@ -21,6 +22,7 @@ import dev.knotwork.protocol.WorkMessage.Demand;
 import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.protocol.WorkMessage.Stalled;
 import dev.knotwork.protocol.WorkMessage.Tasks;
+import dev.knotwork.protocol.peer.Roster;
 import dev.knotwork.protocol.relay.Polls;
 import dev.knotwork.replication.Group;
 import java.util.List;
@@ -45,6 +47,7 @@ final class ControlLeader implements Endpoint {
     private final long hearingEnd;
     private final Ledger ledger;
     private final CensusTaker census;
+    private final Roster roster = new Roster();
 
     /** When this turn of the loop began, or -1 between turns. It saves reading the clock for every answer. */
     private long turn = -1;
@@ -113,6 +116,7 @@ final class ControlLeader implements Endpoint {
             case HubReport report -> fleet.reported(link, report);
             case Blocked news -> fleet.reported(link, news);
             case Alarm alarm -> fleet.tellAll(alarm);
+            case Peers peers -> roster.heard(link, peers);
             case Polled polled -> polls.polled(link, polled.id());
             case Holding holding -> census.received(holding);
             case Counted counted -> census.received(link, counted);
@@ -129,6 +133,7 @@ final class ControlLeader implements Endpoint {
             fleet.tellAll(new Alarm());
         }
         runs.closed(link);
+        roster.closed(link);
         census.hubClosed(loop.now());
         polls.closed(link);
     }
@@ -145,6 +150,7 @@ final class ControlLeader implements Endpoint {
             return Math.min(next, hearingEnd);
         }
         next = Math.min(next, Math.min(runs.tick(now), fleet.tick(now, runs.isWorking())));
+        next = Math.min(next, roster.tick(now, roster::tellMembers));
         return Math.min(next, Math.min(stalls.tick(now), polls.tick(now)));
     }
 }

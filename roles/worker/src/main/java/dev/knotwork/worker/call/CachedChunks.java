@@ -15,6 +15,7 @@ final class CachedChunks implements ChunkStore {
     private final ChunkStore cluster;
     private final Cache<Key, byte[]> durable = Caffeine.newBuilder()
             .maximumWeight(Heap.CHUNK_CACHE_BYTES)
+            .softValues()
             .weigher((Key _, byte[] chunk) -> 100 + chunk.length)
             .executor(Runnable::run)
             .build();
@@ -27,6 +28,15 @@ final class CachedChunks implements ChunkStore {
 
     @Override
     public CompletableFuture<byte[]> read(Key key) {
+        return read(key, cluster::read);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> readBulk(Key key) {
+        return read(key, cluster::readBulk);
+    }
+
+    private CompletableFuture<byte[]> read(Key key, java.util.function.Function<Key, CompletableFuture<byte[]>> fetch) {
         HeldNames.hold(key);
         byte[] chunk = durable.getIfPresent(key);
         if (chunk != null) {
@@ -34,7 +44,7 @@ final class CachedChunks implements ChunkStore {
         }
         // Ref.get reads with no call in between, so this is the only place to see a function catch its failure.
         UserStrand reader = UserStrand.current();
-        return cluster.read(key).whenComplete((read, failure) -> {
+        return fetch.apply(key).whenComplete((read, failure) -> {
             if (failure == null) {
                 durable.put(key, read);
             } else if (reader != null) {

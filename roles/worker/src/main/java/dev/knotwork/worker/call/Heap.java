@@ -16,7 +16,9 @@ public final class Heap implements HeldMemory.Gauge {
     private static final long MAX_BYTES = Runtime.getRuntime().maxMemory();
 
     static final long RESULT_CACHE_BYTES = MAX_BYTES / 12;
-    static final long CHUNK_CACHE_BYTES = MAX_BYTES / 12;
+
+    /** A large heap can spare more, which saves fetching hot values again. They are held softly, in case it cannot. */
+    static final long CHUNK_CACHE_BYTES = Math.max(MAX_BYTES / 12, (MAX_BYTES - (2L << 30)) / 4);
 
     /** For the static fields of programs that no open run uses, and as much again for their classes. */
     static final long IDLE_PROGRAM_BYTES = MAX_BYTES / 6;
