@@ -7,7 +7,8 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * An analyst's program for bin/week, which edits VERSION before each run. It makes a small call every second or two,
- * checks each answer, and prints a line for each: "first", "small" or "wrong", and the milliseconds that it took.
+ * checks each answer, and prints a line for each: "first", "small" or "wrong", the milliseconds that it took, its number
+ * in the run, and the time at which it ended, by which a slow call can be matched with a node's log.
  */
 public class Analyst {
     private static final long VERSION = 0;
@@ -55,7 +56,8 @@ public class Analyst {
             long value = value(trade);
             long millis = (System.nanoTime() - start) / 1_000_000;
             boolean right = value == price(trade, 0) + price(trade, 1);
-            System.out.println((!right ? "wrong " : call == 0 ? "first " : "small ") + millis);
+            String kind = !right ? "wrong" : call == 0 ? "first" : "small";
+            System.out.println(kind + " " + millis + " " + call + " " + System.currentTimeMillis());
             Thread.sleep(ThreadLocalRandom.current().nextInt(1000, 2000));
         }
     }
