@@ -138,9 +138,18 @@ public final class Market {
         return spread(tasks, trader -> trader.idle ? trader.want : 0);
     }
 
-    /** Deals what is wanted, and returns the rest. Idle children come first, and those with calls to spare last. */
+    /**
+     * Deals what is wanted, and returns the rest. Idle children come first, and those with calls to spare last.
+     *
+     * <p>The exception is a run's only top-level call, which goes where the run has been before, idle or not. The run gets
+     * its share of that worker at once, whereas another would first have to load the program and run its initializers.
+     */
     public List<Task> deal(List<Task> tasks, @Nullable Link source) {
-        List<Task> rest = spread(tasks, trader -> trader.idle && trader.link != source ? trader.want : 0);
+        List<Task> rest = tasks;
+        if (tasks.size() == 1 && tasks.getFirst().ticket() != null && tickets.isEmpty()) {
+            rest = spread(rest, trader -> trader.served > 0 && trader.link != source ? trader.want : 0);
+        }
+        rest = spread(rest, trader -> trader.idle && trader.link != source ? trader.want : 0);
         rest = spread(rest, trader -> trader.link != source ? trader.need() : 0);
         return spread(rest, trader -> trader.link != source ? trader.want : 0);
     }
