@@ -8,26 +8,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * A worker's or a client's part in a {@link Census}: it notes the names of content that arrive, and tells its hub which
  * ones the process holds. It must see every message from the hub first.
+ *
+ * <p>A name is held until the garbage collector finds that nothing carries it, which for an old object may be never. So a
+ * census asks for a collection.
  */
 public final class CensusResponder {
-    /**
-     * A name is held until the garbage collector finds that nothing carries it, which for an old object may be never. So a
-     * census forces a collection. That stops the process, so a busy one gives it one part in this many of its time at most.
-     */
-    private static final int TIME_PER_PAUSE = 500;
-
     /** A client is the user's own process. One that lives for less than this is never stopped. */
     private static final long CLIENT_GRACE_NANOS = 600_000_000_000L;
 
     private final Loop loop;
     private final long startedAt;
     private HeldNames.@Nullable Recording recording;
-    private long mayCollectAt;
 
     public CensusResponder(Loop loop) {
         this.loop = loop;
         startedAt = loop.now();
-        mayCollectAt = startedAt;
     }
 
     /** Notes the names in a message, and ends the recording of a census that is over. */
@@ -49,8 +44,8 @@ public final class CensusResponder {
             stop();
             HeldNames.releaseCaches();
             boolean spared = hub.hello().role() == Hello.Role.CLIENT && loop.now() - startedAt < CLIENT_GRACE_NANOS;
-            if (idle || (!spared && loop.now() >= mayCollectAt)) {
-                collectGarbage();
+            if (!spared) {
+                FullCollections.request(idle ? FullCollections.Reason.IDLE : FullCollections.Reason.CENSUS);
             }
             recording = HeldNames.record();
         }
@@ -70,12 +65,6 @@ public final class CensusResponder {
             recording.close();
             recording = null;
         }
-    }
-
-    private void collectGarbage() {
-        long start = loop.now();
-        System.gc();
-        mayCollectAt = start + TIME_PER_PAUSE * (loop.now() - start);
     }
 
     private static void hold(List<Task> tasks) {

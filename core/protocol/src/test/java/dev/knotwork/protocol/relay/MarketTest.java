@@ -64,13 +64,14 @@ class MarketTest {
 
     private Link link(String name) {
         return (Link) Proxy.newProxyInstance(
-                Link.class.getClassLoader(), new Class<?>[] {Link.class}, (self, method, arguments) ->
-                        switch (method.getName()) {
-                            case "send" -> dealtTo.add(name);
-                            case "patience" -> 0L;
-                            case "hashCode" -> name.hashCode();
-                            case "equals" -> self == arguments[0];
-                            default -> throw new UnsupportedOperationException(method.getName());
-                        });
+                Link.class.getClassLoader(),
+                new Class<?>[] {Link.class},
+                (self, method, arguments) -> switch (method.getName()) {
+                    case "send" -> dealtTo.add(name);
+                    case "patience" -> 0L;
+                    case "hashCode" -> name.hashCode();
+                    case "equals" -> self == arguments[0];
+                    default -> throw new UnsupportedOperationException(method.getName());
+                });
     }
 }

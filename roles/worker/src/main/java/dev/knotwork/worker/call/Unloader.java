@@ -4,6 +4,7 @@ import dev.knotwork.code.Program;
 import dev.knotwork.guard.runtime.GuardedLoader;
 import dev.knotwork.guard.runtime.ProgramThreads;
 import dev.knotwork.guard.runtime.StaticBytes;
+import dev.knotwork.protocol.FullCollections;
 import dev.knotwork.worker.restart.Restart;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
@@ -78,7 +79,7 @@ final class Unloader {
     /** Only a full collection unloads classes, so there is one before the worker concludes that they cannot go. */
     private void checkRemains() {
         if (exceed(2 * Heap.IDLE_PROGRAM_BYTES, Heap.IDLE_PROGRAM_BYTES)) {
-            System.gc();
+            FullCollections.request(FullCollections.Reason.LAST_RESORT);
             if (exceed(3 * Heap.IDLE_PROGRAM_BYTES / 2, Heap.IDLE_PROGRAM_BYTES)) {
                 LOG.warn("Starting again with empty memory, because {} old programs cannot be freed", remains.size());
                 Restart.after(Restart.PLANNED);

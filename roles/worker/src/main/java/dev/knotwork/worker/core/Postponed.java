@@ -1,5 +1,6 @@
 package dev.knotwork.worker.core;
 
+import dev.knotwork.protocol.FullCollections;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.worker.core.Call.State;
 import java.util.ArrayDeque;
@@ -111,7 +112,7 @@ final class Postponed {
             forcedAt = outbox.now;
             delay *= 2;
             // What seems to be held may be garbage, and an idle worker would never collect it.
-            System.gc();
+            FullCollections.request(FullCollections.Reason.HELD_UP_RUN);
             chosen = deepestNeeded(others);
         }
         if (chosen != null) {

@@ -1,0 +1,43 @@
+package dev.knotwork.protocol;
+
+/**
+ * The only place that forces a full garbage collection. One stops the whole process, for about 200 ms on a worker with a
+ * hundred programs, so those who can do without it share one allowance, which is a part of the process's time.
+ *
+ * <p>Any thread may call it.
+ */
+public final class FullCollections {
+    /** Why a collection is wanted, and so how much of the process's time it may take. */
+    public enum Reason {
+        /** Content is freed sooner, once the names of it have been collected. Nobody waits for that. */
+        CENSUS(500),
+        /** A run is held up by memory that may be garbage. */
+        HELD_UP_RUN(20),
+        /** The pause delays nobody. */
+        IDLE(0),
+        /** The process will restart unless memory is freed. */
+        LAST_RESORT(0);
+
+        /** It takes at most one part in this many. */
+        private final int timePerPause;
+
+        Reason(int timePerPause) {
+            this.timePerPause = timePerPause;
+        }
+    }
+
+    private static long lastAt = System.nanoTime();
+    private static long lastNanos;
+
+    private FullCollections() {}
+
+    /** Collects, unless the last forced collection is too recent for this reason. */
+    public static synchronized void request(Reason reason) {
+        long start = System.nanoTime();
+        if (start - lastAt >= reason.timePerPause * lastNanos) {
+            System.gc();
+            lastAt = start;
+            lastNanos = System.nanoTime() - start;
+        }
+    }
+}
