@@ -59,6 +59,23 @@ Of 27 new programs, 25 printed what plain Java prints. The other two read static
 - The scan took the `next` of every `for` loop for a change, so 16 forks in `main` that only read a list took 2,974 ms. With that put right they take 297 ms.
 - A write to the heap is not the only change. A lambda that is run twice must not have appended to a file, or handed work to a thread whose writes nobody would stop. The patched JDK reports those too.
 
+## A barrier in the middle of a map
+
+A map of tail calls runs in order until its lambda proves slow, and then tries the rest side by side. At that change it used to wait for all the calls made so far. So a map could
+stand still behind one long call with nearly all of its items unstarted, and whether it did depended on the clock.
+
+`LostWorkerTest` showed it, by hanging once in CI: 2,000 callers must attach to one call that ends only when they all have. On warm workers 19 runs of 19 passed. On new clusters that
+shared four cores, three of five stopped at 1,261 to 1,512 callers, with every worker but one idle. The first guesses were wrong: duplicates after a change of leader, calls postponed for memory, and
+work that a stuck worker would not give up. Heap dumps showed empty queues everywhere, and maps of 250 items whose limit had become 3, 4, 5 or 8. Loading classes had made their first lambdas slow.
+
+| Option | Verdict |
+| --- | --- |
+| Forgive more slow items | It had been done once already. It only makes the barrier rarer, and a lambda that really is slow always meets it. |
+| Never leave the order for slowness | It would make `i -> price(build(i))` serial in `build`. |
+| Start the trial when the ordered run stops, and wait for both afterwards | Chosen. Tried items change nothing and their output is held back, so an earlier call that throws just discards them. |
+
+`SlowLambdasTest` has lambdas of 100 ms and a first call that waits for a late one, in `main` and in a function.
+
 ## What is left
 
 Loggers are exempt, so a lambda that is run again logs again. A tried item can make a call from stale values, and the map waits for it, so a call that never ends for such values would hang it.

@@ -50,8 +50,7 @@ final class MainBranches {
     }
 
     /** Hands the batch its results. Once it turns one down, the rest are only waited for. */
-    void run() {
-        start();
+    void finish() {
         try {
             boolean wanted = true;
             for (int index = 0; index < size && hasOutcome(index); index++) {
@@ -63,7 +62,7 @@ final class MainBranches {
         }
     }
 
-    private void start() {
+    void start() {
         helped = !batch.isOrdered() && addHelper();
         if (!helped) {
             runNext();
@@ -173,8 +172,8 @@ final class MainBranches {
             batch.slow();
         }
         outcomes.set(index, outcome);
-        if (batch.hasStopped()) {
-            end.accumulateAndGet(index + 1, Math::min);
+        if (batch.hasStopped() && end.getAndAccumulate(index + 1, Math::min) > index + 1) {
+            batch.stopped();
         }
         if (awaited == index) {
             LockSupport.unpark(taker);

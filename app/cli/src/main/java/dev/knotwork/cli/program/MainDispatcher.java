@@ -181,11 +181,18 @@ sealed class MainDispatcher implements Dispatcher permits Children {
 
     @Override
     public void map(Batch batch) {
+        start(batch).run();
+    }
+
+    @Override
+    public Runnable start(Batch batch) {
         if (batch.isDeferring() && batch.size() >= LEAST_EXPECTED) {
             session.expect(batch.size());
         }
         beforeWaiting();
-        new MainBranches(this, batch, mapThreads).run();
+        MainBranches branches = new MainBranches(this, batch, mapThreads);
+        branches.start();
+        return branches::finish;
     }
 
     @Override

@@ -24,6 +24,12 @@ public interface Batch {
         return false;
     }
 
+    /**
+     * Comes once, on the parent's thread, if an ordered batch has stopped with items left and none is known to have
+     * thrown. The calls that it made may still be under way.
+     */
+    default void stopped() {}
+
     /** An item of an ordered batch is about to wait for a call. */
     default void waiting() {}
 

@@ -85,8 +85,8 @@ public final class Branching {
             fork.trial.loan.close();
         }
         Function<@Nullable Object, ?> item = _ -> lambda.get();
-        return shareable(
-                runner.fork(new OrderedRun(site, new Object[1], item, new ArrayList<>(), true, OrderedRun.Until.END)));
+        return shareable(runner.fork(
+                new OrderedRun(site, new Object[1], item, new ArrayList<>(), true, OrderedRun.Until.END, _ -> {})));
     }
 
     /** A {@code fork} that runs to its end on the calling thread. */

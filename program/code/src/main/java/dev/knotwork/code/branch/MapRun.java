@@ -6,6 +6,7 @@ import dev.knotwork.values.call.Traces;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,9 @@ final class MapRun {
 
     /** Why the last trial did not give all the results. */
     private @Nullable String reason;
+
+    /** The trial that has been started, and whose results are not in yet. */
+    private @Nullable Tried tried;
 
     /** Marks that only tell whether an ordered run has changed anything that was there before it. */
     private static final class Watch extends Marks {
@@ -57,6 +61,8 @@ final class MapRun {
         } catch (Throwable thrown) {
             Traces.leavingMap(thrown, results.size());
             throw thrown;
+        } finally {
+            endTrial();
         }
     }
 
@@ -67,7 +73,8 @@ final class MapRun {
             runInOrder(Until.MARKING_PAYS);
         }
         for (int trials = 1; results.size() < items.length; trials++) {
-            tryTheRest();
+            (tried != null ? tried : startTrial(results.size())).finish();
+            endTrial();
             if (results.size() < items.length) {
                 runInOrder(trials < Limits.MOST_TRIALS ? Until.WAITING : Until.END);
             }
@@ -76,12 +83,13 @@ final class MapRun {
     }
 
     private void runInOrder(Until until) {
-        OrderedRun run = new OrderedRun(site, items, lambda, results, style != Style.PLAIN, until);
+        OrderedRun run = new OrderedRun(site, items, lambda, results, style != Style.PLAIN, until, this::startTrial);
         Watch watch = style != Style.PLAIN && (site.watched || !runner.canStartOver()) ? watch() : null;
         long began = until == Until.END ? System.nanoTime() : 0;
         try {
             runner.map(run);
         } catch (Throwable thrown) {
+            endTrial();
             if (run.hasOverrun() && !Outcomes.isCircumstance(thrown)) {
                 checkOverrun(watch, thrown);
             }
@@ -141,31 +149,24 @@ final class MapRun {
         return Immutables.contains(lambda) && Arrays.stream(items).allMatch(Immutables::contains);
     }
 
-    private void tryTheRest() {
-        int first = results.size();
-        Sequence parent = Sequence.of(runner);
-        Trial trial =
-                new Trial(runner, parent, site, items.length - first, index -> lambda.apply(items[first + index]));
-        long began = System.nanoTime();
-        branching.mark(trial, new Object[] {lambda, items}, Integer.MAX_VALUE);
-        long marking = System.nanoTime() - began;
-        parent.add(trial);
-        parent.suspended = true;
-        try {
-            runner.map(new Tried(trial, parent, first));
-        } catch (Throwable thrown) {
-            // Later items may still be running. Their marks stay on, and the parent waits for them only if it must.
-            trial.takeOutput(results.size() - first).forEach(parent::output);
-            throw thrown;
-        } finally {
-            parent.suspended = false;
-            trial.close();
-            parent.release();
-        }
-        reason = trial.reason();
-        long dear = marking > Limits.DEAR_MARKING_NANOS && 2 * marking > System.nanoTime() - began ? marking : 0;
-        if (dear != site.dearMarkingNanos) {
-            site.dearMarkingNanos = dear;
+    /**
+     * Tries the items from one on. An ordered run that stops comes here at once, so the rest never wait for its calls.
+     * If one of those throws, no harm is done, since tried items change nothing and their output is held back.
+     */
+    private Tried startTrial(int first) {
+        Tried started = new Tried(first);
+        tried = started;
+        started.start();
+        return started;
+    }
+
+    /** After an exception, items may still be running. Their marks stay on, and the parent waits only if it must. */
+    private void endTrial() {
+        if (tried != null) {
+            tried.parent.suspended = false;
+            tried.trial.close();
+            tried.parent.release();
+            tried = null;
         }
     }
 
@@ -182,11 +183,37 @@ final class MapRun {
         private final Trial trial;
         private final Sequence parent;
         private final int first;
+        private final long began = System.nanoTime();
+        private final long marking;
+        private @Nullable Runnable rest;
 
-        Tried(Trial trial, Sequence parent, int first) {
-            this.trial = trial;
-            this.parent = parent;
+        Tried(int first) {
             this.first = first;
+            parent = Sequence.of(runner);
+            trial = new Trial(runner, parent, site, items.length - first, index -> lambda.apply(items[first + index]));
+            branching.mark(trial, new Object[] {lambda, items}, Integer.MAX_VALUE);
+            marking = System.nanoTime() - began;
+            parent.add(trial);
+        }
+
+        void start() {
+            parent.suspended = true;
+            rest = runner.start(this);
+        }
+
+        /** Takes the results, once all the earlier items have theirs. */
+        void finish() {
+            try {
+                Objects.requireNonNull(rest).run();
+            } catch (Throwable thrown) {
+                trial.takeOutput(results.size() - first).forEach(parent::output);
+                throw thrown;
+            }
+            reason = trial.reason();
+            long dear = marking > Limits.DEAR_MARKING_NANOS && 2 * marking > System.nanoTime() - began ? marking : 0;
+            if (dear != site.dearMarkingNanos) {
+                site.dearMarkingNanos = dear;
+            }
         }
 
         @Override

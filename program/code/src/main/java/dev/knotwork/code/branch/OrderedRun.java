@@ -2,6 +2,7 @@ package dev.knotwork.code.branch;
 
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ final class OrderedRun implements Batch {
     private final boolean deferring;
     private final Until until;
     private final Site site;
+    private final IntConsumer startRest;
     private final long began;
     private int started;
     private int slowItems;
@@ -36,19 +38,22 @@ final class OrderedRun implements Batch {
     private boolean isSlow;
     private int waits;
 
+    /** @param startRest is given the index of the first item that it leaves out, before its calls are waited for */
     OrderedRun(
             Site site,
             @Nullable Object[] items,
             Function<@Nullable Object, ?> lambda,
             List<@Nullable Object> results,
             boolean deferring,
-            Until until) {
+            Until until,
+            IntConsumer startRest) {
         this.site = site;
         this.items = items;
         this.lambda = lambda;
         this.results = results;
         this.deferring = deferring;
         this.until = until;
+        this.startRest = startRest;
         first = results.size();
         began = until == Until.MARKING_PAYS ? System.nanoTime() : 0;
     }
@@ -89,8 +94,8 @@ final class OrderedRun implements Batch {
     }
 
     /**
-     * Stopping costs a wait for all the calls made so far, and then the marking. So a few slow items are forgiven, and
-     * a slow start: a collection or a busy core makes any item slow, and a cold JVM makes the first hundreds so.
+     * Stopping costs the marking. So a few slow items are forgiven, and a slow start: a collection or a busy core makes
+     * any item slow, and a cold JVM makes the first hundreds so.
      */
     @Override
     public boolean hasStopped() {
@@ -100,6 +105,11 @@ final class OrderedRun implements Batch {
             case MARKING_PAYS -> System.nanoTime() - began > site.dearMarkingNanos;
             case END -> false;
         };
+    }
+
+    @Override
+    public void stopped() {
+        startRest.accept(first + started);
     }
 
     @Override

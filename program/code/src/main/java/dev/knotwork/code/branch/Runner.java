@@ -15,6 +15,11 @@ public interface Runner {
      */
     void map(Batch batch);
 
+    /** Sets the items of an unordered batch going, and returns what does the rest of {@link #map}. */
+    default Runnable start(Batch batch) {
+        return () -> map(batch);
+    }
+
     /** Starts a batch of one item. If it is ordered, its lambda has returned when this does. */
     Fork<?> fork(Batch batch);
 

@@ -73,6 +73,8 @@ final class Branches extends MapItems {
     private volatile boolean soleIsBusy;
     private volatile boolean soleIsWanted;
 
+    private boolean offered;
+
     /** Where the items end. It is less than the size if the batch has stopped early. */
     private int end;
 
@@ -95,16 +97,12 @@ final class Branches extends MapItems {
         return unfinished.get() == 0;
     }
 
-    /** How many items have results, once it has run. */
-    int size() {
-        return end;
-    }
-
     /** Sets the items going, without waiting for their calls. */
     void start(UserStrand parent) {
         if (sole != null) {
             takeTurn(parent);
         } else {
+            offered = true;
             offer(parent, List.of());
         }
     }
@@ -113,18 +111,29 @@ final class Branches extends MapItems {
         strand.post(scheduler -> scheduler.offer(this, requests));
     }
 
+    /** Waits for the items, and hands the batch their results. */
+    void finish(UserStrand parent) {
+        run(parent);
+        for (int index = 0; index < end && batch.accept(deliver(index, parent)); ) {
+            index++;
+        }
+    }
+
     /** Takes turns, and waits for all the items that matter. */
     void run(UserStrand parent) {
         if (parent.turn != null) {
             parent.turn.beforeWaiting(null);
         }
-        if (sole == null && size > 1) {
+        if (sole == null && size > 1 && !offered) {
             start(parent);
         }
         Joining joining = new Joining();
         do {
             if (next.get() < limit.get()) {
                 takeTurn(parent);
+                if (end < size && !anyThrew) {
+                    batch.stopped();
+                }
             }
             parent.await(joining);
         } while (!joining.areAllEnded());

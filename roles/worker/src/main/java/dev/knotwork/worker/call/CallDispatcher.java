@@ -121,11 +121,15 @@ final class CallDispatcher implements Dispatcher {
     @Override
     public void map(Batch batch) {
         UserStrand strand = strand();
+        new Branches(strand, batch).finish(strand);
+    }
+
+    @Override
+    public Runnable start(Batch batch) {
+        UserStrand strand = strand();
         Branches branches = new Branches(strand, batch);
-        branches.run(strand);
-        for (int index = 0; index < branches.size() && batch.accept(branches.deliver(index, strand)); ) {
-            index++;
-        }
+        branches.start(strand);
+        return () -> branches.finish(strand);
     }
 
     @Override
