@@ -3,6 +3,7 @@ package dev.knotwork.protocol;
 import dev.knotwork.protocol.KeyMessage.Claim;
 import dev.knotwork.protocol.KeyMessage.Commit;
 import dev.knotwork.protocol.KeyMessage.Granted;
+import dev.knotwork.protocol.KeyMessage.Saved;
 import dev.knotwork.protocol.KeyMessage.Won;
 import dev.knotwork.values.Key;
 import java.util.ArrayList;
@@ -12,7 +13,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A few dozen consecutive messages of one frame, as arrays. The four that every result needs get no object: their keys
+ * A few dozen consecutive messages of one frame, as arrays. The five that results and their duplicates need get no object: their keys
  * are read out, and the rest stays in the frame, from where it can be {@linkplain #forward forwarded} as it is.
  *
  * <p>A link refills one batch again and again, so nothing may keep it, or its {@link #bytes}.
@@ -24,6 +25,7 @@ public final class MessageBatch {
     public static final byte CLAIM = Wire.CLAIM;
     public static final byte COMMIT = Wire.COMMIT;
     public static final byte WON = Wire.WON;
+    public static final byte SAVED = Wire.SAVED;
 
     /** A {@link Granted} of a call that has never been lost with a worker. */
     public static final byte GRANTED = Wire.GRANTED;
@@ -39,7 +41,7 @@ public final class MessageBatch {
     private final long[] highs = new long[CAPACITY];
     private final long[] lows = new long[CAPACITY];
 
-    /** The length of a commit's value, or the checksum in a {@link Won}. */
+    /** The length of the value in a commit or a {@link Saved}, or the checksum in a {@link Won}. */
     private final int[] numbers = new int[CAPACITY];
 
     /** Message {@code i} lies between bounds {@code i} and {@code i + 1}. */
@@ -61,11 +63,11 @@ public final class MessageBatch {
 
     private void readOne(WireReader in, int i) {
         int tag = in.tag();
-        if (tag == CLAIM || tag == COMMIT || tag == GRANTED || tag == WON) {
+        if (tag == CLAIM || tag == COMMIT || tag == GRANTED || tag == WON || tag == SAVED) {
             kinds[i] = (byte) tag;
             highs[i] = in.fixed();
             lows[i] = in.fixed();
-            if (tag == COMMIT) {
+            if (tag == COMMIT || tag == SAVED) {
                 numbers[i] = in.skipBytes();
             } else if (tag == WON) {
                 numbers[i] = in.fixedInteger();
@@ -130,7 +132,7 @@ public final class MessageBatch {
         return numbers[commit];
     }
 
-    /** A copy of a commit's value. */
+    /** A copy of the value in a commit or a {@link Saved}. */
     public byte[] value(int commit) {
         return Arrays.copyOfRange(bytes, valueStart(commit), bounds[commit + 1]);
     }
@@ -151,6 +153,7 @@ public final class MessageBatch {
             case COMMIT -> new Commit(key(i), value(i));
             case GRANTED -> new Granted(key(i), CrashCount.NONE);
             case WON -> new Won(key(i), numbers[i]);
+            case SAVED -> new Saved(key(i), value(i));
             default -> Objects.requireNonNull(others[i]);
         };
     }

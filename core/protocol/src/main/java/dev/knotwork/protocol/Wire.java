@@ -37,7 +37,7 @@ public final class Wire {
     static final int COMMIT = 4;
     private static final int RELEASE = 5;
     private static final int FAIL = 6;
-    private static final int SAVED = 7;
+    static final int SAVED = 7;
     static final int GRANTED = 8;
     private static final int WAIT = 9;
     private static final int FAILED = 10;

@@ -11,6 +11,7 @@ import dev.knotwork.protocol.WorkMessage.Demand;
 import dev.knotwork.values.Key;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +43,46 @@ class RoleBenchmark extends Scenario {
             }
             System.out.printf("ns a key: hub %d, shard %d%n", spent(hubs.getFirst()), spent(shards.getFirst()));
         }
+    }
+
+    /** Keys that are saved already, each asked for too long after the last time for a hub to have it. */
+    @Test
+    void scatteredDuplicates() {
+        network.framed = true;
+        startHubs(1);
+        Probe worker = worker(0);
+        int saved = 0;
+        Random random = new Random(1);
+        for (int round = 0; round < 2 * ROUNDS; round++) {
+            for (int i = 0; i < BATCHES; i++, saved += BATCH) {
+                say(
+                        worker,
+                        IntStream.range(saved, saved + BATCH)
+                                .mapToObj(n -> new Commit(key(n), new byte[9]))
+                                .toArray(Message[]::new));
+                network.run(100);
+                assertThat(worker.take(KeyMessage.class)).hasSize(BATCH);
+            }
+            spent(hubs.getFirst());
+            spent(shards.getFirst());
+            for (int i = 0; i < BATCHES; i++) {
+                say(
+                        worker,
+                        random.ints(BATCH, Math.max(0, saved - 2_000_000), saved)
+                                .distinct()
+                                .mapToObj(n -> new Claim(key(n)))
+                                .toArray(Message[]::new));
+                assertThat(worker.take(KeyMessage.class)).allMatch(KeyMessage.Saved.class::isInstance);
+            }
+            System.out.printf(
+                    "ns a duplicate among %d: hub %d, shard %d%n",
+                    saved, spent(hubs.getFirst()), spent(shards.getFirst()));
+        }
+    }
+
+    @Override
+    long recentBytes() {
+        return 256 << 20;
     }
 
     @Test

@@ -123,7 +123,7 @@ abstract class Scenario {
 
     @BeforeEach
     void startCoordinators(@TempDir Path dir) throws IOException {
-        store = ResultStore.open(dir, 32 << 20);
+        store = ResultStore.open(dir, recentBytes());
         for (Address address : COORDINATORS) {
             Supplier<Status.Coordinator> host =
                     () -> new Status.Coordinator(address.host(), address.toString(), true, false, freeDisk, 100L << 30);
@@ -138,6 +138,10 @@ abstract class Scenario {
     @AfterEach
     void closeStore() throws IOException {
         store.close();
+    }
+
+    long recentBytes() {
+        return 32 << 20;
     }
 
     ResultStore store() {
@@ -259,12 +263,16 @@ abstract class Scenario {
 
             @Override
             public Sighting screen(List<Key> keys) {
-                return coldReads == null ? Results.super.screen(keys) : new Sighting(0, -1);
+                try {
+                    return coldReads == null ? store.screen(keys) : new Sighting(0, -1);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
             }
 
             @Override
             public Executor readers() {
-                return coldReads::add;
+                return coldReads == null ? Runnable::run : coldReads::add;
             }
 
             @Override

@@ -100,7 +100,11 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         prefetch(batch);
         long sum = 0;
         for (int i = 0; i < batch.size(); i++) {
-            sum += batch.kind(i) == MessageBatch.CLAIM && cache.get(batch.key(i)) != null ? 1 : 0;
+            if (batch.kind(i) == MessageBatch.CLAIM) {
+                sum += cache.get(batch.key(i)) != null ? 1 : 0;
+            } else if (batch.kind(i) == MessageBatch.SAVED) {
+                sum += cache.prefetch(batch.key(i));
+            }
         }
         Prefetch.keep(sum);
     }
@@ -145,6 +149,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         Link worker = switch (batch.kind(i)) {
             case MessageBatch.GRANTED -> grantAlone(batch, i);
             case MessageBatch.WON -> endAlone(batch, i);
+            case MessageBatch.SAVED -> answerAlone(batch, i);
             default -> null;
         };
         if (worker != null) {
@@ -160,6 +165,18 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         }
         lone.grant(slot);
         return lone.waiter(slot);
+    }
+
+    private @Nullable Link answerAlone(MessageBatch batch, int i) {
+        int slot = lone.find(batch.high(i), batch.low(i), LoneClaims.ASKED);
+        if (slot == LoneClaims.ABSENT) {
+            return null;
+        }
+        Link worker = lone.waiter(slot);
+        lone.remove(slot);
+        reuse.requested(batch.valueLength(i));
+        cache.put(new Cached(new Saved(batch.key(i), batch.value(i))));
+        return worker;
     }
 
     private @Nullable Link endAlone(MessageBatch batch, int i) {

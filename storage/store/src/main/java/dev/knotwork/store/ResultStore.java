@@ -148,7 +148,7 @@ public final class ResultStore implements Closeable {
     public byte @Nullable [] get(Key key) throws IOException {
         guard.beginRead();
         try {
-            index.prefetch(new long[] {Hashes.of(key)});
+
             return index.find(key, retirement.end());
         } finally {
             guard.endRead();
@@ -177,17 +177,7 @@ public final class ResultStore implements Closeable {
         Arrays.setAll(hashes, i -> Hashes.of(keys.get(i)));
         guard.beginRead();
         try {
-            index.prefetch(hashes);
-            long recent = 0;
-            long older = 0;
-            for (int i = 0; i < hashes.length; i++) {
-                if (index.isRecent(hashes[i])) {
-                    recent |= 1L << i;
-                } else if (index.mayBeInRuns(hashes[i])) {
-                    older |= 1L << i;
-                }
-            }
-            return new Sighting(recent, older);
+            return index.sight(hashes);
         } finally {
             guard.endRead();
         }

@@ -93,7 +93,9 @@ public abstract class Claims<P extends Pending> {
         }
         for (int i = 0; i < batch.size(); i++) {
             // The other kinds nearly always find their key among the lone claims.
-            if (batch.kind(i) == MessageBatch.CLAIM || batch.kind(i) == MessageBatch.OTHER_KEY) {
+            if (batch.kind(i) == MessageBatch.CLAIM
+                    || batch.kind(i) == MessageBatch.SAVED
+                    || batch.kind(i) == MessageBatch.OTHER_KEY) {
                 sum += table.prefetch(batch.key(i));
             }
         }

@@ -1,5 +1,6 @@
 package dev.knotwork.store.index;
 
+import dev.knotwork.store.Sighting;
 import dev.knotwork.store.base.CorruptStoreException;
 import dev.knotwork.store.base.Folder;
 import dev.knotwork.store.base.Guard;
@@ -36,7 +37,12 @@ public final class Index implements Closeable {
 
     private RecentTable filling;
     private @Nullable RecentTable spilling;
-    private @Nullable RecentTable spare;
+
+    /**
+     * The last table that spilled, until the next spill needs its memory. Runs have all its keys too, but without it a
+     * run's latest results would be ten times as dear to read from the moment of a spill.
+     */
+    private @Nullable RecentTable spilled;
 
     /** Each partition's runs, oldest first. */
     private final IndexRun[][] runs = new IndexRun[Hashes.PARTITIONS][0];
@@ -69,6 +75,9 @@ public final class Index implements Closeable {
         if (value == null && spilling != null) {
             value = read(spilling.positions(hash), key, from, to);
         }
+        if (value == null && spilled != null) {
+            value = read(spilled.positions(hash), key, from, to);
+        }
         IndexRun[] candidates = runs[Hashes.partition(hash)];
         for (int i = candidates.length - 1; value == null && i >= 0; i--) {
             value = read(candidates[i].positions(hash), key, from, to);
@@ -76,13 +85,37 @@ public final class Index implements Closeable {
         return value;
     }
 
-    /** Whether one of the tables has this hash. */
-    public boolean isRecent(long hash) {
-        return filling.positions(hash).length > 0 || (spilling != null && spilling.positions(hash).length > 0);
+    /** Tests up to 64 hashes, and brings the records of the recent ones into the processor's cache. */
+    public Sighting sight(long[] hashes) throws IOException {
+        prefetch(hashes);
+        long[] positions = new long[hashes.length];
+        long recent = 0;
+        long older = 0;
+        for (int i = 0; i < hashes.length; i++) {
+            positions[i] = filling.anyPosition(hashes[i]);
+            if (positions[i] < 0 && spilling != null) {
+                positions[i] = spilling.anyPosition(hashes[i]);
+            }
+            if (positions[i] >= 0) {
+                recent |= 1L << i;
+            } else if (mayBeInRuns(hashes[i])) {
+                older |= 1L << i;
+            }
+        }
+        if (older != 0 && spilled != null) {
+            Prefetch.keep(spilled.prefetch(hashes, 0, hashes.length));
+            for (long rest = older; rest != 0; rest &= rest - 1) {
+                int i = Long.numberOfTrailingZeros(rest);
+                positions[i] = spilled.anyPosition(hashes[i]);
+                recent |= log.isInMemory(positions[i]) ? 1L << i : 0;
+            }
+        }
+        log.prefetch(positions);
+        return new Sighting(recent, older & ~recent);
     }
 
     /** Whether some run's filter lets this hash through. */
-    public boolean mayBeInRuns(long hash) throws IOException {
+    private boolean mayBeInRuns(long hash) throws IOException {
         for (IndexRun run : runs[Hashes.partition(hash)]) {
             if (run.filter().firstBlock(hash) >= 0) {
                 return true;
@@ -92,7 +125,7 @@ public final class Index implements Closeable {
     }
 
     /** Starts the cache misses of some searches together. The loops are tight so that the processor sees far ahead. */
-    public void prefetch(long[] hashes) {
+    private void prefetch(long[] hashes) {
         Readahead.warm(hashes, hashes.length, runs);
         prefetchRecent(hashes, 0, hashes.length);
         long sum = 0;
@@ -133,13 +166,14 @@ public final class Index implements Closeable {
     }
 
     /**
-     * Starts a new table at this log position. The last one must have finished spilling. The new one starts small, and
-     * as a rule grows into the old one's memory, which is much cheaper than having the system fault in as much again.
+     * Starts a new table at this log position. The last one must have finished spilling. As a rule it takes the memory
+     * of the one that spilled before, which is much cheaper than having the system fault in as much again.
      */
     public void startSpill(long position) {
+        RecentTable spare = spilled;
+        guard.swap(() -> spilled = null);
         RecentTable fresh =
                 spare == null ? new RecentTable(filling.capacity() / 8, position) : spare.reusedFrom(position);
-        spare = null;
         guard.swap(() -> {
             spilling = filling;
             filling = fresh;
@@ -156,10 +190,10 @@ public final class Index implements Closeable {
     }
 
     /** Puts runs in the place of the spilling table. */
-    void finishSpill(List<IndexRun> spilled) {
+    void finishSpill(List<IndexRun> written) {
         guard.swap(() -> {
-            spilled.forEach(this::add);
-            spare = spilling;
+            written.forEach(this::add);
+            spilled = spilling;
             spilling = null;
         });
     }
@@ -193,15 +227,10 @@ public final class Index implements Closeable {
         if (needed <= old.capacity()) {
             return;
         }
-        RecentTable grown;
-        if (spare != null && spare.capacity() >= needed) {
-            grown = spare.reusedFrom(old.start());
-            spare = null;
-        } else {
-            int capacity = Math.max(needed, Math.min(4 * old.capacity(), limits.recentKeys()));
-            // During a spill it goes to the full size at once, since malloc would keep the memory of each step.
-            grown = new RecentTable(spilling == null ? capacity : Math.max(capacity, spilling.capacity()), old.start());
-        }
+        int capacity = Math.max(needed, Math.min(4 * old.capacity(), limits.recentKeys()));
+        // Once a table has been full it goes to that size at once, since malloc would keep the memory of each step.
+        RecentTable full = spilling != null ? spilling : spilled;
+        RecentTable grown = new RecentTable(full == null ? capacity : Math.max(capacity, full.capacity()), old.start());
         grown.addAll(old);
         guard.swap(() -> filling = grown);
         old.close();
@@ -266,7 +295,7 @@ public final class Index implements Closeable {
 
     @Override
     public void close() throws IOException {
-        for (RecentTable table : Arrays.asList(filling, spilling, spare)) {
+        for (RecentTable table : Arrays.asList(filling, spilling, spilled)) {
             if (table != null) {
                 table.close();
             }

@@ -88,6 +88,18 @@ final class RecentTable implements AutoCloseable {
         return positions;
     }
 
+    /** One of the hash's positions, or -1 if it has none. */
+    long anyPosition(long hash) {
+        long slot = Hashes.scale(hash, slots);
+        for (long found = hashAt(slot); found != EMPTY; found = hashAt(slot)) {
+            if (found == hash) {
+                return positionAt(slot);
+            }
+            slot = next(slot);
+        }
+        return -1;
+    }
+
     /** Reads the first and third slot of each search, which may lie in different cache lines. */
     long prefetch(long[] hashes, int from, int to) {
         long sum = 0;

@@ -9,6 +9,7 @@ import dev.knotwork.store.base.Hashes;
 import dev.knotwork.store.base.Limits;
 import dev.knotwork.store.base.Throttle;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.Prefetch;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -196,6 +197,20 @@ public final class Log implements Closeable {
                     + segmentAt(position).file() + " is damaged");
         }
         return Records.key(record, 0).equals(key) ? Records.value(record, 0) : null;
+    }
+
+    /** Whether reading the record at this position needs no system call. */
+    public boolean isInMemory(long position) {
+        return tail.holds(position);
+    }
+
+    /** Starts the cache misses of reading these records, together. A negative position stands for none. */
+    public void prefetch(long[] positions) {
+        long sum = 0;
+        for (long position : positions) {
+            sum += tail.prefetch(position);
+        }
+        Prefetch.keep(sum);
     }
 
     private ByteBuffer read(long position, int length) throws IOException {

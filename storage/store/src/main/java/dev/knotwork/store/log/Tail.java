@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The newest bytes of the log in a ring outside the heap, so that reading a recent result needs no system call. */
 final class Tail implements AutoCloseable {
     private static final int PAGE_BYTES = 256 * 1024;
+    private static final int SHORT_RECORD_BYTES = 32;
 
     private final Arena arena = Arena.ofShared();
 
@@ -60,6 +61,21 @@ final class Tail implements AutoCloseable {
         // The writer moves the start before it overwrites, so this shows whether it overtook the copy.
         VarHandle.loadLoadFence();
         return position < start ? null : ByteBuffer.wrap(bytes);
+    }
+
+    /** Whether a position is in the ring just now. */
+    boolean holds(long position) {
+        return position >= start && position < end;
+    }
+
+    /** Reads the lines that a short record at this position lies in, and returns any number made from that. */
+    long prefetch(long position) {
+        long last = position + SHORT_RECORD_BYTES;
+        return holds(position) ? byteAt(position) + (holds(last) ? byteAt(last) : 0) : 0;
+    }
+
+    private long byteAt(long position) {
+        return pages[page(position)].get(JAVA_BYTE, position % PAGE_BYTES);
     }
 
     private int page(long position) {
