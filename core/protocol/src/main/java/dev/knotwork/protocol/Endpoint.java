@@ -5,25 +5,13 @@ import java.util.List;
 
 /** A role's logic: messages and ticks in, messages out. One thread makes every call, so it needs no locks. */
 public interface Endpoint {
-    /** About how many keys are worth {@linkplain #expect expecting} at once. */
-    int LOOK_AHEAD = 48;
-
     /** A link is ready, whichever end opened it. */
     void opened(Link link);
-
-    /**
-     * A hint that the next few messages are about these keys. Reading their entries together lets the misses of the
-     * processor's cache overlap, where one at a time they would be most of the work.
-     */
-    default void expect(List<Key> keys) {}
 
     void received(Link link, Message message);
 
     /** Links deliver through this. A role that can work on the arrays overrides it, and takes the rest one at a time. */
     default void received(Link link, MessageBatch batch) {
-        if (batch.size() > 1) {
-            expect(batch.keys());
-        }
         for (int i = 0; i < batch.size(); i++) {
             received(link, batch.message(i));
         }

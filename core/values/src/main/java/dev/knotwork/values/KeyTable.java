@@ -18,11 +18,6 @@ public final class KeyTable<E extends KeyTable.Entry> {
         protected Entry(Key key) {
             super(key);
         }
-
-        /** Reads whatever else will be needed with it, and returns any number made from that. */
-        protected long prefetch() {
-            return 0;
-        }
     }
 
     private @Nullable Entry[] buckets = new Entry[LEAST_BUCKETS];
@@ -32,41 +27,28 @@ public final class KeyTable<E extends KeyTable.Entry> {
         return size;
     }
 
-    @SuppressWarnings("unchecked")
     public @Nullable E get(Key key) {
-        Entry entry = buckets[bucket(key.low())];
-        while (entry != null && !entry.is(key)) {
+        return get(key.high(), key.low());
+    }
+
+    /** The same, for the halves of a key. */
+    @SuppressWarnings("unchecked")
+    public @Nullable E get(long high, long low) {
+        Entry entry = buckets[bucket(low)];
+        while (entry != null && (entry.low != low || entry.high != high)) {
             entry = entry.next;
         }
         return (E) entry;
     }
 
-    /** Brings these keys' entries into the processor's cache, and returns the keys that have none. */
-    public List<Key> prefetch(List<Key> keys) {
-        @Nullable Entry[] firsts = new Entry[keys.size()];
-        for (int i = 0; i < firsts.length; i++) {
-            firsts[i] = buckets[bucket(keys.get(i).low())];
-        }
-        long sum = 0;
-        for (Entry first : firsts) {
-            sum += first == null ? 0 : first.low;
-        }
-        List<Key> absent = new ArrayList<>(firsts.length);
-        for (Key key : keys) {
-            Entry entry = get(key);
-            if (entry == null) {
-                absent.add(key);
-            } else {
-                sum += entry.prefetch();
-            }
-        }
-        Prefetch.keep(sum);
-        return absent;
-    }
-
     /** Reads what looking for a key will need, and returns any number made from that. */
     public long prefetch(Key key) {
-        Entry first = buckets[bucket(key.low())];
+        return prefetch(key.low());
+    }
+
+    /** The same, for the low half of a key. */
+    public long prefetch(long low) {
+        Entry first = buckets[bucket(low)];
         return first == null ? 0 : first.low;
     }
 

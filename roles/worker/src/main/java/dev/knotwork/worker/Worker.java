@@ -1,5 +1,6 @@
 package dev.knotwork.worker;
 
+import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.protocol.Absence;
 import dev.knotwork.protocol.CensusResponder;
 import dev.knotwork.protocol.Chunks;
@@ -77,8 +78,15 @@ public final class Worker implements Endpoint {
     }
 
     @Override
-    public void expect(List<Key> keys) {
-        scheduler.expect(keys);
+    public void received(Link link, MessageBatch batch) {
+        if (isForReading(link)) {
+            Endpoint.super.received(link, batch);
+            return;
+        }
+        for (int i = 0; i < batch.size() && !hasWork; i++) {
+            hasWork = batch.kind(i) != MessageBatch.NO_KEY;
+        }
+        scheduler.received(batch, message -> received(link, message));
     }
 
     @Override

@@ -101,8 +101,13 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
     }
 
     @Override
+    public long prefetchNear() {
+        return prefetchParts() + waiter.ordinal();
+    }
+
+    @Override
     public long prefetch(AttemptHost scheduler) {
-        return scheduler.prefetchToAsk(this) + waiter.ordinal();
+        return scheduler.prefetchToAsk(this);
     }
 
     @Override

@@ -198,7 +198,12 @@ public sealed class Attempt permits ChildAttempt {
         return arguments.length == 0 ? 0 : arguments[arguments.length - 1];
     }
 
-    /** The same for ending it. */
+    /** Reads both its ends, which may be on two cache lines. */
+    public long prefetchWhole() {
+        return activeAt + (endless == null ? 0 : 1);
+    }
+
+    /** Reads what ending it will need. */
     public long prefetchToEnd() {
         return call == null ? depth : call.prefetchWhole();
     }

@@ -45,6 +45,9 @@ final class Call extends KeyTable.Entry {
     /** By the time that the result is saved, reading its length would be a trip to memory. */
     int resultBytes;
 
+    /** What the shard will answer with if this result is the one that it keeps. */
+    int resultChecksum;
+
     /** The first of the requests that wait for it. */
     @Nullable
     Request waiters;
@@ -56,19 +59,14 @@ final class Call extends KeyTable.Entry {
         run = first.frame.run;
     }
 
-    @Override
-    protected long prefetch() {
-        if (waiters == null) {
-            return 0;
-        }
-        // A claim is mostly answered with a grant, which needs little.
-        long sum = state == State.ASKED ? waiters.frame.depth : waiters.prefetch() + callee.prefetch(key());
-        return waiters.nextOfCall == null ? sum : sum + waiters.nextOfCall.prefetch();
+    /** Whether this worker has been granted it, and has not given it up. */
+    boolean isOurs() {
+        return state == State.HELD || state == State.COMMITTING;
     }
 
     /** Reads both its ends, which may be on two cache lines. */
     long prefetchWhole() {
-        return key().high() + (waiters == null ? 0 : 1);
+        return key().high() + resultBytes + (waiters == null ? 0 : 1);
     }
 
     /** Changes state, and keeps its run's counts true. */

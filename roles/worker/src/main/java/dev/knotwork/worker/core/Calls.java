@@ -1,5 +1,6 @@
 package dev.knotwork.worker.core;
 
+import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.protocol.CommitGate;
 import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.KeyMessage;
@@ -29,6 +30,7 @@ final class Calls {
     private static final int TRACED_DEPTH = 64;
 
     private final KeyTable<Call> table = new KeyTable<>();
+    private final CallPrefetcher prefetcher = new CallPrefetcher(table);
     private final ArrayDeque<Attempt> closing = new ArrayDeque<>();
 
     /** Attempts whose callee went too deep. They would fail with it whatever they did. */
@@ -45,16 +47,13 @@ final class Calls {
         this.gate = new CommitGate(commit -> outbox.send(commit, outbox.lastPatience));
     }
 
-    void prefetch(List<Key> keys) {
-        table.prefetch(keys);
+    void prefetch(MessageBatch batch) {
+        prefetcher.prefetch(batch);
     }
 
     /** Reads what opening a request will need, and returns any number made from that. */
     long prefetch(Request request) {
-        return table.prefetch(request.key)
-                + request.callee.prefetch(request.key)
-                + request.frame.activeAt
-                + request.bytes;
+        return table.prefetch(request.key) + request.callee.prefetch(request.key);
     }
 
     int size() {
@@ -122,36 +121,65 @@ final class Calls {
         if (call == null) {
             return false;
         }
-        if (message instanceof KeyMessage.Won won) {
-            if (call.state == State.COMMITTING && call.result != null && won.confirms(call.result)) {
-                saved(call, call.result);
-            }
-            return true;
+        switch (message) {
+            case KeyMessage.Won won -> won(call, won.checksum());
+            case KeyMessage.Granted granted -> granted(call, granted.crashes());
+            default -> notGranted(call, message);
         }
+        return true;
+    }
+
+    /** Takes a batch's message straight from its arrays, if it is a plain grant or win of a call in flight. */
+    boolean received(MessageBatch batch, int index) {
+        byte kind = batch.kind(index);
+        boolean plain = kind == MessageBatch.GRANTED || kind == MessageBatch.WON;
+        Call call = plain ? table.get(batch.high(index), batch.low(index)) : null;
+        if (call == null) {
+            return false;
+        }
+        if (kind == MessageBatch.WON) {
+            won(call, batch.checksum(index));
+        } else {
+            granted(call, CrashCount.NONE);
+        }
+        return true;
+    }
+
+    private void won(Call call, int checksum) {
+        if (call.state == State.COMMITTING && call.result != null && checksum == call.resultChecksum) {
+            saved(call, call.result);
+        }
+    }
+
+    private void granted(Call call, CrashCount crashes) {
         if (call.state == State.ASKED || call.state == State.HELD) {
-            grantsInARow = message instanceof KeyMessage.Granted ? grantsInARow + 1 : 0;
+            grantsInARow++;
         }
+        if (call.state == State.ASKED) {
+            outbox.answered(call);
+        }
+        if (!call.isOurs()) {
+            call.crashes = crashes;
+            start(call);
+        }
+    }
+
+    private void notGranted(Call call, KeyMessage message) {
         boolean asked = call.state == State.ASKED;
-        boolean ours = call.state == State.HELD || call.state == State.COMMITTING;
+        if (asked || call.state == State.HELD) {
+            grantsInARow = 0;
+        }
         if (asked) {
             outbox.answered(call);
-            if (!(message instanceof KeyMessage.Granted)) {
-                call.callee.sawDuplicate();
-                call.run.window.askedInVain();
-            }
+            call.callee.sawDuplicate();
+            call.run.window.askedInVain();
         }
         switch (message) {
             case KeyMessage.Saved saved -> saved(call, saved.value());
-            case KeyMessage.Granted granted
-            when !ours -> {
-                call.crashes = granted.crashes();
-                start(call);
-            }
             case KeyMessage.Wait _ when asked -> call.become(State.WAITING, call.run);
-            case KeyMessage.Failed failed when !ours -> release(call, new Outcome(call.key(), failed.failure()));
+            case KeyMessage.Failed failed when !call.isOurs() -> release(call, new Outcome(call.key(), failed.failure()));
             default -> {}
         }
-        return true;
     }
 
     private void saved(Call call, byte[] value) {
@@ -229,6 +257,7 @@ final class Calls {
             if (!Outcomes.isFailure(outcome)) {
                 call.result = outcome;
                 call.resultBytes = outcome.length;
+                call.resultChecksum = KeyMessage.Won.checksumOf(outcome, 0, outcome.length);
                 call.become(State.COMMITTING, call.run);
                 KeyMessage.Commit commit = new KeyMessage.Commit(call.key(), outcome);
                 if (gate.admit(commit)) {

@@ -84,11 +84,21 @@ public abstract class Request {
 
     protected void wakeToFindWork() {}
 
-    /** Reads what answering it will need, for {@code KeyTable.prefetch}. */
+    /** Reads both its ends, which may be on two cache lines, and returns any number made from that. */
+    final long prefetchWhole() {
+        return reportAt + (nested == null ? 0 : 1);
+    }
+
+    /** Reads the objects that opening it begins with. */
+    protected final long prefetchParts() {
+        return key.low() + arguments.length + frame.prefetchWhole();
+    }
+
+    /** Reads what answering it will need, for {@link CallPrefetcher}. */
     protected long prefetch() {
         Request previous = previousOfFrame;
         Request next = nextOfFrame;
-        return frame.activeAt + (previous == null ? 0 : previous.bytes) + (next == null ? 0 : next.bytes);
+        return frame.prefetchWhole() + (previous == null ? 0 : previous.bytes) + (next == null ? 0 : next.bytes);
     }
 
     /** Whether it is among its function's requests in the run's figures. A stolen call is counted where it was made. */

@@ -222,6 +222,10 @@ final class Run {
         Iterator<Request> queued = group.queued.iterator();
         long sum = 0;
         for (int i = 0; i < count && queued.hasNext(); i++) {
+            sum += queued.next().prefetchParts();
+        }
+        queued = group.queued.iterator();
+        for (int i = 0; i < count && queued.hasNext(); i++) {
             sum += calls.prefetch(queued.next());
         }
         Prefetch.keep(sum);

@@ -1,5 +1,6 @@
 package dev.knotwork.worker.core;
 
+import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Link;
@@ -134,16 +135,31 @@ public final class Scheduler implements Endpoint, AttemptHost {
     }
 
     @Override
-    public void expect(List<Key> keys) {
-        calls.prefetch(keys);
+    public void received(Link link, MessageBatch batch) {
+        received(batch, message -> received(link, message));
     }
 
-    @Override
-    public void received(Link link, Message message) {
+    /** Takes the grants and wins of a batch, which need no objects, and hands on each other message in its turn. */
+    public void received(MessageBatch batch, Consumer<Message> others) {
+        beginTurn();
+        calls.prefetch(batch);
+        for (int i = 0; i < batch.size(); i++) {
+            if (!calls.received(batch, i)) {
+                others.accept(batch.message(i));
+            }
+        }
+    }
+
+    private void beginTurn() {
         if (!inTurn) {
             inTurn = true;
             outbox.now = loop.now();
         }
+    }
+
+    @Override
+    public void received(Link link, Message message) {
+        beginTurn();
         switch (message) {
             case KeyMessage about -> {
                 if (!calls.received(about) && !engine.received(about) && about instanceof KeyMessage.Granted granted) {

@@ -20,7 +20,12 @@ public final class Inbox {
     public interface News {
         void tell(AttemptHost scheduler);
 
-        /** Reads what telling it will need, and returns any number made from that. */
+        /** Reads the objects that it refers to, and returns any number made from that. */
+        default long prefetchNear() {
+            return 0;
+        }
+
+        /** Reads the rest of what telling it will need, and returns any number made from that. */
         default long prefetch(AttemptHost scheduler) {
             return 0;
         }
@@ -33,8 +38,13 @@ public final class Inbox {
         }
 
         @Override
+        public long prefetchNear() {
+            return frame.prefetchWhole() + outcome.length;
+        }
+
+        @Override
         public long prefetch(AttemptHost scheduler) {
-            return frame.prefetchToEnd() + outcome.length;
+            return frame.prefetchToEnd() + (outcome.length == 0 ? 0 : outcome[outcome.length - 1]);
         }
     }
 
@@ -83,12 +93,18 @@ public final class Inbox {
         }
     }
 
-    /** Takes some news, and lets the trips to memory for it overlap. Returns whether there was any. */
+    /** Takes some news, and lets the trips to memory for it overlap, in passes as {@code CallPrefetcher} does. Returns whether there was any. */
     private boolean lookAhead(Queue<News> queue, AttemptHost scheduler) {
         ahead.clear();
         long sum = 0;
         for (News news; ahead.size() < LOOK_AHEAD && (news = queue.poll()) != null; ) {
             ahead.add(news);
+        }
+        for (News news : ahead) {
+            sum += news.getClass() == Finished.class ? 1 : 0;
+        }
+        for (News news : ahead) {
+            sum += news.prefetchNear();
         }
         for (News news : ahead) {
             sum += news.prefetch(scheduler);
