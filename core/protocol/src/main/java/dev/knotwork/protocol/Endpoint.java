@@ -1,8 +1,5 @@
 package dev.knotwork.protocol;
 
-import dev.knotwork.values.Key;
-import java.util.List;
-
 /** A role's logic: messages and ticks in, messages out. One thread makes every call, so it needs no locks. */
 public interface Endpoint {
     /** A link is ready, whichever end opened it. */

@@ -1,6 +1,5 @@
 package dev.knotwork.worker;
 
-import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.protocol.Absence;
 import dev.knotwork.protocol.CensusResponder;
 import dev.knotwork.protocol.Chunks;
@@ -10,16 +9,15 @@ import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.Uplink;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.protocol.peer.PeerChunks;
-import dev.knotwork.values.Key;
 import dev.knotwork.worker.call.Printing;
 import dev.knotwork.worker.core.Scheduler;
 import dev.knotwork.worker.restart.Restart;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -1,9 +1,9 @@
 package dev.knotwork.worker.core;
 
-import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.protocol.CommitGate;
 import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyTable;
 import dev.knotwork.values.call.Outcomes;
@@ -11,7 +11,6 @@ import dev.knotwork.worker.core.Call.State;
 import dev.knotwork.worker.core.Request.Waiter;
 import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -177,7 +176,8 @@ final class Calls {
         switch (message) {
             case KeyMessage.Saved saved -> saved(call, saved.value());
             case KeyMessage.Wait _ when asked -> call.become(State.WAITING, call.run);
-            case KeyMessage.Failed failed when !call.isOurs() -> release(call, new Outcome(call.key(), failed.failure()));
+            case KeyMessage.Failed failed
+            when !call.isOurs() -> release(call, new Outcome(call.key(), failed.failure()));
             default -> {}
         }
     }

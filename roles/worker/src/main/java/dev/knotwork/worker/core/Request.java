@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One frame's wish for the outcome of one call. It is answered exactly once. */
 public abstract class Request {
+    /** A guess at the memory of a request and its call, without the arguments. */
+    private static final int BYTES = 250;
+
     public final Attempt frame;
     final Callee callee;
     public final byte[] arguments;
@@ -43,6 +46,7 @@ public abstract class Request {
         this.callee = callee;
         this.key = key;
         this.arguments = arguments;
+        bytes = BYTES + arguments.length;
     }
 
     /** Who waits for a request. */
@@ -91,7 +95,7 @@ public abstract class Request {
 
     /** Reads the objects that opening it begins with. */
     protected final long prefetchParts() {
-        return key.low() + arguments.length + frame.prefetchWhole();
+        return key.low() + frame.prefetchWhole();
     }
 
     /** Reads what answering it will need, for {@link CallPrefetcher}. */
@@ -120,7 +124,7 @@ public abstract class Request {
         if (isCounted()) {
             callee.countUnanswered(frame.run.lane, 1);
         }
-        bytes = 250 + arguments.length + (waiter() == Waiter.BRANCH ? Attempt.BYTES : 0);
+        bytes += waiter() == Waiter.BRANCH ? Attempt.BYTES : 0;
         frame.run.use(bytes);
     }
 }

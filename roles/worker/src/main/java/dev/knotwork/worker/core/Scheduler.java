@@ -1,16 +1,15 @@
 package dev.knotwork.worker.core;
 
-import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Uplink;
 import dev.knotwork.protocol.WorkMessage;
-import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Outcomes;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -5,12 +5,13 @@ import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.AttemptHost;
 import dev.knotwork.worker.restart.Restart;
 import java.lang.invoke.VarHandle;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.stream.Stream;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jctools.queues.SpscUnboundedArrayQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What other threads have to tell the scheduler. Each slot has a queue of its own, since one that all shared would pass
@@ -56,7 +57,7 @@ public final class Inbox {
 
     private final List<Queue<News>> queues;
     private final Runnable wakeScheduler;
-    private final List<News> ahead = new ArrayList<>(LOOK_AHEAD);
+    private final @Nullable Object[] ahead = new Object[LOOK_AHEAD];
 
     public Inbox(int slots, Runnable wakeScheduler) {
         this.wakeScheduler = wakeScheduler;
@@ -85,31 +86,42 @@ public final class Inbox {
     /** The queue of the threads without a slot is last, because telling the others' news can add to it. */
     public void tellAll(AttemptHost scheduler) {
         for (Queue<News> queue : queues.reversed()) {
-            while (lookAhead(queue, scheduler)) {
-                for (News news : ahead) {
+            for (int count; (count = take(queue)) > 0; ) {
+                prefetch(count, scheduler);
+                for (int i = 0; i < count; i++) {
+                    News news = newsAt(i);
+                    ahead[i] = null;
                     news.tell(scheduler);
                 }
             }
         }
     }
 
-    /** Takes some news, and lets the trips to memory for it overlap, in passes as {@code CallPrefetcher} does. Returns whether there was any. */
-    private boolean lookAhead(Queue<News> queue, AttemptHost scheduler) {
-        ahead.clear();
+    /** Takes some news without reading it, and returns how much. */
+    private int take(Queue<?> queue) {
+        int count = 0;
+        for (Object news; count < LOOK_AHEAD && (news = queue.poll()) != null; ) {
+            ahead[count++] = news;
+        }
+        return count;
+    }
+
+    /** Lets the trips to memory overlap. It goes one link further in each pass, as {@code CallPrefetcher} explains. */
+    private void prefetch(int count, AttemptHost scheduler) {
         long sum = 0;
-        for (News news; ahead.size() < LOOK_AHEAD && (news = queue.poll()) != null; ) {
-            ahead.add(news);
+        for (int i = 0; i < count; i++) {
+            sum += Objects.requireNonNull(ahead[i]).getClass().getModifiers();
         }
-        for (News news : ahead) {
-            sum += news.getClass() == Finished.class ? 1 : 0;
+        for (int i = 0; i < count; i++) {
+            sum += newsAt(i).prefetchNear();
         }
-        for (News news : ahead) {
-            sum += news.prefetchNear();
-        }
-        for (News news : ahead) {
-            sum += news.prefetch(scheduler);
+        for (int i = 0; i < count; i++) {
+            sum += newsAt(i).prefetch(scheduler);
         }
         Prefetch.keep(sum);
-        return !ahead.isEmpty();
+    }
+
+    private News newsAt(int index) {
+        return (News) Objects.requireNonNull(ahead[index]);
     }
 }

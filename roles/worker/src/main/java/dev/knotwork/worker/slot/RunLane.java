@@ -4,6 +4,7 @@ import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.Isolation;
 import dev.knotwork.worker.core.Lane;
 import dev.knotwork.worker.restart.Restart;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,15 +34,21 @@ public final class RunLane implements Lane, FairShare.Contender {
 
     private final Slots slots;
     private final Queue<Strand> lostTasks = newQueue();
-    private final Queue<Strand> lostBodies = newQueue();
+    private final Queue<Attempt> lostBodies = newQueue();
     private final Queue<Strand> started = newQueue();
-    private final Queue<Strand> awaited = newQueue();
-    private final Queue<Strand> others = newQueue();
+    private final Queue<Attempt> awaited = newQueue();
+    private final Queue<Attempt> others = newQueue();
     private final SlotCounters counters;
     private volatile boolean urgent = true;
 
     /** How many steps a slot takes at once. */
     private volatile int handful = 1;
+
+    /**
+     * How many of those carry on started work. A thread that ends such a step goes on with a new body from the same hand,
+     * so fewest threads are made if the two kinds run out together. It is from a quarter to a half.
+     */
+    private volatile int resumedInHand = 1;
 
     /** How many ready steps make it worth waking a slot. */
     private int stepsToWakeFor = 1;
@@ -50,6 +57,7 @@ public final class RunLane implements Lane, FairShare.Contender {
 
     /** Whoever opened a lane. */
     public interface Owner {
+        /** The scheduler's thread asks for a task's strand, and a slot for a body's. */
         Strand strandFor(RunLane lane, Attempt frame);
 
         void closed(RunLane lane);
@@ -65,7 +73,7 @@ public final class RunLane implements Lane, FairShare.Contender {
     }
 
     /** It reuses no chunks, since the scheduler would then spin behind a slot that lost its core half way through a poll. */
-    private static Queue<Strand> newQueue() {
+    private static <T> Queue<T> newQueue() {
         return new MpmcUnboundedXaddArrayQueue<>(QUEUE_CHUNK, 0);
     }
 
@@ -74,7 +82,7 @@ public final class RunLane implements Lane, FairShare.Contender {
         if (frame.task() != null) {
             queue(frame.isLost() ? lostTasks : started, owner.strandFor(this, frame));
         } else {
-            queue(frame.isLost() ? lostBodies : isAwaited ? awaited : others, owner.strandFor(this, frame));
+            queue(frame.isLost() ? lostBodies : isAwaited ? awaited : others, frame);
         }
     }
 
@@ -101,9 +109,9 @@ public final class RunLane implements Lane, FairShare.Contender {
     }
 
     @SuppressWarnings("StaticAssignmentOfThrowable") // There may be no stack left for a call.
-    private void queue(Queue<Strand> queue, Strand strand) {
+    private <T> void queue(Queue<T> queue, T step) {
         try {
-            queue.add(strand);
+            queue.add(step);
             if (!listed) {
                 slots.list(this);
             }
@@ -115,12 +123,12 @@ public final class RunLane implements Lane, FairShare.Contender {
     }
 
     /**
-     * Moves the next few steps to the start of an array, and returns how many. Half may be new work, which the threads
-     * of the other half can go on with.
+     * Moves the next few steps to the start of an array, and returns how many. Each is a {@link Strand}, or the
+     * {@link Attempt} of a body that {@link #strandFor} has yet to be asked about.
      *
      * @param reserve the slot is there to keep started work moving, so it takes a lost body only for want of that
      */
-    int take(@Nullable Strand[] hand, boolean reserve) {
+    int take(@Nullable Object[] hand, boolean reserve) {
         int most = handful;
         if (hasLost()) {
             int tasks = take(lostTasks, hand, 0, most);
@@ -129,32 +137,43 @@ public final class RunLane implements Lane, FairShare.Contender {
                 return lost;
             }
         }
-        int half = Math.ceilDiv(most, 2);
-        int resumed = take(started, hand, 0, half);
+        int share = Math.min(resumedInHand, most);
+        int resumed = take(started, hand, 0, share);
         int count = take(others, hand, take(awaited, hand, resumed, most), most);
-        return resumed < half ? count : take(started, hand, count, most);
+        return resumed < share ? count : take(started, hand, count, most);
     }
 
-    private static int take(Queue<Strand> queue, @Nullable Strand[] hand, int from, int most) {
+    /** It casts nothing. That would read each step, and the next poll would wait for the trip to memory. */
+    private static int take(Queue<?> queue, @Nullable Object[] hand, int from, int most) {
         int count = from;
-        for (Strand strand; count < most && (strand = queue.poll()) != null; ) {
-            hand[count++] = strand;
+        for (Object step; count < most && (step = queue.poll()) != null; ) {
+            hand[count++] = step;
         }
         return count;
     }
 
+    /**
+     * The strand of a step that a slot has taken. A body's is made only now, so that it is in the cache of the core that
+     * runs it, and shares no cache line with the attempt, which the scheduler will need again.
+     */
+    Strand strandFor(@Nullable Object step) {
+        return step instanceof Attempt body ? owner.strandFor(this, body) : (Strand) Objects.requireNonNull(step);
+    }
+
     /** Queues again what a slot took and has not run. */
     void putBack(Strand strand) {
-        boolean unbegun = strand.isBody() && !strand.hasBegun();
-        queue(!unbegun ? started : strand.frame.isLost() ? lostBodies : awaited, strand);
+        if (strand.isBody() && !strand.hasBegun()) {
+            queue(strand.frame.isLost() ? lostBodies : awaited, strand.frame);
+        } else {
+            queue(started, strand);
+        }
     }
 
     @Override
     public @Nullable Attempt takeBack() {
-        Strand strand = others.poll();
-        strand = strand != null ? strand : awaited.poll();
-        strand = strand != null ? strand : lostBodies.poll();
-        return strand == null ? null : strand.frame;
+        Attempt frame = others.poll();
+        frame = frame != null ? frame : awaited.poll();
+        return frame != null ? frame : lostBodies.poll();
     }
 
     /** How many more slots it could use, given that some are in short steps and will soon come for more. */
@@ -224,6 +243,11 @@ public final class RunLane implements Lane, FairShare.Contender {
         int now = Math.clamp(Math.min(stepsToWakeFor, ready / 2 / slots.count()), 1, SlotBatch.MOST_STEPS);
         if (handful != now) {
             handful = now;
+        }
+        int share = Math.clamp(
+                Math.ceilDiv((long) now * started.size(), Math.max(1, ready)), Math.ceilDiv(now, 4), now - now / 2);
+        if (resumedInHand != share) {
+            resumedInHand = share;
         }
     }
 

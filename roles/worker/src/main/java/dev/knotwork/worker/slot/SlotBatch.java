@@ -15,25 +15,30 @@ final class SlotBatch {
 
     private final Queue<Strand> begun = new SpmcArrayQueue<>(2 * MOST_STEPS);
     private final Queue<Strand> unbegun = new SpmcArrayQueue<>(2 * MOST_STEPS);
-    private final @Nullable Strand[] taken = new Strand[MOST_STEPS];
+    private final @Nullable Object[] taken = new Object[MOST_STEPS];
+    private final @Nullable Strand[] strands = new Strand[MOST_STEPS];
 
     /** Takes as many steps as suit the lane, and returns the first. Only its slot may call this, when it is empty. */
     @Nullable
     Strand fillFrom(RunLane lane, boolean reserve) {
         int count = lane.take(taken, reserve);
+        for (int i = 0; i < count; i++) {
+            strands[i] = lane.strandFor(taken[i]);
+            taken[i] = null;
+        }
         long sum = 0;
         for (int i = 0; i < count; i++) {
-            Strand strand = taken[i];
+            Strand strand = strands[i];
             sum += strand == null ? 0 : strand.prefetch();
         }
         Prefetch.keep(sum);
         for (int i = 1; i < count; i++) {
-            Strand strand = Objects.requireNonNull(taken[i]);
+            Strand strand = Objects.requireNonNull(strands[i]);
             (strand.hasBegun() ? begun : unbegun).add(strand);
-            taken[i] = null;
+            strands[i] = null;
         }
-        Strand first = taken[0];
-        taken[0] = null;
+        Strand first = strands[0];
+        strands[0] = null;
         return first;
     }
 
