@@ -3,6 +3,9 @@ package sample.values;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.knotwork.values.content.Unsynced;
+import dev.knotwork.values.call.Arguments;
+import dev.knotwork.KnotworkException;
 import dev.knotwork.Ref;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Signature;
@@ -23,6 +26,31 @@ class StoringTest {
     record Market(List<Double> quotes) {}
 
     private final Trip trip = new Trip();
+
+    private final AtomicInteger written = new AtomicInteger();
+
+    /** What the writes of {@link #signature} wait for. */
+    private CompletableFuture<?> sync = new CompletableFuture<>();
+
+    private final Signature signature = Trip.signature(new Values(Trip.class.getClassLoader(), new SlowStore()), Trip.class, "identity");
+
+    private final class SlowStore implements ChunkStore {
+        @Override
+        public CompletableFuture<byte[]> read(Key key) {
+            return trip.store.read(key);
+        }
+
+        @Override
+        public CompletableFuture<Boolean> has(Key key) {
+            return trip.store.has(key);
+        }
+
+        @Override
+        public CompletableFuture<?> write(Key key, byte[] chunk) {
+            written.incrementAndGet();
+            return sync;
+        }
+    }
 
     private static List<Double> quotes() {
         return new Random(1).doubles(10_000).boxed().toList();
@@ -50,26 +78,6 @@ class StoringTest {
 
     @Test
     void smallRefsAreWrittenTogetherAndAreDurableBeforeAnyoneHasTheirNames() {
-        CompletableFuture<?> sync = new CompletableFuture<>();
-        AtomicInteger written = new AtomicInteger();
-        ChunkStore slow = new ChunkStore() {
-            @Override
-            public CompletableFuture<byte[]> read(Key key) {
-                return trip.store.read(key);
-            }
-
-            @Override
-            public CompletableFuture<Boolean> has(Key key) {
-                return trip.store.has(key);
-            }
-
-            @Override
-            public CompletableFuture<?> write(Key key, byte[] chunk) {
-                written.incrementAndGet();
-                return sync;
-            }
-        };
-        Signature signature = Trip.signature(new Values(Trip.class.getClassLoader(), slow), Trip.class, "identity");
         List<Ref<Integer>> refs = IntStream.range(0, 50).mapToObj(Ref::of).toList();
         var all = CompletableFuture.supplyAsync(() -> signature.pass(new Object[] {refs}), Thread::startVirtualThread);
         await().until(() -> written.get() == refs.size());
@@ -79,5 +87,52 @@ class StoringTest {
         sync.complete(null);
         CompletableFuture.allOf(all, one).join();
         assertThat(written).hasValue(refs.size());
+    }
+
+    @Test
+    void callsThatPassNewRefsAreHeldBackInPlaceOfTheirThread() {
+        Ref<byte[]> small = Ref.of(new byte[100]);
+        Ref<byte[]> large = Ref.of(new byte[100_000]);
+        AtomicInteger sent = new AtomicInteger();
+        for (Object argument : List.of(small, large, List.of(small, large))) {
+            Arguments passed = signature.passEarly(new Object[] {argument});
+            assertThat(passed.isDurable()).isFalse();
+            passed.whenDurable(sent::incrementAndGet, _ -> {});
+        }
+        assertThat(written).as("a manifest waits for its chunk").hasValue(2);
+        assertThat(sent).hasValue(0);
+        sync.complete(null);
+        assertThat(written).hasValue(3);
+        assertThat(sent).hasValue(3);
+        assertThat(signature.passEarly(new Object[] {large}).isDurable()).isTrue();
+    }
+
+    @Test
+    void aRefThatCannotBeStoredFailsEveryCallThatPassedItAndIsTriedAgain() {
+        Object[] arguments = {Ref.of(1)};
+        List<String> endings = new ArrayList<>();
+        for (int call = 0; call < 2; call++) {
+            signature.passEarly(arguments).whenDurable(() -> endings.add("sent"), why -> endings.add(why.getMessage()));
+        }
+        sync.completeExceptionally(new KnotworkException("no disk"));
+        assertThat(endings).containsExactly("no disk", "no disk");
+
+        sync = CompletableFuture.completedFuture(true);
+        assertThat(signature.passEarly(arguments).isDurable()).isTrue();
+        assertThat(written).hasValue(2);
+    }
+
+    @Test
+    void aThreadThatRunsTooFarAheadOfTheDiskWaits() {
+        int each = 2 << 20;
+        Thread maker = Thread.startVirtualThread(() -> {
+            for (int i = 0; i < 2 * Unsynced.MOST_BYTES / each; i++) {
+                signature.passEarly(new Object[] {Ref.of(new byte[each + i])});
+            }
+        });
+        await().until(() -> maker.getState() == Thread.State.WAITING && written.get() > 0);
+        assertThat((long) written.get() * ChunkStore.MAX_BYTES).isLessThanOrEqualTo(Unsynced.MOST_BYTES + each);
+        sync.complete(null);
+        await().until(() -> !maker.isAlive());
     }
 }

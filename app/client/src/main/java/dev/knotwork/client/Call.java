@@ -1,5 +1,6 @@
 package dev.knotwork.client;
 
+import java.util.function.Consumer;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
@@ -11,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
-/** One top-level call, from its encoding to its answer. Its futures complete on the loop's thread. */
+/** One top-level call, from its encoding to its answer. Its futures complete on the loop's thread, as a rule. */
 public final class Call {
     private final Key bundle;
     private final String routine;
@@ -23,6 +24,9 @@ public final class Call {
 
     /** The caller's objects, for as long as the result may turn out to hold some. */
     private volatile @Nullable Arguments passed;
+
+    /** Its arguments, until it is submitted, if they name content that may not be durable yet. */
+    private @Nullable Arguments unsynced;
 
     /** Null for a call on its own. */
     @Nullable
@@ -36,9 +40,10 @@ public final class Call {
         this.bundle = bundle;
         this.routine = routine;
         this.signature = signature;
-        Arguments encoded = signature.pass(arguments);
+        Arguments encoded = signature.passEarly(arguments);
         this.arguments = encoded.bytes();
         this.abridged = encoded.abridged();
+ this.unsynced = encoded.isDurable() ? null : encoded;
         this.passed = encoded.mayBeNeeded() ? encoded : null;
     }
 
@@ -87,6 +92,17 @@ public final class Call {
                 outcome.completeExceptionally(failure);
             }
         });
+    }
+
+    /** Hands it over once the content that it names is durable, so that no digest leaves the process before that. */
+    void release(Consumer<Call> sender) {
+        Arguments held = unsynced;
+        if (held == null) {
+            sender.accept(this);
+        } else {
+            unsynced = null;
+            held.whenDurable(() -> sender.accept(this), this::fail);
+        }
     }
 
     void whenDone(Runnable action) {

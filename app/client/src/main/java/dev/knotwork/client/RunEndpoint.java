@@ -83,7 +83,7 @@ public final class RunEndpoint implements Endpoint {
 
     /** Any thread. */
     public void submit(Call call) {
-        arrivals.add(call);
+        call.release(arrivals::add);
     }
 
     /** Any thread. */

@@ -1,5 +1,10 @@
 package dev.knotwork.values.call;
 
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import dev.knotwork.KnotworkException;
+import dev.knotwork.values.content.Content;
+import dev.knotwork.values.content.Unsynced;
 import dev.knotwork.values.content.Abridged;
 import java.util.List;
 import java.util.Map;
@@ -13,12 +18,16 @@ public final class Arguments {
     /** The objects that the encoding gave numbers to, if any. */
     final @Nullable Map<Object, Integer> numbered;
 
+    /** The new content that they name, if it was not durable when they were encoded. */
+    private final @Nullable Unsynced unsynced;
+
     /** Arguments that hold nothing mutable. */
     public Arguments(byte[] bytes) {
-        this(bytes, null, List.of());
+        this(bytes, null, List.of(), null);
     }
 
-    Arguments(byte[] bytes, @Nullable Map<Object, Integer> numbered, List<Abridged.Cut> repeated) {
+    Arguments(byte[] bytes, @Nullable Map<Object, Integer> numbered, List<Abridged.Cut> repeated, @Nullable Unsynced unsynced) {
+ this.unsynced = unsynced;
         this.repeated = repeated;
         this.bytes = bytes;
         this.numbered = numbered;
@@ -26,6 +35,33 @@ public final class Arguments {
 
     public byte[] bytes() {
         return bytes;
+    }
+
+    /** Whether they may leave the process at once. If not, see {@link #whenDurable}. */
+    public boolean isDurable() {
+        return unsynced == null || unsynced.durable().state() == Future.State.SUCCESS;
+    }
+
+    /** Blocks until they may, and throws a {@code KnotworkException} if the content cannot be stored. */
+    public void awaitDurable() {
+        if (unsynced != null) {
+            unsynced.await();
+        }
+    }
+
+    /** Runs one of two actions once the content that they name is durable or cannot be stored. Neither may block. */
+    public void whenDurable(Runnable send, Consumer<KnotworkException> fail) {
+        if (unsynced == null) {
+            send.run();
+            return;
+        }
+        var _ = unsynced.durable().whenComplete((_, failure) -> {
+            if (failure == null) {
+                send.run();
+            } else {
+                fail.accept(Content.explain(failure));
+            }
+        });
     }
 
     /** What to send for a top-level call. It can block. See {@link Abridged}. */

@@ -28,7 +28,7 @@ public class ByteSink {
 
     private record Awaited(CompletableFuture<?> durable, long bytes) {}
 
-    private static final long MOST_AWAITED_BYTES = 32 << 20;
+    
 
     /** What a tiny piece counts as, which bounds their number. */
     private static final long LEAST_AWAITED_BYTES = 1 << 10;
@@ -160,12 +160,31 @@ public class ByteSink {
             return Arrays.copyOf(buffer, used);
         }
         List<Key> named = named();
-        if (content == null
-                && named.size() <= Envelope.MAX_NAMES
-                && used + named.size() * Key.BYTES < ChunkStore.MAX_BYTES) {
+        if (fitsEnvelope()) {
             return Envelope.naming(buffer, used, named);
         }
         return Envelope.spilled(kind, storeRest(), position());
+    }
+
+    /**
+     * Lets {@link #finish} return before the content that it names is durable, and makes the caller answer for that. It is
+     * null if there is nothing to wait for, or if the encoding must be stored itself, which cannot begin any sooner.
+     */
+    public final @Nullable Unsynced takeUnsynced() {
+        if (awaited == null || !fitsEnvelope()) {
+            return null;
+        }
+        Unsynced all = new Unsynced(
+                CompletableFuture.allOf(awaited.stream().map(Awaited::durable).toArray(CompletableFuture<?>[]::new)),
+                (int) awaitedBytes);
+        awaited = null;
+        awaitedBytes = 0;
+        return all;
+    }
+
+    private boolean fitsEnvelope() {
+        int count = names == null ? 0 : names.size();
+        return content == null && count <= Envelope.MAX_NAMES && used + count * Key.BYTES < ChunkStore.MAX_BYTES;
     }
 
     public final Key finishAsContent() {
@@ -188,7 +207,7 @@ public class ByteSink {
         Awaited piece = new Awaited(durable, Math.max(bytes, LEAST_AWAITED_BYTES));
         awaited.add(piece);
         awaitedBytes += piece.bytes;
-        awaitDownTo(MOST_AWAITED_BYTES);
+        awaitDownTo(Unsynced.MOST_BYTES);
     }
 
     private void awaitDownTo(long bytes) {

@@ -83,11 +83,16 @@ public final class Content {
         try {
             return future.join();
         } catch (CompletionException | CancellationException e) {
-            Throwable cause = e.getCause() == null ? e : e.getCause();
-            throw cause instanceof KnotworkException own
-                    ? own
-                    : new KnotworkException("Stored content is out of reach: " + cause, cause);
+            throw explain(e);
         }
+    }
+
+    /** What to tell the user of a store's future that failed. */
+    public static KnotworkException explain(Throwable failure) {
+        Throwable cause = failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        return cause instanceof KnotworkException own
+                ? own
+                : new KnotworkException("Stored content is out of reach: " + cause, cause);
     }
 
     private static Key copy(InputStream bytes, ContentWriter writer, List<Key> named) {

@@ -50,7 +50,7 @@ final class ContentWriter {
         return storing.key();
     }
 
-    /** Adds the last bytes. Content that is all in its manifest is stored in the background. */
+    /** Adds the last bytes. What has not been sent yet, which is at most a window, is stored in the background. */
     Storing begin(byte[] last, List<Key> named) {
         byte[] tail = last;
         if (last.length > Manifest.MAX_TAIL) {
@@ -59,17 +59,20 @@ final class ContentWriter {
         }
         byte[] manifest = new Manifest(keys, fit(named), tail).toBytes();
         Key key = Key.ofContent(manifest);
-        if (store != null && keys.isEmpty()) {
-            return new Storing(key, writeIfAbsent(store, key, manifest));
+        if (store == null) {
+            return new Storing(key, CompletableFuture.completedFuture(true));
         }
-        if (store != null && !Content.await(store.has(key))) {
-            for (Chunk chunk : held) {
-                track(store.write(chunk.key, chunk.bytes));
-            }
-            inFlight.forEach(Content::await);
-            Content.await(store.write(key, manifest));
-        }
-        return new Storing(key, CompletableFuture.completedFuture(true));
+        return new Storing(
+                key,
+                store.has(key)
+                        .thenCompose(has -> has
+                                ? CompletableFuture.completedFuture(true)
+                                : writeHeld(store).thenCompose(_ -> store.write(key, manifest)).thenApply(_ -> true)));
+    }
+
+    private CompletableFuture<?> writeHeld(ChunkStore store) {
+        held.forEach(chunk -> inFlight.add(store.write(chunk.key, chunk.bytes)));
+        return CompletableFuture.allOf(inFlight.toArray(CompletableFuture<?>[]::new));
     }
 
     static CompletableFuture<?> writeIfAbsent(ChunkStore store, Key key, byte[] chunk) {

@@ -1,5 +1,6 @@
 package dev.knotwork.values.form;
 
+import java.util.concurrent.Future;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.KnotworkException;
@@ -28,13 +29,13 @@ final class Refs {
     /**
      * Held by a {@code Ref} once someone has begun to store it.
      *
-     * @param key null if they gave up
+     * @param storing known once the content is encoded, and null if they gave up before that
      * @param seal gives the seal to check when the {@code Ref} is passed, if there is one
      */
     private record Receipt(
             ChunkStore store,
             @Nullable Thread writer,
-            CompletableFuture<@Nullable Key> key,
+            CompletableFuture<@Nullable Storing> storing,
             Supplier<@Nullable RefSeal> seal) {
         void check() {
             RefSeal known = seal.get();
@@ -55,6 +56,8 @@ final class Refs {
         constructor.setAccessible(true);
         return constructor;
     });
+
+    private static final CompletableFuture<?> DURABLE = CompletableFuture.completedFuture(true);
 
     private final Values values;
     private final Cache<Key, Ref<?>> decoded =
@@ -94,7 +97,7 @@ final class Refs {
                     RECEIPT.setVolatile(
                             ref,
                             new Receipt(
-                                    values.store, null, CompletableFuture.completedFuture(key), fetched::unwatched));
+                                    values.store, null, CompletableFuture.completedFuture(new Storing(key, DURABLE)), fetched::unwatched));
                     return ref;
                 }));
         if (RECEIPT.getVolatile(known) instanceof Receipt receipt) {
@@ -134,41 +137,39 @@ final class Refs {
                 throw new Refusal("a Ref in it contains itself. Break the cycle");
             }
             seen.check();
-            return seen.key.join();
+            Storing storing = seen.storing.join();
+            if (storing != null && storing.durable().state() != Future.State.SUCCESS) {
+                holder.awaitBeforeFinishing(storing.durable(), 0);
+            }
+            return storing == null ? null : storing.key();
         }
         Receipt mine = new Receipt(values.store, Thread.currentThread(), new CompletableFuture<>(), () -> null);
         if (!RECEIPT.compareAndSet(ref, seen, mine)) {
             return null;
         }
-        boolean begun = false;
         try {
             Object content = ref.get();
             Encoder out = encode(content, values.store, holder.depth());
             Storing storing = out.beginStoring();
             // Even what looks immutable may be a view, which its maker can change from behind.
             RefSeal seal = mayChange ? new RefSeal(this, storing.key(), content, out.position()) : null;
-            Receipt done = new Receipt(values.store, null, mine.key, () -> seal);
+            Receipt done = new Receipt(values.store, null, mine.storing, () -> seal);
             RECEIPT.setVolatile(ref, done);
-            begun = true;
-            // Anyone else who passes the Ref gets its key only once the content is durable.
-            holder.awaitBeforeFinishing(
-                    storing.durable()
-                            .whenComplete((_, failure) -> settle(ref, done, failure == null ? storing.key() : null)),
-                    out.position());
+            CompletableFuture<?> durable = storing.durable().whenComplete((_, failure) -> {
+                if (failure != null) {
+                    // The next to pass the Ref tries again.
+                    RECEIPT.compareAndSet(ref, done, null);
+                }
+            });
+            mine.storing.complete(new Storing(storing.key(), durable));
+            holder.awaitBeforeFinishing(durable, out.position());
             return storing.key();
         } finally {
-            if (!begun) {
-                settle(ref, mine, null);
+            if (!mine.storing.isDone()) {
+                RECEIPT.setVolatile(ref, null);
+                mine.storing.complete(null);
             }
         }
-    }
-
-    /** @param key null if the content could not be stored, which lets the next to pass the Ref try again */
-    private static void settle(Ref<?> ref, Receipt receipt, @Nullable Key key) {
-        if (key == null) {
-            RECEIPT.setVolatile(ref, null);
-        }
-        receipt.key.complete(key);
     }
 
     /** Holds content softly, so that a cached result which names a gigabyte does not pin it. */

@@ -1,5 +1,6 @@
 package dev.knotwork.worker.call;
 
+import dev.knotwork.worker.slot.Inbox;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.branch.Batch;
 import dev.knotwork.code.branch.Limits;
@@ -367,8 +368,13 @@ final class Branches extends MapItems {
                 Outcome known = function.recall(key);
                 if (known != null) {
                     end(index, known.answering(arguments));
-                } else {
+                } else if (arguments.isDurable()) {
                     made.add(new Deferred(function, key, arguments, index));
+                } else {
+                    List<Request> late = List.of(new Deferred(function, key, arguments, index));
+                    arguments.whenDurable(
+                            () -> lane.post(Inbox.NO_SLOT, scheduler -> scheduler.offer(Branches.this, late)),
+                            failure -> end(index, new Threw(failure, failure)));
                 }
             } catch (RuntimeException | Error failure) {
                 strand.tainted(failure);

@@ -70,6 +70,7 @@ final class CallDispatcher implements Dispatcher {
         Outcome outcome;
         try {
             Arguments passed = request(strand, function, arguments);
+ passed.awaitDurable();
             Key key = function.keyOf(passed.bytes(), strand);
             outcome = function.recall(key);
             if (outcome == null) {
@@ -82,7 +83,7 @@ final class CallDispatcher implements Dispatcher {
         return function.deliver(outcome, strand);
     }
 
-    /** Checks and counts a strand's request, and returns its arguments encoded. */
+    /** Checks and counts a strand's request, and returns its arguments encoded. They may not be durable yet. */
     static Arguments request(UserStrand strand, Function function, @Nullable Object[] arguments) {
         if (strand.initializers > 0) {
             throw new KnotworkException(function.label() + " was called from a class initializer. In place of the"
@@ -96,11 +97,11 @@ final class CallDispatcher implements Dispatcher {
         function.tally(strand.lane.record).add(strand.slotIndex, Tally.Figure.REQUESTS, 1);
         BodyScope body = BodyScope.running();
         if (body == null) {
-            return function.routine.signature().pass(arguments);
+            return function.routine.signature().passEarly(arguments);
         }
         body.encoding = true;
         try {
-            return function.routine.signature().pass(arguments);
+            return function.routine.signature().passEarly(arguments);
         } finally {
             body.encoding = false;
         }
