@@ -1,5 +1,7 @@
 package dev.knotwork.values.call;
 
+import java.util.concurrent.Semaphore;
+import dev.knotwork.values.content.Unsynced;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.Ref;
 import dev.knotwork.values.content.Envelope;
@@ -26,6 +28,7 @@ final class MethodSignature implements Signature {
     private final Method method;
     private final Slot[] parameters;
     private final Slot result;
+    private final Semaphore unsyncedBytes = new Semaphore(Unsynced.MOST_BYTES, true);
 
     /** Whether it is worth looking its arguments up among the large ones. A stale value costs one more encoding. */
     private volatile boolean hadLarge;
@@ -39,6 +42,13 @@ final class MethodSignature implements Signature {
 
     @Override
     public Arguments pass(@Nullable Object[] arguments) {
+        Arguments encoded = passEarly(arguments);
+        encoded.awaitDurable();
+        return encoded;
+    }
+
+    @Override
+    public Arguments passEarly(@Nullable Object[] arguments) {
         if (arguments.length == 1 && arguments[0] instanceof Arguments encoded) {
             return encoded;
         }
@@ -86,7 +96,11 @@ final class MethodSignature implements Signature {
                 throw Refusal.explain("Cannot pass " + parameter(i) + " of " + name(), e);
             }
         }
-        return new Arguments(out.finish(), out.numbered(), out.repeated());
+        Unsynced unsynced = out.takeUnsynced();
+        if (unsynced != null) {
+            unsynced.countAgainst(unsyncedBytes);
+        }
+        return new Arguments(out.finish(), out.numbered(), out.repeated(), unsynced);
     }
 
     private Encoder newEncoder(@Nullable IntUnaryOperator tables) {

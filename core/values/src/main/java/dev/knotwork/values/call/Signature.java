@@ -32,6 +32,14 @@ public interface Signature {
     /** Encodes a caller's arguments. An array that holds only an {@link Arguments} stands for that. */
     Arguments pass(@Nullable Object[] arguments);
 
+    /**
+     * The same, but new {@code Ref}s may still be on their way to disk, so that those of many calls share a sync. The
+     * caller must hold the call back by {@link Arguments#whenDurable}.
+     */
+    default Arguments passEarly(@Nullable Object[] arguments) {
+        return pass(arguments);
+    }
+
     /** Decodes them for a body. */
     Received receive(byte[] arguments);
 
