@@ -3,13 +3,13 @@ package sample.values;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.knotwork.values.content.Unsynced;
-import dev.knotwork.values.call.Arguments;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.Ref;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.call.Signature;
 import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.content.Unsynced;
 import dev.knotwork.values.form.Values;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,7 +32,8 @@ class StoringTest {
     /** What the writes of {@link #signature} wait for. */
     private CompletableFuture<?> sync = new CompletableFuture<>();
 
-    private final Signature signature = Trip.signature(new Values(Trip.class.getClassLoader(), new SlowStore()), Trip.class, "identity");
+    private final Signature signature =
+            Trip.signature(new Values(Trip.class.getClassLoader(), new SlowStore()), Trip.class, "identity");
 
     private final class SlowStore implements ChunkStore {
         @Override

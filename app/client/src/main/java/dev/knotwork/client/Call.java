@@ -1,6 +1,5 @@
 package dev.knotwork.client;
 
-import java.util.function.Consumer;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
@@ -10,6 +9,7 @@ import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Signature;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One top-level call, from its encoding to its answer. Its futures complete on the loop's thread, as a rule. */
@@ -43,7 +43,7 @@ public final class Call {
         Arguments encoded = signature.passEarly(arguments);
         this.arguments = encoded.bytes();
         this.abridged = encoded.abridged();
- this.unsynced = encoded.isDurable() ? null : encoded;
+        this.unsynced = encoded.isDurable() ? null : encoded;
         this.passed = encoded.mayBeNeeded() ? encoded : null;
     }
 

@@ -81,7 +81,10 @@ class PeerPortTest {
             Member home = new Member(taken.getLocalPort());
             reader.readNewChunks(64);
             home.readNewChunks(64);
-            assertThat(roster).hasSize(2).doesNotHaveDuplicates().allMatch(address -> address.host().equals("127.0.0.1"));
+            assertThat(roster)
+                    .hasSize(2)
+                    .doesNotHaveDuplicates()
+                    .allMatch(address -> address.host().equals("127.0.0.1"));
 
             reader.chunks.learn(new Peers(roster));
             await().atMost(Duration.ofMinutes(2)).until(() -> {

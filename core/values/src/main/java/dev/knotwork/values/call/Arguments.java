@@ -1,13 +1,13 @@
 package dev.knotwork.values.call;
 
-import java.util.concurrent.Future;
-import java.util.function.Consumer;
 import dev.knotwork.KnotworkException;
+import dev.knotwork.values.content.Abridged;
 import dev.knotwork.values.content.Content;
 import dev.knotwork.values.content.Unsynced;
-import dev.knotwork.values.content.Abridged;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A call's arguments on the caller's side: their bytes, and the objects in them that its result may hold too. */
@@ -26,8 +26,12 @@ public final class Arguments {
         this(bytes, null, List.of(), null);
     }
 
-    Arguments(byte[] bytes, @Nullable Map<Object, Integer> numbered, List<Abridged.Cut> repeated, @Nullable Unsynced unsynced) {
- this.unsynced = unsynced;
+    Arguments(
+            byte[] bytes,
+            @Nullable Map<Object, Integer> numbered,
+            List<Abridged.Cut> repeated,
+            @Nullable Unsynced unsynced) {
+        this.unsynced = unsynced;
         this.repeated = repeated;
         this.bytes = bytes;
         this.numbered = numbered;

@@ -1,11 +1,10 @@
 package dev.knotwork.values.call;
 
-import java.util.concurrent.Semaphore;
-import dev.knotwork.values.content.Unsynced;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.Ref;
 import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.Refusal;
+import dev.knotwork.values.content.Unsynced;
 import dev.knotwork.values.form.Decoder;
 import dev.knotwork.values.form.Depth;
 import dev.knotwork.values.form.Difference;
@@ -19,6 +18,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Parameter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 

@@ -28,8 +28,6 @@ public class ByteSink {
 
     private record Awaited(CompletableFuture<?> durable, long bytes) {}
 
-    
-
     /** What a tiny piece counts as, which bounds their number. */
     private static final long LEAST_AWAITED_BYTES = 1 << 10;
 

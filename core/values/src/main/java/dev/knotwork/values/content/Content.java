@@ -89,7 +89,8 @@ public final class Content {
 
     /** What to tell the user of a store's future that failed. */
     public static KnotworkException explain(Throwable failure) {
-        Throwable cause = failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        Throwable cause =
+                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
         return cause instanceof KnotworkException own
                 ? own
                 : new KnotworkException("Stored content is out of reach: " + cause, cause);

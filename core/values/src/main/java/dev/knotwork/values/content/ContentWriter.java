@@ -67,7 +67,9 @@ final class ContentWriter {
                 store.has(key)
                         .thenCompose(has -> has
                                 ? CompletableFuture.completedFuture(true)
-                                : writeHeld(store).thenCompose(_ -> store.write(key, manifest)).thenApply(_ -> true)));
+                                : writeHeld(store)
+                                        .thenCompose(_ -> store.write(key, manifest))
+                                        .thenApply(_ -> true)));
     }
 
     private CompletableFuture<?> writeHeld(ChunkStore store) {

@@ -1,6 +1,5 @@
 package dev.knotwork.values.form;
 
-import java.util.concurrent.Future;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.KnotworkException;
@@ -17,6 +16,7 @@ import java.lang.invoke.VarHandle;
 import java.lang.ref.SoftReference;
 import java.lang.reflect.Constructor;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -97,7 +97,10 @@ final class Refs {
                     RECEIPT.setVolatile(
                             ref,
                             new Receipt(
-                                    values.store, null, CompletableFuture.completedFuture(new Storing(key, DURABLE)), fetched::unwatched));
+                                    values.store,
+                                    null,
+                                    CompletableFuture.completedFuture(new Storing(key, DURABLE)),
+                                    fetched::unwatched));
                     return ref;
                 }));
         if (RECEIPT.getVolatile(known) instanceof Receipt receipt) {

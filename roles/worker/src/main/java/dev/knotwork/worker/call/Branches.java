@@ -1,6 +1,5 @@
 package dev.knotwork.worker.call;
 
-import dev.knotwork.worker.slot.Inbox;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.branch.Batch;
 import dev.knotwork.code.branch.Limits;
@@ -13,6 +12,7 @@ import dev.knotwork.worker.core.MapItems;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.core.Request;
 import dev.knotwork.worker.slot.Footprint;
+import dev.knotwork.worker.slot.Inbox;
 import dev.knotwork.worker.slot.RunLane;
 import dev.knotwork.worker.slot.Strand;
 import dev.knotwork.worker.slot.Tally;

@@ -70,7 +70,7 @@ final class CallDispatcher implements Dispatcher {
         Outcome outcome;
         try {
             Arguments passed = request(strand, function, arguments);
- passed.awaitDurable();
+            passed.awaitDurable();
             Key key = function.keyOf(passed.bytes(), strand);
             outcome = function.recall(key);
             if (outcome == null) {
