@@ -67,7 +67,8 @@ public final class Transport implements Closeable {
     private final ThreadFactory threads;
     private final SSLContext tls;
     private final BatchingSocket.Listener listener;
-    private final ScheduledExecutorService reaper;
+    private final Thread acceptor;
+private final ScheduledExecutorService reaper;
     private final Set<Connection> links = ConcurrentHashMap.newKeySet();
 
     /** Incoming links that have not proved who they are. The oldest gives way, so they cannot shut out a peer. */
@@ -117,12 +118,13 @@ public final class Transport implements Closeable {
                     "Cannot listen on the port after " + listen + ", which a coordinator also needs: " + e.getMessage(),
                     e);
         }
-        reaper = Executors.newSingleThreadScheduledExecutor(threads);
+        acceptor = threads.newThread(this::accept);
+reaper = Executors.newSingleThreadScheduledExecutor(threads);
         var unused = reaper.scheduleWithFixedDelay(this::reap, 1, 1, TimeUnit.SECONDS);
     }
 
     public void serve(Service service) {
-        threads.newThread(this::accept).start();
+        acceptor.start();
         threads.newThread(() -> startThreads(service)).start();
     }
 
@@ -346,5 +348,11 @@ public final class Transport implements Closeable {
         reaper.shutdownNow();
         listener.close();
         links.forEach(Connection::close);
+        try {
+            // The system keeps the port for as long as a thread is inside accept.
+            acceptor.join();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 }
