@@ -15,10 +15,14 @@ import java.util.stream.IntStream;
 /**
  * Many callers that gather at one call, and then all make another. Each of the two returns only when a file of its name
  * exists. The functions are impure on purpose: they leave bytes in files, so that a test can count them without
- * trusting the cluster's own figures.
+ * trusting the cluster's own figures. Given no number of callers, it makes only the second call.
  */
 public class HotKey {
     public static void main(String[] arguments) {
+        if (arguments.length == 1) {
+            gate(arguments[0], "hot");
+            return;
+        }
         List<Double> values = callers(arguments[0], Integer.parseInt(arguments[1]));
         System.out.println(values.size() + " callers got " + Set.copyOf(values).size() + " value");
     }

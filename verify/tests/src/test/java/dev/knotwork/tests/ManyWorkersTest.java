@@ -43,9 +43,15 @@ class ManyWorkersTest {
 
     @Test
     void twentyThousandCallersOfOneKeyCauseOneExecutionAndOneRequestForEachHub(@TempDir Path dir) throws Exception {
-        Command run = cluster.knotwork("run", UserProgram.named("HotKey").jar(), dir, CALLERS);
-        long before = shardRequestsWhenAllWait(dir.resolve("start-callers"));
+        Path jar = UserProgram.named("HotKey").jar();
+        Command run = cluster.knotwork("run", jar, dir, CALLERS);
+        shardRequestsWhenAllWait(dir.resolve("start-callers"));
         assertThat(dir.resolve("hot-executions")).doesNotExist();
+        // A call that has not begun may be lent to an idle worker, and each loan adds requests. So this one begins
+        // first.
+        Command first = cluster.knotwork("run", jar, dir);
+        await().atMost(Command.LIMIT).until(dir.resolve("hot-executions").toFile()::exists);
+        long before = shardRequestsWhenAllWait(dir.resolve("start-callers"));
 
         Files.createFile(dir.resolve("start"));
         long after = shardRequestsWhenAllWait(dir.resolve("hot-callers"));
@@ -53,6 +59,8 @@ class ManyWorkersTest {
 
         assertThat(run.await().output()).isEqualTo(CALLERS + " callers got 1 value\n");
         assertThat(dir.resolve("hot-callers").toFile().list()).hasSize(WORKERS);
+        assertThat(first.await().output()).isEmpty();
+        assertThat(dir.resolve("start-executions")).hasSize(1);
         assertThat(dir.resolve("hot-executions")).hasSize(1);
         assertThat(after - before).isBetween(1L, (long) cluster.status().hubs().size());
     }

@@ -68,7 +68,7 @@ public final class Transport implements Closeable {
     private final SSLContext tls;
     private final BatchingSocket.Listener listener;
     private final Thread acceptor;
-private final ScheduledExecutorService reaper;
+    private final ScheduledExecutorService reaper;
     private final Set<Connection> links = ConcurrentHashMap.newKeySet();
 
     /** Incoming links that have not proved who they are. The oldest gives way, so they cannot shut out a peer. */
@@ -119,7 +119,7 @@ private final ScheduledExecutorService reaper;
                     e);
         }
         acceptor = threads.newThread(this::accept);
-reaper = Executors.newSingleThreadScheduledExecutor(threads);
+        reaper = Executors.newSingleThreadScheduledExecutor(threads);
         var unused = reaper.scheduleWithFixedDelay(this::reap, 1, 1, TimeUnit.SECONDS);
     }
 
