@@ -112,6 +112,7 @@ final class Dialer implements SocketEvents {
         handoff.passTo(this);
         socket.pipeline().addLast(Sockets.tls(loop.tls(), true), handoff);
         deadline = loop.attentive() + FailureTimes.CONNECT_NANOS;
+        link.dialled();
         socket.connect(resolved).addListener(done -> {
             if (!done.isSuccess()) {
                 loop.onThread(() -> failed(done.cause()));
@@ -122,6 +123,7 @@ final class Dialer implements SocketEvents {
     @Override
     public void connected() {
         connected = true;
+        link.reached();
         deadline = loop.attentive() + FIRST_WORD_NANOS;
     }
 
@@ -129,6 +131,7 @@ final class Dialer implements SocketEvents {
     public void heard() {
         if (!heard) {
             heard = true;
+            link.answered();
             deadline = loop.attentive() + HANDSHAKE_NANOS;
         }
     }

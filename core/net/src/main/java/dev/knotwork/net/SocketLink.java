@@ -49,8 +49,17 @@ final class SocketLink implements Link, SocketEvents {
 
     private long peerPatience;
 
-    /** On the loop's {@link SocketLoop#attentive} clock. */
-    private long lastHeard;
+    /** On the loop's {@link SocketLoop#attentive} clock, once the link has opened. */
+    private long lastHeard = NEVER;
+
+    /** When a dial sent its first packet, until the other process answers. It is on the same clock. */
+    private long dialledAt = NEVER;
+
+    /** Whether the other machine has answered the dial. */
+    private boolean reached;
+
+    /** As of the last sweep. */
+    private long unreachable;
 
     /** Whether the loop has it in its list of links with something to send. */
     boolean listed;
@@ -66,6 +75,21 @@ final class SocketLink implements Link, SocketEvents {
     /** Gives it the socket to close with it, though the greeting on that is still to come. */
     void attach(Channel socket) {
         channel = socket;
+    }
+
+    /** The dial's first packet is on its way. */
+    void dialled() {
+        dialledAt = loop.attentive();
+    }
+
+    /** The other machine has answered it. */
+    void reached() {
+        reached = true;
+    }
+
+    /** So has the other process. */
+    void answered() {
+        dialledAt = NEVER;
     }
 
     /** Opens the accepting end. */
@@ -112,7 +136,15 @@ final class SocketLink implements Link, SocketEvents {
 
     @Override
     public long quietNanos() {
-        return loop.attentive() - lastHeard;
+        if (lastHeard != NEVER) {
+            return loop.attentive() - lastHeard;
+        }
+        return dialledAt == NEVER ? 0 : loop.attentive() - dialledAt;
+    }
+
+    @Override
+    public long unreachableNanos() {
+        return lastHeard == NEVER && !reached ? quietNanos() : Math.min(unreachable, quietNanos());
     }
 
     @Override
@@ -224,6 +256,12 @@ final class SocketLink implements Link, SocketEvents {
     /** Called a few times a second, just after the sockets have been read. */
     void sweep(long now) {
         if (!open) {
+            return;
+        }
+        unreachable =
+                channel != null && quietNanos() >= FailureTimes.LATE_NANOS ? Sockets.unacknowledgedNanos(channel) : 0;
+        if (unreachableNanos() >= FailureTimes.UNREACHABLE_NANOS) {
+            abort(peer + " has been silent for 2 seconds, and its machine cannot be reached");
             return;
         }
         if (quietNanos() >= FailureTimes.SILENCE_NANOS) {

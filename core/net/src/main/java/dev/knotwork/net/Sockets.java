@@ -2,12 +2,14 @@ package dev.knotwork.net;
 
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
@@ -66,6 +68,20 @@ final class Sockets {
                 // A few reads for each socket in a turn, so that one busy peer cannot hold up the others.
                 .setRecvByteBufAllocator(
                         new AdaptiveRecvByteBufAllocator(8192, 8192, 256 * 1024).maxMessagesPerRead(4));
+    }
+
+    /** How long the kernel has been sending a packet again with no answer of any kind. Only epoll can tell. */
+    static long unacknowledgedNanos(Channel channel) {
+        if (!(channel instanceof EpollSocketChannel socket)) {
+            return 0;
+        }
+        try {
+            EpollTcpInfo tcp = socket.tcpInfo();
+            return tcp.retransmits() == 0 ? 0 : TimeUnit.MILLISECONDS.toNanos(tcp.lastAckRecv());
+        } catch (ChannelException _) {
+            // Its own thread has just closed it, and the link is about to hear of that.
+            return 0;
+        }
     }
 
     /** Mutual TLS 1.3. Its time limits are left to the loop, whose clock allows for its own pauses. */

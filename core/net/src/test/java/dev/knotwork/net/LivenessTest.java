@@ -81,6 +81,16 @@ class LivenessTest {
     }
 
     @Test
+    void aPausedPeerIsNotUnreachableEvenOnceItsBuffersAreFull() throws Exception {
+        try (RawPeer _ = RawPeer.admitted(node, Node.WORKER)) {
+            Link link = node.hub.next(Opened.class).link();
+            node.hub.send(link, new Saved(new Key(1, 2), new byte[16 << 20]), 0);
+
+            assertThat(node.hub.next(Closed.class).reason()).endsWith("silent for 4 seconds");
+        }
+    }
+
+    @Test
     void aHostThatAcceptsAndSaysNothingIsGivenUp() throws Exception {
         try (ServerSocket frozen = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             node.caller.dial(new Address("127.0.0.1", frozen.getLocalPort()), Node.WORKER);

@@ -17,6 +17,14 @@ public enum CrashCount {
 
     private static final CrashCount[] ALL = values();
 
+    /**
+     * How many of so many workers a call may be lost with. One that kills all it may then leaves half of them, or one of
+     * three. Nearly every lost call is sound, so a first loss makes a suspect only if a second would leave no worker.
+     */
+    public static int limitFor(int workers) {
+        return workers == 3 ? 2 : Math.min(workers / 2, HIGHEST_LIMIT);
+    }
+
     /** After one more loss. */
     public CrashCount plus(Loss loss) {
         if (!loss.isDeath()) {

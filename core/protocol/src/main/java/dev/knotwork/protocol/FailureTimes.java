@@ -6,6 +6,9 @@ package dev.knotwork.protocol;
  * <p>A link that closes is acted on at once. A silent one may lead to a node that has only paused, so the steps grow
  * with the silence: first those that cost nothing if it comes back, and last those that run a call twice. No answer
  * depends on any of them. Elections have times of their own, in the replication module.
+ *
+ * <p>TCP can tell the two apart. The kernel acknowledges packets for a process that is paused, collecting garbage or
+ * starved of CPU. So a peer whose machine acknowledges nothing is <em>unreachable</em>, and needs no such patience.
  */
 public final class FailureTimes {
     private static final long MILLI = 1_000_000;
@@ -25,6 +28,9 @@ public final class FailureTimes {
     /** Two more are overdue, so the peer is <em>quiet</em>, and its top-level calls are dealt to others as well. */
     public static final long QUIET_NANOS = 1500 * MILLI;
 
+    /** The link to an unreachable peer closes. By then the kernel has sent a heartbeat four times. */
+    public static final long UNREACHABLE_NANOS = 2000 * MILLI;
+
     /** A hub that has heard neither some leader nor a majority for this long sends its workers and clients away. */
     public static final long STRANDED_NANOS = 3000 * MILLI;
 
@@ -36,6 +42,12 @@ public final class FailureTimes {
 
     /** How long a holder has to repeat its claims, after it changes hub or its shard changes leader. */
     public static final long RECLAIM_NANOS = 1000 * MILLI;
+
+    /** How long a new control leader waits for the hubs' runs and workers, before it announces or deals anything. */
+    public static final long REPEAT_RUNS_NANOS = 500 * MILLI;
+
+    /** After a loss to silence, many addresses may be dead. Each machine first has only this long to answer a dial. */
+    public static final long QUICK_CONNECT_NANOS = 200 * MILLI;
 
     /** A dial is given up. This allows for one lost packet, which the kernel sends again after a second. */
     public static final long CONNECT_NANOS = 1300 * MILLI;
@@ -59,6 +71,9 @@ public final class FailureTimes {
         require(
                 STRANDED_NANOS + CONNECT_NANOS < SILENCE_NANOS + RECLAIM_NANOS,
                 "a stranded hub's workers keep their claims");
+        require(QUIET_NANOS < UNREACHABLE_NANOS, "the loss of an unreachable peer raises the alarm");
+        require(UNREACHABLE_NANOS < STRANDED_NANOS, "a hub that knows that it is cut off acts sooner");
+        require(4 * QUICK_CONNECT_NANOS < RECLAIM_NANOS, "a worker that meets four dead addresses keeps its claims");
         require(STRANDED_NANOS < ELECTION_NANOS, "a hub is more patient while it hears a majority");
         require(
                 2 * CHILD_SILENCE_NANOS <= SILENCE_NANOS,
@@ -77,6 +92,11 @@ public final class FailureTimes {
     /** Whether a link is quiet, or was when it closed. */
     public static boolean isQuiet(Link link) {
         return link.quietNanos() >= QUIET_NANOS;
+    }
+
+    /** Whether a link's silence is the network's or the machine's doing, or was when it closed. */
+    public static boolean isUnreachable(Link link) {
+        return link.unreachableNanos() >= LATE_NANOS;
     }
 
     private static void require(boolean holds, String rule) {

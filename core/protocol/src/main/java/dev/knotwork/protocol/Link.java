@@ -2,7 +2,8 @@ package dev.knotwork.protocol;
 
 /**
  * An ordered stream of messages each way, until it closes. Messages travel in frames, as many together as their
- * patience allows. A link sends its own heartbeats, and closes when the other end has been silent for 4 seconds. Only
+ * patience allows. A link sends its own heartbeats, and closes when the other end has been silent for 4 seconds, or
+ * unreachable for 2. Only
  * its loop's thread may use it.
  */
 public interface Link {
@@ -31,8 +32,19 @@ public interface Link {
      */
     long patience();
 
-    /** How long the other end has not been heard, not counting the time for which this end was paused. */
+    /**
+     * How long the other end has not been heard, not counting the time for which this end was paused. Before the link
+     * opens, it is how long the dial has had no answer at all.
+     */
     long quietNanos();
+
+    /**
+     * How long the other end's machine has left packets unanswered, or 0 if it answers or that cannot be known. It is never
+     * more than {@link #quietNanos}.
+     */
+    default long unreachableNanos() {
+        return 0;
+    }
 
     /** Whether the link is open, and the other end is far behind with reading. The loop takes a turn when that ends. */
     default boolean isBackedUp() {

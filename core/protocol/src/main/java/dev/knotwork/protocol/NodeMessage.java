@@ -88,7 +88,7 @@ public sealed interface NodeMessage extends Message {
     /** Down, from a hub, which then closes the link: you have missed a census, so the content that you know may be gone. */
     record Outdated() implements NodeMessage {}
 
-    /** Up, from a hub to a shard that said Leading: that was all of my state. */
+    /** Up, from a hub to a leader that said Leading: that was all of my state. */
     record Repeated() implements NodeMessage {}
 
     /** Down, from a shard or the control group: I no longer lead, and have forgotten what you told me. */

@@ -118,7 +118,7 @@ public final class Uplink {
             if (open && FailureTimes.isQuiet(link) && known.size() > 1) {
                 leaveQuiet(link, now);
             }
-            return Long.MAX_VALUE;
+            return open ? Long.MAX_VALUE : skipIfSilent(link, now);
         }
         if (untried.isEmpty()) {
             if (now < nextRound) {
@@ -131,7 +131,23 @@ public final class Uplink {
         }
         address = untried.removeLast();
         link = loop.connect(address, hello);
-        return Long.MAX_VALUE;
+        return skipIfSilent(link, now);
+    }
+
+    /**
+     * The fault that took one hub has often taken others, and to wait for each in turn would add up to many seconds. An
+     * address that is skipped counts as failed, so it gets its full time in the next round, in case it is merely far or busy.
+     * Returns when to call it again.
+     */
+    private long skipIfSilent(Link dial, long now) {
+        if (address == null || untried.isEmpty() || isAvoided(address) || !loss.isRecent(now)) {
+            return Long.MAX_VALUE;
+        }
+        if (dial.unreachableNanos() >= FailureTimes.QUICK_CONNECT_NANOS
+                || dial.quietNanos() >= FailureTimes.LATE_NANOS) {
+            dial.close();
+        }
+        return now + FailureTimes.CHECK_NANOS / 2;
     }
 
     /** A client loses nothing by leaving a hub that has only paused, but a worker that is slow to move loses its claims. */

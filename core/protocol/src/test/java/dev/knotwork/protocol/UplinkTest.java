@@ -70,6 +70,50 @@ class UplinkTest {
         assertThat(wires.closed).isTrue();
     }
 
+    @Test
+    void afterAnAlarmEachDeadAddressFirstGetsAMomentAndLaterItsFullTime() {
+        dial();
+        uplink.opened();
+        uplink.received(wires, new NodeMessage.Alarm());
+        uplink.closed();
+
+        List<Boolean> skipped = new ArrayList<>();
+        for (int i = 0; i < 6; i++) {
+            skipped.add(skipsDeadAddress());
+        }
+
+        assertThat(skipped).containsExactly(true, true, false, false, false, false);
+    }
+
+    @Test
+    void withoutAnAlarmNoAddressIsSkipped() {
+        assertThat(skipsDeadAddress()).isFalse();
+    }
+
+    @Test
+    void afterAnAlarmAFrozenHubIsSkippedOnceItIsLate() {
+        uplink.received(wires, new NodeMessage.Alarm());
+        dial();
+
+        wires.quiet = SECOND / 2;
+        uplink.tick(wires.now);
+        assertThat(wires.closed).isFalse();
+
+        wires.quiet = SECOND;
+        uplink.tick(wires.now);
+        assertThat(wires.closed).isTrue();
+    }
+
+    private boolean skipsDeadAddress() {
+        wires.closed = false;
+        wires.unreachable = 0;
+        dial();
+        wires.unreachable = SECOND / 4;
+        uplink.tick(wires.now);
+        uplink.closed();
+        return wires.closed;
+    }
+
     private Address sentTo(Address hub) {
         uplink.opened();
         uplink.received(wires, new NodeMessage.Move(hub));
@@ -87,6 +131,7 @@ class UplinkTest {
         final List<Address> dialled = new ArrayList<>();
         long now;
         long quiet;
+        long unreachable;
         boolean closed;
 
         @Override
@@ -121,6 +166,11 @@ class UplinkTest {
         @Override
         public long quietNanos() {
             return quiet;
+        }
+
+        @Override
+        public long unreachableNanos() {
+            return unreachable;
         }
 
         @Override

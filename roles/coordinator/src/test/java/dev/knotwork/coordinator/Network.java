@@ -91,6 +91,7 @@ final class Network {
         private final List<End> ends = new ArrayList<>();
         private long wake = -1;
         private boolean dead;
+        private boolean cutOff;
         Endpoint endpoint;
 
         /** Since when its heartbeats have been lost. */
@@ -135,6 +136,18 @@ final class Network {
         void muteTo(Node other) {
             mutedAt = now;
             mutedTo = other;
+        }
+
+        /** Its links stay open, and it does nothing more. */
+        void freeze() {
+            mute();
+            dead = true;
+        }
+
+        /** Others find its machine unreachable. Closing their links is left to the test. */
+        void cutOff() {
+            mute();
+            cutOff = true;
         }
 
         void unmute() {
@@ -227,6 +240,11 @@ final class Network {
             return peer == null || (peer.owner.mutedTo != null && peer.owner.mutedTo != owner)
                     ? 0
                     : Math.max(0, now - peer.owner.mutedAt);
+        }
+
+        @Override
+        public long unreachableNanos() {
+            return peer != null && peer.owner.cutOff ? quietNanos() : 0;
         }
 
         @Override

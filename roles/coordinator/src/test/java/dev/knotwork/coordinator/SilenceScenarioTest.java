@@ -239,6 +239,89 @@ class SilenceScenarioTest extends Scenario {
         assertThat(grants).containsExactly(CrashCount.values());
     }
 
+    @Test
+    void newLeadersDoNotWaitAgainForAHubThatWentSilentWithTheOldOnes() {
+        want(stranger);
+        network.run(1000);
+        hubs.getFirst().freeze();
+        network.run(UNTIL_QUIET);
+        elect(1);
+        network.run(20);
+
+        say(stranger, new Claim(KEY));
+        say(client, job(RUN, 0, 1, false));
+
+        assertThat(stranger.take(Granted.class)).hasSize(1);
+        assertThat(stranger.takeTasks()).hasSize(1);
+    }
+
+    @Test
+    void aNewLeaderStillWaitsForAHubThatWasHeardAMomentAgo() {
+        network.run(1000);
+        hubs.getFirst().freeze();
+        elect(1);
+        network.run(20);
+
+        say(stranger, new Claim(KEY));
+        network.run(900);
+        assertThat(stranger.take(Granted.class)).isEmpty();
+
+        network.run(200);
+        assertThat(stranger.take(Granted.class)).hasSize(1);
+    }
+
+    @Test
+    void aShardsNewLeaderKnowsOfALossBeforeItsTerm() {
+        List.of(stranger, neighbour).forEach(worker -> say(worker, new Claim(KEY)));
+        loseInSilence(first);
+        elect(1);
+        network.run(1100);
+
+        hubs.get(1).mute();
+        network.run(UNTIL_QUIET);
+
+        assertThat(neighbour.take(Granted.class)).hasSize(1);
+    }
+
+    @Test
+    void aHubThatCannotReachTheCoordinatorsSendsItsWorkersOnAsItsLinksClose() {
+        List<Network.Node> leaders = List.of(shards.getFirst(), controls.getFirst());
+        network.run(1000);
+        leaders.forEach(Network.Node::cutOff);
+        network.run(2000);
+        leaders.forEach(Network.Node::kill);
+        network.run(20);
+
+        assertThat(first.take(Move.class)).hasSize(1);
+    }
+
+    @Test
+    void theFirstOfThreeWorkersToBeKilledMakesNoSuspectButTheSecondDoes() {
+        List.of(first, neighbour, stranger).forEach(worker -> say(worker, new Claim(KEY)));
+
+        first.link.close();
+        network.run(5);
+        assertThat(neighbour.take(Granted.class)).containsExactly(new Granted(KEY, CrashCount.ONCE));
+
+        neighbour.link.close();
+        network.run(5);
+        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(KEY, CrashCount.OVER_LIMIT));
+    }
+
+    @Test
+    void twoOfThreeWorkersThatAreCutOffInTurnMakeNoSuspect() {
+        List.of(first, neighbour, stranger).forEach(worker -> say(worker, new Claim(KEY)));
+
+        for (Probe worker : List.of(first, neighbour)) {
+            network.nodeOf(worker.link).cutOff();
+            network.run(2000);
+            worker.link.close();
+            network.run(5);
+        }
+
+        assertThat(stranger.take(Granted.class)).containsExactly(new Granted(KEY, CrashCount.TWICE));
+    }
+
     private void loseInSilence(Probe worker) {
         network.nodeOf(worker.link).mute();
         network.run(4000);

@@ -20,6 +20,13 @@ final class Alarms {
         this.workers = workers;
     }
 
+    /** A shard's new leader has heard no earlier alarm, and would wait out the next silence in full. */
+    void newLeader(Upstream shard) {
+        if (workers.hasRecentLoss()) {
+            shard.send(new Alarm(), 0);
+        }
+    }
+
     /** A link that was open has closed. */
     void closed(Link link, long now) {
         if (FailureTimes.isQuiet(link) && now >= next) {

@@ -366,6 +366,7 @@ public final class Hub implements Endpoint {
 
     private void newShardLeader(int shard) {
         claims.repeat(shard);
+        alarms.newLeader(shards.get(shard));
         shards.get(shard).send(new Repeated(), 0);
         census.newShardLeader(shards.get(shard));
     }
@@ -377,6 +378,7 @@ public final class Hub implements Endpoint {
         relays.newLeader();
         roster.repeat();
         shardSilence.newControlLeader(loop.now());
+        control.send(new Repeated(), 0);
     }
 
     private void endCensus(boolean missed) {

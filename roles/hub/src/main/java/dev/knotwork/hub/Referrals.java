@@ -2,6 +2,7 @@ package dev.knotwork.hub;
 
 import static dev.knotwork.protocol.FailureTimes.ELECTION_NANOS;
 import static dev.knotwork.protocol.FailureTimes.STRANDED_NANOS;
+import static dev.knotwork.protocol.FailureTimes.UNREACHABLE_NANOS;
 
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Link;
@@ -54,12 +55,14 @@ final class Referrals {
      * @param silence the longest that a group's leader has not been heard
      */
     boolean evacuate(@Nullable Directory directory, long outage, long silence, long now) {
-        if (silence < STRANDED_NANOS) {
+        // The leaders have closed their ends too, and keep the workers' claims only for a moment more.
+        long stranded = control.isCutOff() ? UNREACHABLE_NANOS : STRANDED_NANOS;
+        if (silence < stranded) {
             return false;
         }
         List<Address> coordinators = directory == null ? config.coordinators() : directory.coordinators();
         boolean majority = 2 * coordinators.stream().filter(control::hears).count() > coordinators.size();
-        long overdue = Math.max(outage - STRANDED_NANOS, silence - (majority ? ELECTION_NANOS : STRANDED_NANOS));
+        long overdue = Math.max(outage - STRANDED_NANOS, silence - (majority ? ELECTION_NANOS : stranded));
         if (overdue < 0) {
             return false;
         }

@@ -29,6 +29,7 @@ final class Upstream {
     private @Nullable Link leader;
     private long lostAt;
     private long heardAt;
+    private boolean unreachable;
 
     Upstream(Loop loop, Hello hello, List<Address> coordinators, Runnable onNewLeader) {
         this.loop = loop;
@@ -51,6 +52,11 @@ final class Upstream {
     /** How long it is since a leader was heard. */
     long silence(long now) {
         return leader == null ? now - heardAt : leader.quietNanos();
+    }
+
+    /** Whether there is no leader because the last one's machine went out of reach. */
+    boolean isCutOff() {
+        return leader == null && unreachable;
     }
 
     /** Sends to the leader, or drops the message if there is none. */
@@ -77,6 +83,7 @@ final class Upstream {
             leader = null;
             lostAt = loop.now();
             heardAt = lostAt - link.quietNanos();
+            unreachable = FailureTimes.isUnreachable(link);
             choose();
         }
     }

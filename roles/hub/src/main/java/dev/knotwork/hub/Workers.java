@@ -1,6 +1,7 @@
 package dev.knotwork.hub;
 
 import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loss;
@@ -209,10 +210,15 @@ final class Workers {
 
     /**
      * A call over the limit needs a child process wherever it goes next, so it waits until the cluster can afford no further
-     * loss. A worker that falls silent was most likely frozen or cut off, so one such loss is never enough.
+     * loss. A worker that falls silent was most likely frozen or cut off, so one such loss is never enough. And a
+     * machine that is out of reach says next to nothing against its calls, however small the cluster is.
      */
     private Loss lossOf(Link link) {
-        return isStaying(link) ? new Loss(Math.max(maxCrashes, FailureTimes.isQuiet(link) ? 2 : 1)) : Loss.NO_DEATH;
+        if (!isStaying(link)) {
+            return Loss.NO_DEATH;
+        }
+        int least = FailureTimes.isUnreachable(link) ? CrashCount.HIGHEST_LIMIT : FailureTimes.isQuiet(link) ? 2 : 1;
+        return new Loss(Math.max(maxCrashes, least));
     }
 
     private boolean repace() {

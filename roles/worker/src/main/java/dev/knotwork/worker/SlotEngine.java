@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,13 +50,21 @@ final class SlotEngine implements Engine, RunLane.Owner {
     private final UnwantedCalls unwanted;
     private final GcLoad gcLoad;
     private final IsolatedCalls isolation;
+    private final BooleanSupplier oneLossAway;
     private final Set<RunLane> lanes = new LinkedHashSet<>();
     private final AtomicBoolean woken = new AtomicBoolean();
     private final long incarnation = ThreadLocalRandom.current().nextLong();
     private long executionsOfClosedRuns;
     private long choresAt;
 
-    SlotEngine(Loop loop, Chunks chunks, @Nullable PeerChunks peers, Scheduler scheduler, WorkerConfig config) {
+    SlotEngine(
+            Loop loop,
+            Chunks chunks,
+            @Nullable PeerChunks peers,
+            Scheduler scheduler,
+            WorkerConfig config,
+            BooleanSupplier oneLossAway) {
+        this.oneLossAway = oneLossAway;
         this.loop = loop;
         this.scheduler = scheduler;
         name = config.name();
@@ -97,7 +106,7 @@ final class SlotEngine implements Engine, RunLane.Owner {
             if (gcLoad.update(now, Heap.collectionNanos(), heap.oldShare())) {
                 Restart.after(new OutOfMemoryError("The worker spends most of its time collecting garbage."));
             }
-            isolation.watch(lanes.stream().anyMatch(lane -> lane.record.executions() > 0));
+            isolation.watch(lanes.stream().anyMatch(lane -> lane.record.executions() > 0), oneLossAway.getAsBoolean());
         }
     }
 

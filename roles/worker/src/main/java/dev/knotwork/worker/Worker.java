@@ -38,6 +38,7 @@ public final class Worker implements Endpoint {
     private final CensusResponder census;
     private long lastWorkAt;
     private boolean hasWork;
+    private int maxCrashes;
     private final Absence hub = new Absence("link to a hub", LOG::warn, LOG::info);
 
     /** @param network null if it shares no content with other workers */
@@ -53,7 +54,10 @@ public final class Worker implements Endpoint {
                 : network.start(own -> new PeerChunks(
                         own, chunks, config.name(), network::listen, news -> loop.execute(() -> uplink.send(news, 0))));
         scheduler = new Scheduler(
-                loop, uplink, config.batching(), made -> new SlotEngine(loop, chunks, peers, made, config));
+                loop,
+                uplink,
+                config.batching(),
+                made -> new SlotEngine(loop, chunks, peers, made, config, () -> maxCrashes == 1));
         Printing.capture();
     }
 
@@ -99,6 +103,7 @@ public final class Worker implements Endpoint {
             census.answer(link, round, !hasWork && loop.now() - lastWorkAt >= IDLE_NANOS);
         } else if (message instanceof NodeMessage.Directory directory) {
             chunks.learn(directory);
+            maxCrashes = directory.maxCrashes();
         } else if (message instanceof NodeMessage.Peers roster && peers != null) {
             peers.learn(roster);
         } else if (message instanceof NodeMessage.Outdated) {

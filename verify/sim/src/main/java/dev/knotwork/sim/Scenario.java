@@ -20,6 +20,8 @@ enum Scenario {
     CUT_OFF_WORKER,
     LOST_PATH,
     SPREAD,
+    CUT_SERIES,
+    FROZEN_SERIES,
     FILL,
     FILL_BINARY,
     QUIET,
@@ -51,6 +53,8 @@ enum Scenario {
             case CUT_OFF_WORKER -> Scale.lostWorker(trial, Faults.Kind.PARTITION, false);
             case LOST_PATH -> Scale.lostWorker(trial, Faults.Kind.POWER_LOSS, true);
             case SPREAD -> Spread.play(trial);
+            case CUT_SERIES -> Spread.playSeries(trial, Faults.Kind.PARTITION);
+            case FROZEN_SERIES -> Spread.playSeries(trial, Faults.Kind.PAUSE);
             case FILL -> Scale.fill(trial, Programs.tree(500, 2, 1500 * MICROS));
             case FILL_BINARY -> Scale.fill(trial, Programs.tree(2, 18, 1500 * MICROS));
             case QUIET -> Scale.quiet(trial);

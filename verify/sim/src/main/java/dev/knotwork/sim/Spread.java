@@ -1,5 +1,6 @@
 package dev.knotwork.sim;
 
+import static dev.knotwork.sim.net.Clock.MICROS;
 import static dev.knotwork.sim.net.Clock.MILLIS;
 import static dev.knotwork.sim.net.Clock.SECONDS;
 
@@ -40,6 +41,7 @@ final class Spread implements Network.Tap {
     private static final long SPREAD_NANOS = 10 * SECONDS;
     private static final int SHORT_CALLS = 2000;
     private static final int FAN_OUT = 20;
+    private static final int STEPS = 8;
 
     private final Clock clock;
     private final Map<Job, List<Task>> jobs = new HashMap<>();
@@ -57,7 +59,6 @@ final class Spread implements Network.Tap {
     }
 
     static void play(Trial trial) {
-        Clock clock = trial.clock;
         int workers = trial.workers(320);
         long trees = 20L * workers;
         Program program = id -> id < SHORT_CALLS
@@ -66,16 +67,38 @@ final class Spread implements Network.Tap {
                         ? Script.of(new Script.Each(Programs.range(trees + FAN_OUT * id, FAN_OUT), true))
                         : Script.of(new Script.Work(50 * MILLIS));
         World world = trial.start(Shape.of(workers), program);
+        world.submitPaced(Programs.range(SHORT_CALLS, trees));
+        time(trial, world, SHORT_CALLS, () -> cut(trial, world));
+    }
+
+    /**
+     * A small cluster loses two thirds of its workers, a hub and two leaders, one after another. Each short call makes
+     * several in a row, so it finishes only if the cluster gets going again between one cut and the next.
+     */
+    static void playSeries(Trial trial, Faults.Kind kind) {
+        int workers = trial.workers(3);
+        Program program = id -> id < SHORT_CALLS
+                ? Script.of(Programs.range(SHORT_CALLS + STEPS * id, STEPS).stream()
+                        .map(step -> new Script.Call(step, false))
+                        .toArray(Script.Step[]::new))
+                : Script.of(new Script.Work(50 * MILLIS));
+        World world = trial.start(
+                new Shape(workers, Math.max(4, 24 / workers), 2, 1500 * MICROS, 300 << 20, 10_000), program);
+        time(trial, world, 100, () -> strikeInTurn(trial, world, kind));
+    }
+
+    /** Makes calls at even intervals for 20 s, and starts the cuts 2 s in. */
+    private static void time(Trial trial, World world, int calls, Runnable cut) {
+        Clock clock = trial.clock;
         Spread times = new Spread(clock);
         world.network.taps.add(times);
-        world.submitPaced(Programs.range(SHORT_CALLS, trees));
         Client client = world.submit(List.of());
-        clock.after(2 * SECONDS, () -> cut(trial, world));
+        clock.after(2 * SECONDS, cut);
         long lastCut = clock.now() + 2 * SECONDS + SPREAD_NANOS;
-        for (long id = 0; id < SHORT_CALLS; id++) {
+        for (long id = 0; id < calls; id++) {
             times.mark(times.submitted, id);
             client.add(id);
-            clock.pass(10 * MILLIS);
+            clock.pass(20 * SECONDS / calls);
         }
         world.finish(120 * SECONDS);
         Map.Entry<Long, Long> worst = note(trial, "from acceptance to disk", times.accepted, times.saved);
@@ -102,6 +125,25 @@ final class Spread implements Network.Tap {
                         few,
                         machine -> clock.random.nextLong(
                                 world.servers().contains(machine) ? serversFrom : 0, SPREAD_NANOS));
+    }
+
+    /** Takes the workers first or last. */
+    private static void strikeInTurn(Trial trial, World world, Faults.Kind kind) {
+        List<Machine> victims = new ArrayList<>(world.workerMachines.subList(0, world.workerMachines.size() * 2 / 3));
+        victims.add(world.hubs.getFirst());
+        world.groups.reversed().stream()
+                .flatMap(group -> group.leader().stream())
+                .distinct()
+                .limit(2)
+                .forEach(victims::add);
+        if (trial.clock.oneIn(3)) {
+            Collections.reverse(victims);
+        }
+        Faults faults = new Faults(world, trial::log);
+        for (int i = 0; i < victims.size(); i++) {
+            List<Machine> victim = List.of(victims.get(i));
+            trial.clock.after(i * SPREAD_NANOS / (victims.size() - 1), () -> faults.strike(kind, victim, 60 * SECONDS));
+        }
     }
 
     /** Returns the short call that took longest, and its time. */

@@ -70,6 +70,15 @@ class SimulatorTest {
         assertThat(play(Scenario.SPREAD, 2, 0).figures).containsEntry("workers given a strong suspect", 0);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"CUT_SERIES", "FROZEN_SERIES"})
+    void aSmallClusterGetsGoingBetweenTheLossesOfASeries(Scenario scenario) {
+        assertThat(LongStream.rangeClosed(1, 30).mapToObj(seed -> play(scenario, seed, 0).figures))
+                .allSatisfy(figures -> assertThat(figures.get("longest seconds from call to answer")
+                                .doubleValue())
+                        .isLessThan(6));
+    }
+
     @Test
     void oneCallFillsEightHundredWorkers() {
         assertThat(play(Scenario.FILL, 1, 0).figures).containsKey("seconds until 95% are busy");

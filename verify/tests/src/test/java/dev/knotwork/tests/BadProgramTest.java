@@ -140,7 +140,7 @@ class BadProgramTest {
         assertThat(liveWorkers()).isEqualTo(WORKERS);
     }
 
-    /** After the first kill the call runs in a worker's child. The kills take turns between child and worker. */
+    /** After the second kill the call runs in a worker's child. The kills then take turns between child and worker. */
     @Test
     void aSoundCallThatIsKilledFiveTimesAndThenFrozenStillFinishes() throws Exception {
         Command run = cluster.knotwork("run", mishaps.jar(), "killed", dir);

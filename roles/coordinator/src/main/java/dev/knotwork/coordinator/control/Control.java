@@ -1,6 +1,7 @@
 package dev.knotwork.coordinator.control;
 
 import dev.knotwork.coordinator.member.MemberEndpoint;
+import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
@@ -20,12 +21,11 @@ public final class Control extends MemberEndpoint<ControlLeader> {
     /** The format of the entries and the checkpoints. */
     public static final int FORMAT = Change.VERSION;
 
-    private final Loop loop;
     private final ControlConfig config;
     private final Coordinators coordinators;
 
     public Control(Loop loop, ControlConfig config) {
-        this.loop = loop;
+        super(loop);
         this.config = config;
         this.coordinators = new Coordinators(loop, config.name(), config.stripes());
     }
@@ -33,7 +33,10 @@ public final class Control extends MemberEndpoint<ControlLeader> {
     /** Starts to lead, with all that was committed applied to {@code ledger}. Call it on the loop's thread. */
     public void lead(long term, Group group, Ledger ledger) {
         coordinators.watch(true);
-        begin(term, new ControlLeader(loop, config, coordinators, group, ledger));
+        begin(
+                term,
+                new ControlLeader(
+                        loop, config, coordinators, group, ledger, gracePeriod(FailureTimes.REPEAT_RUNS_NANOS)));
     }
 
     /** See {@link CensusTaker#take}. It is empty unless this member leads. Call it on the loop's thread. */

@@ -1,6 +1,7 @@
 package dev.knotwork.coordinator.control;
 
 import dev.knotwork.coordinator.member.Appends;
+import dev.knotwork.coordinator.member.ReclaimGracePeriod;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Link;
@@ -15,6 +16,7 @@ import dev.knotwork.protocol.NodeMessage.HubReport;
 import dev.knotwork.protocol.NodeMessage.Peers;
 import dev.knotwork.protocol.NodeMessage.Polled;
 import dev.knotwork.protocol.NodeMessage.Query;
+import dev.knotwork.protocol.NodeMessage.Repeated;
 import dev.knotwork.protocol.NodeMessage.Report;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.WorkMessage.Answer;
@@ -31,9 +33,6 @@ import java.util.stream.Stream;
 
 /** The control group for one term of leading. It hands each message to the part that it concerns. */
 final class ControlLeader implements Endpoint {
-    /** How long hubs get to repeat their runs and workers, before anything is announced or dealt. */
-    private static final long HEARING_NANOS = 500_000_000;
-
     /** Longer than a hub waits for its workers. */
     private static final long POLL_NANOS = 1_800_000_000;
 
@@ -44,7 +43,7 @@ final class ControlLeader implements Endpoint {
     private final Stalls stalls;
     private final Polls polls;
     private final Queries queries;
-    private final long hearingEnd;
+    private final ReclaimGracePeriod hearing;
     private final Ledger ledger;
     private final CensusTaker census;
     private final Roster roster = new Roster();
@@ -52,7 +51,13 @@ final class ControlLeader implements Endpoint {
     /** When this turn of the loop began, or -1 between turns. It saves reading the clock for every answer. */
     private long turn = -1;
 
-    ControlLeader(Loop loop, ControlConfig config, Coordinators coordinators, Group group, Ledger ledger) {
+    ControlLeader(
+            Loop loop,
+            ControlConfig config,
+            Coordinators coordinators,
+            Group group,
+            Ledger ledger,
+            ReclaimGracePeriod hearing) {
         this.loop = loop;
         this.writer = new LedgerWriter(new Appends(loop, group));
         this.fleet = new Fleet(config.directory());
@@ -64,10 +69,10 @@ final class ControlLeader implements Endpoint {
                 POLL_NANOS);
         this.queries = new Queries(
                 config.name(), runs, fleet, coordinators, stalls, new Salts(ledger, writer), polls, ledger, loop);
-        this.hearingEnd = loop.now() + HEARING_NANOS;
+        this.hearing = hearing;
         this.ledger = ledger;
         coordinators.keepNames(ledger.names(), name -> writer.writeLazily(name, loop.now()));
-        this.census = new CensusTaker(ledger, writer, fleet, runs, hearingEnd);
+        this.census = new CensusTaker(ledger, writer, fleet, runs, loop.now() + FailureTimes.REPEAT_RUNS_NANOS);
     }
 
     CensusTaker census() {
@@ -91,6 +96,7 @@ final class ControlLeader implements Endpoint {
 
     @Override
     public void opened(Link hub) {
+        hearing.greeted(hub);
         fleet.opened(hub);
         runs.opened(hub);
         census.hubOpened();
@@ -117,6 +123,7 @@ final class ControlLeader implements Endpoint {
             case Blocked news -> fleet.reported(link, news);
             case Alarm alarm -> fleet.tellAll(alarm);
             case Peers peers -> roster.heard(link, peers);
+            case Repeated _ -> hearing.heard(link);
             case Polled polled -> polls.polled(link, polled.id());
             case Holding holding -> census.received(holding);
             case Counted counted -> census.received(link, counted);
@@ -128,6 +135,7 @@ final class ControlLeader implements Endpoint {
 
     @Override
     public void closed(Link link, String reason) {
+        hearing.lost(link);
         fleet.closed(link, reason);
         if (FailureTimes.isQuiet(link)) {
             fleet.tellAll(new Alarm());
@@ -146,8 +154,9 @@ final class ControlLeader implements Endpoint {
     public long tick(long now) {
         turn = -1;
         long next = Math.min(census.tick(now), writer.tick(now));
-        if (now < hearingEnd) {
-            return Math.min(next, hearingEnd);
+        next = Math.min(next, hearing.tick(now));
+        if (!hearing.isOver()) {
+            return next;
         }
         next = Math.min(next, Math.min(runs.tick(now), fleet.tick(now, runs.isWorking())));
         next = Math.min(next, roster.tick(now, roster::tellMembers));

@@ -166,12 +166,9 @@ final class Fleet {
                 .distinct()
                 .map(Address::parse)
                 .toList();
-        // A call that kills every worker that it may then leaves at least half.
-        int half = hubs.values().stream()
-                        .mapToInt(report -> report.hub().workers())
-                        .sum()
-                / 2;
-        int maxCrashes = Math.min(half, CrashCount.HIGHEST_LIMIT);
+        int maxCrashes = CrashCount.limitFor(hubs.values().stream()
+                .mapToInt(report -> report.hub().workers())
+                .sum());
         Directory directory = new Directory(plain.stripes(), separate.isEmpty() ? plain.hubs() : separate, maxCrashes);
         if (!directory.equals(announced)) {
             announced = directory;

@@ -1,8 +1,10 @@
 package dev.knotwork.coordinator.member;
 
 import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.CannotVote;
 import dev.knotwork.protocol.NodeMessage.Following;
@@ -32,6 +34,14 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
     private long term;
     private @Nullable Supplier<Optional<String>> obstacle;
     private long explainAt;
+    private long hubsChangedAt;
+
+    protected final Loop loop;
+
+    protected MemberEndpoint(Loop loop) {
+        this.loop = loop;
+        hubsChangedAt = loop.now();
+    }
 
     /** Has the hubs told, again and again, of whatever keeps this member from voting. */
     public void explainWith(Supplier<Optional<String>> obstacle) {
@@ -50,7 +60,7 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
     public void opened(Link link) {
         if (link.hello().role() == Hello.Role.HUB) {
             hubs.add(link);
-            hubsChanged();
+            hubsChangedAt = loop.now();
             greet(link);
         }
     }
@@ -66,7 +76,9 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
     public void closed(Link link, String reason) {
         if (hubs.remove(link)) {
             epochs.remove(link);
-            hubsChanged();
+            if (!FailureTimes.isQuiet(link)) {
+                hubsChangedAt = loop.now();
+            }
             if (leader != null) {
                 leader.closed(link, reason);
             }
@@ -88,8 +100,10 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
         return explainAt;
     }
 
-    /** A hub has come or gone, whether or not this member leads. */
-    protected void hubsChanged() {}
+    /** The grace period of a term that begins now, which lasts for this long at most. */
+    protected final ReclaimGracePeriod gracePeriod(long nanos) {
+        return new ReclaimGracePeriod(nanos, loop.now(), hubsChangedAt);
+    }
 
     protected abstract Leading greeting(L leader, long term);
 

@@ -1,6 +1,7 @@
 package dev.knotwork.coordinator.shard;
 
 import dev.knotwork.coordinator.member.MemberEndpoint;
+import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Link;
@@ -28,12 +29,10 @@ import org.slf4j.LoggerFactory;
 public final class Shard extends MemberEndpoint<ShardLeader> {
     private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
 
-    private final Loop loop;
     private final int number;
     private final int count;
     private final Supplier<Status.Coordinator> host;
     private final InstantSource calendar;
-    private long hubsChangedAt;
     private Runnable leadAfresh = () -> {};
 
     /**
@@ -42,18 +41,17 @@ public final class Shard extends MemberEndpoint<ShardLeader> {
      * @param calendar dates the results
      */
     public Shard(Loop loop, int number, int count, Supplier<Status.Coordinator> host, InstantSource calendar) {
-        this.loop = loop;
+        super(loop);
         this.number = number;
         this.count = count;
         this.host = host;
         this.calendar = calendar;
-        this.hubsChangedAt = loop.now();
     }
 
     /** Starts to lead, with all that was committed applied to {@code results}. Call it on the loop's thread. */
     public void lead(long term, Group group, Results results) {
         leadAfresh = () -> lead(term, group, results);
-        begin(term, new ShardLeader(loop, group, results, calendar, new ReclaimGracePeriod(loop.now(), hubsChangedAt)));
+        begin(term, new ShardLeader(loop, group, results, calendar, gracePeriod(FailureTimes.RECLAIM_NANOS)));
     }
 
     /**
@@ -85,11 +83,6 @@ public final class Shard extends MemberEndpoint<ShardLeader> {
     protected Leading greeting(ShardLeader leader, long term) {
         Marks marks = leader.marks();
         return new Leading(term, marks.epoch(), marks.ticket());
-    }
-
-    @Override
-    protected void hubsChanged() {
-        hubsChangedAt = loop.now();
     }
 
     @Override

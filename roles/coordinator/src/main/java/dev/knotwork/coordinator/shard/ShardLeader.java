@@ -3,6 +3,7 @@ package dev.knotwork.coordinator.shard;
 import static dev.knotwork.protocol.relay.Patience.sendDown;
 
 import dev.knotwork.coordinator.member.Appends;
+import dev.knotwork.coordinator.member.ReclaimGracePeriod;
 import dev.knotwork.protocol.Chunks;
 import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.Endpoint;
@@ -70,7 +71,6 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     /** The one message that a short cut is sending. */
     private final WireWriter answer = new WireWriter(0);
 
-    private boolean heard;
     private boolean orphans;
 
     ShardLeader(Loop loop, Group group, Results results, InstantSource calendar, ReclaimGracePeriod hearing) {
@@ -224,7 +224,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
         coldReads.tick();
         long next = Math.min(peers.tick(now), Math.min(super.tick(now), committer.tick(now)));
         orphans = orphans && committer.bytes() > 0;
-        heard = heard || now >= hearing.end();
+        next = Math.min(next, hearing.tick(now));
         if (mayGrant() && !ungranted.isEmpty()) {
             List<Pending> waiting = List.copyOf(ungranted);
             ungranted.clear();
@@ -233,7 +233,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
         while (!counts.isEmpty() && counts.firstEntry().getValue().until() <= now) {
             counts.pollFirstEntry();
         }
-        return heard ? next : Math.min(next, hearing.end());
+        return next;
     }
 
     @Override
@@ -328,7 +328,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     }
 
     private boolean mayGrant() {
-        return heard && committer.bytes() < SLOW_BYTES;
+        return hearing.isOver() && committer.bytes() < SLOW_BYTES;
     }
 
     private CrashCount crashesOf(Key key) {

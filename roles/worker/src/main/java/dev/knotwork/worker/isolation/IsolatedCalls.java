@@ -107,14 +107,10 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
         }
     }
 
-    /**
-     * Call it about ten times a second.
-     *
-     * @param working see {@link SpareChildren#tick}
-     */
-    public void watch(boolean working) {
+    /** Call it about ten times a second. {@link SpareChildren#tick} explains the arguments. */
+    public void watch(boolean working, boolean oneLossAway) {
         functions.expire(now);
-        spares.tick(working);
+        spares.tick(working, oneLossAway);
         takeWaiting(isolated -> isolated.attempt.isClosed()).forEach(this::abandoned);
         shared = watch(shared);
         solo = watch(solo);

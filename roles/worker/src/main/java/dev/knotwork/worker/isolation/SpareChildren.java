@@ -9,6 +9,9 @@ import java.util.concurrent.TimeUnit;
  * Child processes that are started before they are needed, because a start takes seconds on busy cores and sound calls
  * would wait for it. There are two, since one crashing call ends two children within moments: the one that it shares,
  * and the one in which it runs alone.
+ *
+ * <p>As a rule a call must be lost twice or more before it needs one, so they can wait until a run is under way. But
+ * with only two workers the first loss is enough, and may come at any moment. One spare is then always kept.
  */
 final class SpareChildren {
     private static final int SPARES = 2;
@@ -29,6 +32,7 @@ final class SpareChildren {
     private final ArrayDeque<ChildProcess> spares = new ArrayDeque<>();
     private long startAt = Long.MAX_VALUE;
     private long workedAt = System.nanoTime();
+    private long retryAt = System.nanoTime();
 
     /** @param command empty for a worker that cannot have children */
     SpareChildren(List<String> command, int slots) {
@@ -62,15 +66,23 @@ final class SpareChildren {
                 .join();
     }
 
-    /** @param working some open run has executed a call here, so the worker itself is no longer loading its program */
-    void tick(boolean working) {
+    /**
+     * @param working some open run has executed a call here, so the worker itself is no longer loading its program
+     * @param oneLossAway the next loss of a worker would send its calls to a child
+     */
+    void tick(boolean working, boolean oneLossAway) {
         long now = System.nanoTime();
         if (spares.removeIf(spare -> spare.ended.isDone())) {
             startAt = now + RETRY_NANOS;
+            retryAt = startAt;
+        }
+        int least = oneLossAway && !command.isEmpty() ? 1 : 0;
+        if (spares.size() < least && now - retryAt >= 0) {
+            spares.add(new ChildProcess(command, slots));
         }
         if (!working || command.isEmpty()) {
             startAt = Long.MAX_VALUE;
-            while (now - workedAt > IDLE_NANOS && !spares.isEmpty()) {
+            while (now - workedAt > IDLE_NANOS && spares.size() > least) {
                 spares.remove().kill();
             }
             return;

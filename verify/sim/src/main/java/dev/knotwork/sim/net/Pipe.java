@@ -13,6 +13,7 @@ final class Pipe {
     private final Machine to;
     private final ArrayDeque<Packet> packets = new ArrayDeque<>();
     private boolean pumping;
+    private long acknowledgedAt;
 
     private record Packet(long due, Runnable arrival) {}
 
@@ -20,6 +21,7 @@ final class Pipe {
         this.network = network;
         this.from = from;
         this.to = to;
+        acknowledgedAt = network.clock.now();
     }
 
     void send(Runnable arrival) {
@@ -29,6 +31,15 @@ final class Pipe {
             pumping = true;
             network.clock.after(latency, this::pump);
         }
+    }
+
+    /** A machine acknowledges packets whether or not its processes run, if there is a way there and back. */
+    long unacknowledgedNanos() {
+        return isTwoWay() ? 0 : network.clock.now() - acknowledgedAt;
+    }
+
+    private boolean isTwoWay() {
+        return from.reaches(to) && to.reaches(from);
     }
 
     /** Drops what is on its way, and sends one last packet that is not tried again. */
@@ -42,6 +53,7 @@ final class Pipe {
     private void pump() {
         long now = network.clock.now();
         while (!packets.isEmpty() && packets.element().due() <= now && from.reaches(to)) {
+            acknowledgedAt = isTwoWay() ? now : acknowledgedAt;
             packets.remove().arrival().run();
         }
         pumping = !packets.isEmpty();

@@ -42,6 +42,7 @@ public final class SimLink implements Link {
     private long lastFrame = -SECONDS;
     private long lastWrite;
     private long lastHeard;
+    private long unreachable;
 
     SimLink(SimLoop loop, Hello hello, Machine remote) {
         this.loop = loop;
@@ -100,6 +101,17 @@ public final class SimLink implements Link {
     @Override
     public long quietNanos() {
         return node.attentive() - lastHeard;
+    }
+
+    @Override
+    public long unreachableNanos() {
+        if (closed) {
+            return unreachable;
+        }
+        if (!open) {
+            return dialLimit == CONNECT_NANOS ? quietNanos() : 0;
+        }
+        return Math.min(quietNanos(), pipe.unacknowledgedNanos());
     }
 
     @Override
@@ -197,7 +209,8 @@ public final class SimLink implements Link {
     }
 
     void sweep() {
-        if (quietNanos() >= (open ? FailureTimes.SILENCE_NANOS : dialLimit)) {
+        if (quietNanos() >= (open ? FailureTimes.SILENCE_NANOS : dialLimit)
+                || (open && unreachableNanos() >= FailureTimes.UNREACHABLE_NANOS)) {
             abort("silence");
         } else if (open && loop.now() - lastWrite >= FailureTimes.HEARTBEAT_NANOS) {
             loop.spendOnFrame();
@@ -241,6 +254,7 @@ public final class SimLink implements Link {
 
     private void end(String reason) {
         if (!closed) {
+            unreachable = unreachableNanos();
             closed = true;
             open = false;
             discardFrame();
