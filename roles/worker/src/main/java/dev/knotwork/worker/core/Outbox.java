@@ -26,6 +26,9 @@ final class Outbox {
     /** About the best round trip of late: what one takes when everybody hurries. */
     long bestRoundTrip = 1_000_000;
 
+    /** About the worst round trip of the last few hundred, which as a rule is one that met a server's pause. */
+    long worstRoundTrip = 1_000_000;
+
     /** The patience of the last message, which is what the hub believes this worker can afford. */
     long lastPatience;
 
@@ -62,6 +65,7 @@ final class Outbox {
             timed = null;
             long sample = Math.min(now - timedAt, LONGEST_SAMPLE_NANOS);
             roundTrip += (sample - roundTrip) / 8;
+            worstRoundTrip = Math.max(sample, worstRoundTrip - worstRoundTrip / 256);
             bestRoundTrip = Math.min(Math.max(sample, 100_000), bestRoundTrip + bestRoundTrip / 256);
         }
     }

@@ -105,6 +105,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
                 outbox.send(answer, frame.run);
             }
         }
+        frame.run.window.taskEnded();
         frame.run.taskFrames.remove(frame);
         frame.run.use(-Attempt.BYTES);
         calls.close(frame);

@@ -13,6 +13,12 @@ final class Window {
 
     private static final int MOST_STEPS = 4 * AMPLE_STEPS;
 
+    /**
+     * A window's tasks are fetched and started once in two round trips, but a full window turns over in one. So when the
+     * window is at its limit, it takes tasks for up to this many windows to keep it full.
+     */
+    private static final int SUPPLIED_WINDOWS = 3;
+
     /** Until calls end, short steps may be only their beginnings. So the window starts here, and grows as they end. */
     private static final int FIRST_STEPS = 4;
 
@@ -39,10 +45,14 @@ final class Window {
     private double nanos = 1_000_000;
     private double steps = 1;
     private double tasks = 1;
+    private double endedTasks;
     private double calls = 1;
     private long proven;
     private long seenNanos;
     private long seenSteps;
+
+    /** How many steps to have tasks for. */
+    private long supplied;
 
     /** How many steps to have ready or asked for. */
     int size;
@@ -71,6 +81,10 @@ final class Window {
         tasks++;
     }
 
+    void taskEnded() {
+        endedTasks++;
+    }
+
     void callEnded() {
         calls++;
         proven++;
@@ -86,9 +100,13 @@ final class Window {
         return (long) (count * nanos / steps / slots);
     }
 
-    /** How many tasks it takes to fill the window. */
+    /**
+     * How many tasks it takes to fill the window. A task that has just started has taken few of its steps, so those that
+     * have ended set a limit. Otherwise a new run's first workers would take all the tasks that its client has sent.
+     */
     int sizeInTasks() {
-        return (int) Math.max(Math.min(size, LEAST_TASKS * slots), size * Math.min(1, tasks / steps));
+        double tasksPerStep = Math.min(1, Math.min(tasks, 2 * endedTasks) / steps);
+        return (int) Math.max(Math.min(size, LEAST_TASKS * slots), supplied * tasksPerStep);
     }
 
     /**
@@ -104,14 +122,18 @@ final class Window {
             nanos /= 2;
             steps /= 2;
             tasks /= 2;
+            endedTasks /= 2;
             calls /= 2;
         }
         double step = Math.max(100, nanos / steps);
         double ample = outbox.batching * slots * Math.min(AMPLE_NANOS / step, AMPLE_STEPS);
-        double hidden = 2.0 * slots * outbox.roundTrip / step;
-        long most = Math.min((long) MOST_STEPS * outbox.batching * slots, (long) FIRST_STEPS * slots + 2 * proven);
-        most = Math.min(most, MOST_VALUE_BYTES * slots / (1 + valueBytes));
-        size = slots + (int) Math.min(Math.max(ample, hidden), (double) most);
+        // A pause at any one shard holds up a share of every worker's claims, so with many shards such pauses are frequent.
+        double hidden = 2.0 * slots * Math.max(outbox.roundTrip, plenty ? outbox.worstRoundTrip : 0) / step;
+        long safe = Math.min((long) FIRST_STEPS * slots + 2 * proven, MOST_VALUE_BYTES * slots / (1 + valueBytes));
+        long wanted = (long) Math.min(Math.max(ample, hidden), (double) safe);
+        long most = (long) MOST_STEPS * outbox.batching * slots;
+        size = slots + (int) Math.min(wanted, most);
+        supplied = slots + Math.min(wanted, SUPPLIED_WINDOWS * most);
         keep = (int) Math.min(4.0 * slots * outbox.bestRoundTrip / step, size);
         double inHand = idle ? 0 : plenty ? ample : Math.min(ample, load.ready());
         patience = (long) (inHand * step / slots / 4);

@@ -3,7 +3,9 @@ package dev.knotwork.worker.core;
 import static dev.knotwork.worker.core.TestWorker.MILLI;
 import static dev.knotwork.worker.core.TestWorker.SLOTS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WindowTest {
@@ -35,6 +37,37 @@ class WindowTest {
         outbox.roundTrip = 150 * MILLI;
         after(MILLI, false);
         assertThat(window.nanosFor(window.size)).isGreaterThanOrEqualTo(2 * outbox.roundTrip);
+    }
+
+    @Test
+    void itHidesAServersPauseOnlyWhileThereIsPlentyOfWork() {
+        outbox.worstRoundTrip = 150 * MILLI;
+        after(MILLI, false);
+        assertThat(window.nanosFor(window.size)).isGreaterThanOrEqualTo(2 * outbox.worstRoundTrip);
+        after(MILLI, true);
+        assertThat(window.nanosFor(window.size)).isLessThan(outbox.worstRoundTrip);
+    }
+
+    @Test
+    void itAsksForFewTasksUntilSomeHaveEnded() {
+        IntStream.range(0, 5000).forEach(_ -> window.taskStarted());
+        after(100_000, false);
+        assertThat(window.sizeInTasks()).isLessThan(window.size / 50);
+        IntStream.range(0, 5000).forEach(_ -> window.taskEnded());
+        assertThat(window.sizeInTasks()).isCloseTo(window.size / 2, withinPercentage(1));
+    }
+
+    @Test
+    void aWindowAtItsLimitHasTasksToTurnOverInEachRoundTrip() {
+        outbox.roundTrip = 150 * MILLI;
+        IntStream.range(0, 10_000).forEach(_ -> {
+            window.taskStarted();
+            window.taskEnded();
+            window.callEnded();
+        });
+        after(10_000, false);
+        assertThat(window.nanosFor(window.size)).isLessThan(outbox.roundTrip);
+        assertThat(window.sizeInTasks()).isGreaterThan(2 * window.size);
     }
 
     @Test
