@@ -9,8 +9,8 @@ import java.util.concurrent.locks.ReentrantLock;
  * been answered, so that calls leave in large jobs: each job costs a Raft entry.
  */
 final class SendWindow {
-    /** A large cluster answers 70,000 calls a second, and a deep call that waits in full batches takes a second or two. */
-    private static final int MOST_CALLS = 262_144;
+    /** A large cluster answers 70,000 calls a second, a deep call takes two or three, and as many again wait to be dealt. */
+    private static final int MOST_CALLS = 524_288;
 
     /** The most memory for calls in flight, and again for answers that wait for an earlier one. */
     private static final long MOST_BYTES =

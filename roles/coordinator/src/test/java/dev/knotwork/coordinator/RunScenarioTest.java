@@ -260,6 +260,16 @@ class RunScenarioTest extends Scenario {
     }
 
     @Test
+    void callsThatWorkersHaveTakenDoNotCountAsWaiting() {
+        want(first, 4096, 0);
+        say(client, job(RUN, 0, 4096, false));
+        assertThat(first.takeTasks()).hasSize(4096);
+        client.take(Allowance.class);
+        say(client, job(RUN, 1, 100, false));
+        assertThat(client.take(Allowance.class).getLast().calls() / 2).isGreaterThan(4096 + 100);
+    }
+
+    @Test
     void theLimitGrowsWithTheRateAtWhichCallsFinish() {
         want(first, 4096, 0);
         say(client, job(RUN, 0, 4096, false));

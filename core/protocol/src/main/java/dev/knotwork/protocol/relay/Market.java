@@ -96,6 +96,11 @@ public final class Market {
         return tickets.containsKey(task.ticket());
     }
 
+    /** How many top-level calls the children have. */
+    public int dealt() {
+        return tickets.size();
+    }
+
     public void answered(Ticket ticket) {
         tickets.remove(ticket);
     }

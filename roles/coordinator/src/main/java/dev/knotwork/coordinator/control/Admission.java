@@ -6,8 +6,11 @@ import java.util.Optional;
 
 /**
  * Decides whether a job is accepted. A run may have some seconds of work waiting, at the rate its calls have been
- * finishing, plus enough to fill every slot before any rate is known. The cluster may have twice that. Beyond it,
+ * finishing, plus enough to fill every slot before any rate is known. Calls that workers have taken are not waiting. The cluster may have twice that. Beyond it,
  * only runs with less than their share get in, and far beyond it only small ones.
+ *
+ * <p>A client keeps to half of its limit, so a dealt call raises the limit by two. Without that, calls that take longer than
+ * half of those seconds would use up the limit while under way, their rate would fall, and the limit would fall with it.
  *
  * <p>Limits are checked before a job is counted, so a job of any size gets into an idle cluster.
  */
@@ -24,8 +27,10 @@ final class Admission {
     /**
      * @param slots over all workers
      * @param busyRuns how many runs have unfinished calls
+     * @param dealtInRun how many calls of the run in question are with hubs and workers
+     * @param dealtInAll the same, for all runs
      */
-    record Load(int slots, int busyRuns, Optional<String> lowDisk) {}
+    record Load(int slots, int busyRuns, long dealtInRun, long dealtInAll, Optional<String> lowDisk) {}
 
     Admission(Backlog cluster, long memoryBytes) {
         this.cluster = cluster;
@@ -37,10 +42,10 @@ final class Admission {
         if (load.lowDisk().isPresent()) {
             return load.lowDisk();
         }
-        if (run.calls() >= limit(run, load, now) || run.bytes() >= memoryBytes / 4) {
+        if (run.calls() >= limit(run, load.dealtInRun(), load, now) || run.bytes() >= memoryBytes / 4) {
             return Optional.of("this run has " + run.calls() + " unfinished calls");
         }
-        long limit = 2 * limit(cluster, load, now);
+        long limit = 2 * limit(cluster, load.dealtInAll(), load, now);
         boolean small = run.calls() + job.size() <= SMALL_CALLS && run.bytes() + job.bytes() <= SMALL_BYTES;
         boolean crowded = cluster.calls() >= limit && run.calls() >= limit / (load.busyRuns() + 1);
         boolean full = cluster.calls() >= 4 * (limit + Submit.MAX_TASKS) || cluster.bytes() >= memoryBytes / 2;
@@ -51,7 +56,7 @@ final class Admission {
 
     /** The limits on one run, which a client that paces itself stays under. */
     Allowance allowance(long id, Backlog run, Load load, long now) {
-        return new Allowance(id, limit(run, load, now), memoryBytes / 4);
+        return new Allowance(id, limit(run, load.dealtInRun(), load, now), memoryBytes / 4);
     }
 
     /** Whether there is memory for any job at all. New jobs stop well short of this, which leaves room for repeats. */
@@ -59,8 +64,8 @@ final class Admission {
         return cluster.bytes() < memoryBytes;
     }
 
-    private static long limit(Backlog backlog, Load load, long now) {
-        return BASE_CALLS
+    private static long limit(Backlog backlog, long dealt, Load load, long now) {
+        return BASE_CALLS + 2 * dealt
                 + (long) CALLS_PER_SLOT * load.slots()
                 + (long) (SECONDS_OF_WORK * backlog.callsPerSecond(now));
     }

@@ -49,6 +49,11 @@ final class Dealer {
         return now >= backlogAt;
     }
 
+    /** How many calls are with hubs and workers. */
+    int dealt() {
+        return market.dealt();
+    }
+
     void add(List<Task> tasks) {
         queue.add(tasks);
         due = 0;

@@ -112,6 +112,11 @@ final class Run {
         return new RunDetails(startedMillis, finished(), expected, departed, failed, functions).toChange(id);
     }
 
+    /** How many of its calls are with hubs and workers. */
+    int dealt() {
+        return dealer == null ? 0 : dealer.dealt();
+    }
+
     boolean hasCalls() {
         return accepted > 0;
     }

@@ -267,7 +267,8 @@ final class RunBook {
             int busy = (int) open.values().stream()
                     .filter(other -> !other.jobs.isEmpty())
                     .count();
-            Admission.Load load = new Admission.Load(fleet.slots(), busy, coordinators.lowDisk());
+            long dealt = open.values().stream().mapToLong(Run::dealt).sum();
+            Admission.Load load = new Admission.Load(fleet.slots(), busy, run.dealt(), dealt, coordinators.lowDisk());
             Optional<String> refusal = admission.refusal(run.backlog, job, load, now);
             if (refusal.isPresent()) {
                 return refusal;
