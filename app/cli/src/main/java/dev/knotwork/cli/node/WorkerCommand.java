@@ -87,6 +87,7 @@ public final class WorkerCommand extends NodeCommand {
                 Restart::after));
         keep(() -> drain(worker.join(), loop));
         Restart.allow();
+        EdenToucher.startIfWanted();
         LOG.info("{} has {} slots, and works for {}", config.name(), config.slots(), config.cluster());
     }
 

@@ -65,7 +65,8 @@ final class Admission {
     }
 
     private static long limit(Backlog backlog, long dealt, Load load, long now) {
-        return BASE_CALLS + 2 * dealt
+        return BASE_CALLS
+                + 2 * dealt
                 + (long) CALLS_PER_SLOT * load.slots()
                 + (long) (SECONDS_OF_WORK * backlog.callsPerSecond(now));
     }

@@ -127,7 +127,8 @@ final class Window {
         }
         double step = Math.max(100, nanos / steps);
         double ample = outbox.batching * slots * Math.min(AMPLE_NANOS / step, AMPLE_STEPS);
-        // A pause at any one shard holds up a share of every worker's claims, so with many shards such pauses are frequent.
+        // A pause at any one shard holds up a share of every worker's claims, so with many shards such pauses are
+        // frequent.
         double hidden = 2.0 * slots * Math.max(outbox.roundTrip, plenty ? outbox.worstRoundTrip : 0) / step;
         long safe = Math.min((long) FIRST_STEPS * slots + 2 * proven, MOST_VALUE_BYTES * slots / (1 + valueBytes));
         long wanted = (long) Math.min(Math.max(ample, hidden), (double) safe);
