@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 /**
  * {@code knotwork run knotwork-bench.jar CORES [SHAPE...]} runs each shape on a new seed, checks its answer, and prints
  * a JSON line. A shape's bound is the greater of its longest chain and its work over the cores. Sizes grow with CORES,
- * so that each bound is about ten seconds. The benchmarks of {@link WorkingDay} and {@link Fleet} run only
+ * so that each bound is about ten seconds. The benchmarks of {@link WorkingDay}, {@link Fleet} and {@link PlainCalls} run only
  * when they are named.
  */
 public final class Bench {
@@ -66,6 +66,7 @@ public final class Bench {
             Map<String, LongFunction<Trial>> shapes = shapes(cores, cluster);
             Map<String, Supplier<String>> named = new TreeMap<>(WorkingDay.benchmarks(cores));
             named.putAll(Fleet.benchmarks(cores));
+            named.putAll(PlainCalls.benchmarks(cores));
             for (String name : args.length > 1 ? List.of(args).subList(1, args.length) : shapes.keySet()) {
                 if (named.containsKey(name)) {
                     System.out.println(

@@ -73,7 +73,7 @@ final class Recursions {
         return Work.hash(seed, index) + Work.spend(index, micros);
     }
 
-    private static long total(long seed, int items) {
+    static long total(long seed, int items) {
         return IntStream.range(0, items).mapToLong(i -> Work.hash(seed, i)).sum();
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import dev.knotwork.guard.jdk.ClassLocation;
 import dev.knotwork.guard.jdk.PatchedJdk;
 import java.io.File;
 import java.io.IOException;
@@ -46,6 +47,10 @@ public final class Jvm {
         List<String> flags = new ArrayList<>(flagsIn("common"));
         flags.addAll(flagsIn("node"));
         flags.addAll(flagsIn(role.toString()));
+        Path directives = directives();
+        if (role == Role.WORKER && Files.exists(directives)) { // Only an installation has it as a file.
+            flags.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:CompilerDirectivesFile=" + directives));
+        }
         flags.addAll(moreFlags);
         return command(role == Role.WORKER, flags, main);
     }
@@ -77,6 +82,14 @@ public final class Jvm {
     private static String cacheFor(boolean guarded, String flag) {
         Path cache = Path.of(flag.substring(CACHE.length())).resolveSibling(guarded ? "guarded.aot" : "classes.aot");
         return guarded && !Files.exists(cache) ? "-Xshare:auto" : CACHE + cache;
+    }
+
+    private static Path directives() {
+        try {
+            return ClassLocation.of(Jvm.class).resolveSibling("compiler.json");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static String classPath() {

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Signature} of one method. The object of an instance method is its first argument. */
 final class MethodSignature implements Signature {
+    /** Marks the first and quick comparison of arguments with what was received. */
+    private static final IntUnaryOperator AS_RECEIVED = IntUnaryOperator.identity();
+
     private final Values values;
     private final Method method;
     private final Slot[] parameters;
@@ -109,6 +112,9 @@ final class MethodSignature implements Signature {
         }
         Encoder out = new Encoder(values, null, Envelope.VALUE, Values.MAX_VALUE_BYTES, 0);
         out.blurTables(tables);
+        if (tables == AS_RECEIVED) {
+            out.repeatReceived();
+        }
         return out;
     }
 
@@ -134,7 +140,7 @@ final class MethodSignature implements Signature {
     }
 
     void checkUnchanged(@Nullable Object[] arguments, byte[] encoded) {
-        if (Arrays.equals(encoded, digest(arguments, IntUnaryOperator.identity()))) {
+        if (Arrays.equals(encoded, digest(arguments, AS_RECEIVED))) {
             return;
         }
         // A copy need not encode quite as its original did, so only a difference from another copy counts.
@@ -232,6 +238,11 @@ final class MethodSignature implements Signature {
     @Override
     public boolean isShareable(@Nullable Object returned) {
         return result.primitive != null || Immutability.share(returned, values);
+    }
+
+    @Override
+    public boolean isKnownImmutable(Object argument) {
+        return Immutability.isKnownImmutable(argument, values);
     }
 
     private String name() {

@@ -74,4 +74,9 @@ public interface Signature {
 
     /** Whether a result of {@link #decodeOutcome} is deeply immutable, so that callers may share it. It may mark it as shared. */
     boolean isShareable(@Nullable Object result);
+
+    /** Whether an argument has lately been encoded or decoded, and was found then to be immutable. It takes no walk. */
+    default boolean isKnownImmutable(Object argument) {
+        return false;
+    }
 }

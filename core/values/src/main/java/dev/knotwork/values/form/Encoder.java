@@ -34,6 +34,7 @@ public final class Encoder extends ByteSink {
     private @Nullable ViewTies views = ViewTies.isRepeat() ? new ViewTies() : null;
     private int viewsOpen;
     private boolean namesConstants = true;
+    private boolean repeatsReceived;
 
     /** Null unless it writes a call's arguments. */
     private LargeArguments.@Nullable Fields largeFields;
@@ -71,6 +72,11 @@ public final class Encoder extends ByteSink {
     public Encoder forArguments(LargeArguments.Fields fields) {
         largeFields = fields;
         return this;
+    }
+
+    /** Has immutable parts that were received written as they came, for an encoding that only shows what has changed. */
+    public void repeatReceived() {
+        repeatsReceived = true;
     }
 
     void unsettle() {
@@ -214,7 +220,10 @@ public final class Encoder extends ByteSink {
         long start = position();
         boolean trying =
                 slot.writing.isLeft() && views == null && binding.form().isSettled();
-        Pieces.Piece piece = trying ? values.pieces.written(value, slot, classes()) : null;
+        Pieces.Piece piece = repeatsReceived && views == null ? values.pieces.of(value) : null;
+        if (piece == null || !piece.fits(slot, classes())) {
+            piece = trying ? values.pieces.written(value, slot, classes()) : null;
+        }
         if (piece != null && tryToRepeat(piece.bytes())) {
             classes().addAll(piece.added());
             slot.writing.hit();

@@ -44,6 +44,11 @@ public final class Immutability {
         return look.holds(value);
     }
 
+    /** Whether it has lately been encoded or decoded, and was found then to be immutable. This takes no walk. */
+    public static boolean isKnownImmutable(Object value, Values values) {
+        return values.pieces.of(value) != null;
+    }
+
     static boolean isFixed(@Nullable Object value, Forms forms) {
         return new Immutability(forms, false).holds(value);
     }

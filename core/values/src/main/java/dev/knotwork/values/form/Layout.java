@@ -108,7 +108,7 @@ final class Layout {
         FieldUse use = new FieldUse(owner);
         Method restorer = SerialHooks.reader(owner);
         for (Field field : fields) {
-            Member member = new Member(field);
+            Member member = new Member(field, program.fieldAccess());
             boolean droppable = trusted && !writesItself && Modifier.isTransient(field.getModifiers());
             Optional<String> getter = use.lazyGetter(field);
             if ((use.isMarkedAsCache(field) || program.isListedAsCache(member.toString()))

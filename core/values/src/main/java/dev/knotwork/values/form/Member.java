@@ -13,13 +13,21 @@ final class Member {
     final Field field;
     final Slot slot;
 
-    /** Where the field is in its object, if its module is closed to reflection; or else -1. */
+    private final @Nullable FieldAccess direct;
+
+    /** Where the field is in its object, or -1 if reflection is used. */
     private final long offset;
 
     Member(Field field) {
+        this(field, null);
+    }
+
+    Member(Field field, @Nullable FieldAccess direct) {
+        this.direct = direct;
         this.field = field;
         this.slot = Slot.of(isJdk(field.getDeclaringClass()) ? field.getType() : field.getGenericType());
-        this.offset = field.trySetAccessible() ? -1 : RawObjects.offset(field);
+        this.offset =
+                direct != null ? direct.offsetOf(field) : field.trySetAccessible() ? -1 : RawObjects.offset(field);
     }
 
     static boolean isJdk(Class<?> type) {
@@ -46,6 +54,9 @@ final class Member {
 
     @Nullable
     Object get(Object owner) {
+        if (direct != null) {
+            return direct.get(field.getDeclaringClass().cast(owner), offset, field.getType());
+        }
         try {
             return offset < 0 ? field.get(owner) : RawObjects.get(owner, offset, field.getType());
         } catch (IllegalAccessException e) {
@@ -54,6 +65,13 @@ final class Member {
     }
 
     void set(Object owner, @Nullable Object value) {
+        if (direct != null) {
+            // The casts are all that guards the heap.
+            Class<?> type = field.getType();
+            direct.set(
+                    field.getDeclaringClass().cast(owner), offset, type, type.isPrimitive() ? value : type.cast(value));
+            return;
+        }
         try {
             if (offset < 0) {
                 field.set(owner, value);

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,7 @@ final class ObjectForm extends Form {
 
     private final Layout layout;
     private final Member[] state;
-    private final Constructor<?> allocator;
+    private final Supplier<Object> allocator;
     private final Constants constants;
     private final boolean interned;
     private final boolean hasOwnCaches;
@@ -40,7 +41,7 @@ final class ObjectForm extends Form {
         super(type, layout.fixed && !hasIdentity(type) && !handsOutState(layout) ? Nature.FIXED : Nature.MUTABLE);
         this.layout = layout;
         state = layout.state.toArray(Member[]::new);
-        allocator = RawObjects.allocator(type);
+        allocator = allocatorOf(type, values.program.fieldAccess());
         constants = new Constants(this, values);
         replacer = layout.library ? SerialHooks.inherited(type, "writeReplace") : null;
         interned = hasIdentity(type) && layout.resolver == null && replacer == null && keepsRegistry(type);
@@ -49,6 +50,14 @@ final class ObjectForm extends Form {
                 .map(member -> member + " " + member.field.getType().getName())
                 .toList()
                 .hashCode();
+    }
+
+    private static Supplier<Object> allocatorOf(Class<?> type, @Nullable FieldAccess direct) {
+        if (direct != null) {
+            return () -> direct.allocate(type);
+        }
+        Constructor<?> bare = RawObjects.allocator(type);
+        return () -> RawObjects.reflect(bare::newInstance);
     }
 
     static boolean hasIdentity(Class<?> type) {
@@ -176,7 +185,7 @@ final class ObjectForm extends Form {
         if (hasOwnCaches) {
             in.unsettle();
         }
-        Object copy = RawObjects.reflect(allocator::newInstance);
+        Object copy = allocator.get();
         Method resolver = layout.resolver;
         if (resolver == null) {
             in.enter(copy);
@@ -222,7 +231,7 @@ final class ObjectForm extends Form {
 
     /** Another object with the same fields. */
     Object twin(Object value) {
-        Object twin = RawObjects.reflect(allocator::newInstance);
+        Object twin = allocator.get();
         for (Class<?> owner : Layout.hierarchy(type)) {
             for (Field field : Member.declaredBy(owner)) {
                 RawObjects.set(field, twin, RawObjects.get(field, value));

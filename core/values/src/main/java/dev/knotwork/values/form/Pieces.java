@@ -67,6 +67,9 @@ final class Pieces {
 
     private static final class Tables {
         final AtomicReferenceArray<@Nullable Piece> written = new AtomicReferenceArray<>(PLACES);
+        /** The latest piece of each object, whether it was written or read. */
+        final AtomicReferenceArray<@Nullable Piece> byObject = new AtomicReferenceArray<>(PLACES);
+
         final ConcurrentSkipListMap<Input, Piece> read = new ConcurrentSkipListMap<>(Input::compare);
         final AtomicLong bytes = new AtomicLong();
     }
@@ -115,6 +118,13 @@ final class Pieces {
         return piece != null && piece.value == value && piece.fits(slot, classes) ? piece : null;
     }
 
+    /** A piece of this object for any place. If it was read, it has the sender's bytes, which a walk might not give. */
+    @Nullable
+    Piece of(Object value) {
+        Piece piece = tables().byObject.get(indexOf(value));
+        return piece != null && piece.value == value ? piece : null;
+    }
+
     /** The piece whose bytes come next in the input, if there is one. */
     @Nullable
     Piece read(byte[] input, int from, Slot slot, List<Class<?>> classes) {
@@ -130,11 +140,15 @@ final class Pieces {
     }
 
     void keepWritten(Piece piece) {
-        roomFor(piece).written.set(indexOf(piece.value, piece.slot, piece.before), piece);
+        Tables room = roomFor(piece);
+        room.written.set(indexOf(piece.value, piece.slot, piece.before), piece);
+        room.byObject.set(indexOf(piece.value), piece);
     }
 
     void keepRead(Piece piece) {
-        roomFor(piece).read.put(new Input(placeOf(piece.slot, piece.before), piece.bytes, 0), piece);
+        Tables room = roomFor(piece);
+        room.read.put(new Input(placeOf(piece.slot, piece.before), piece.bytes, 0), piece);
+        room.byObject.set(indexOf(piece.value), piece);
     }
 
     /** @param known how many of the classes had been spelled out where it began */
@@ -171,6 +185,10 @@ final class Pieces {
 
     private static int indexOf(Object value, Slot slot, List<Class<?>> classes) {
         return (System.identityHashCode(value) + placeOf(slot, classes)) & (PLACES - 1);
+    }
+
+    private static int indexOf(Object value) {
+        return System.identityHashCode(value) & (PLACES - 1);
     }
 
     private static int placeOf(Slot slot, List<Class<?>> classes) {

@@ -2,6 +2,7 @@ package dev.knotwork.values.form;
 
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What the encoding must know of a program that reflection cannot tell. It is the same in every process. */
 public interface ProgramClasses {
@@ -24,6 +25,11 @@ public interface ProgramClasses {
     /** The libraries' static final fields that are declared as one of these types, in one of their packages. */
     default List<StaticField> libraryConstants(Set<Class<?>> types) {
         return List.of();
+    }
+
+    /** A quicker way than reflection to reach fields, if this JVM has one. */
+    default @Nullable FieldAccess fieldAccess() {
+        return null;
     }
 
     /** The authors' static fields that a function may read. */

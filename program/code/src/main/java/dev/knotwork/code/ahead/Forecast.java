@@ -34,10 +34,15 @@ public final class Forecast {
                 : Math.min(Limits.MOST_GAP_STEPS - 1, Limits.LEAST_GAP_STEPS + 2 * longestGap);
     }
 
-    void record(Pass pass, boolean startedAny, long now) {
+    void record(Pass pass, boolean startedAny, long began, long now) {
         long wasted = startedAny
                 ? (pass.steps - pass.lastCallStep) * Limits.STEP_NANOS
                 : pass.steps * Limits.STEP_NANOS + Limits.PASS_NANOS;
+        if (!startedAny && fruitless >= Limits.FRUITLESS_PASSES && pass.steps > Limits.LEAST_GAP_STEPS) {
+            // It keeps wandering through code that makes no call, which in a cold JVM costs far more than its steps
+            // say.
+            wasted = Math.max(wasted, now - began);
+        }
         long burst = Limits.WASTE_BURST.toNanos();
         wasteFrom = Math.min(now + burst, Math.max(wasteFrom, now - burst) + wasted * wasteShare);
         longestGap = Math.max(longestGap, pass.longestGap);

@@ -5,6 +5,7 @@ import static java.lang.invoke.MethodType.methodType;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,11 +75,11 @@ final class Jvm {
             };
             return bits;
         } catch (Throwable e) {
-            throw new IllegalStateException(e);
+            throw unexpected(e);
         }
     }
 
-    /** Only for objects that the interpreter has made. */
+    /** Only for new objects, which no other thread can see. */
     static void write(Object base, long offset, char kind, @Nullable Object value) {
         long bits = kind == 'L' ? 0 : Kinds.asLong(value);
         try {
@@ -100,7 +101,7 @@ final class Jvm {
                 }
             }
         } catch (Throwable e) {
-            throw new IllegalStateException(e);
+            throw unexpected(e);
         }
     }
 
@@ -110,6 +111,27 @@ final class Jvm {
         } catch (Throwable abstractClass) {
             throw Halt.UNSUPPORTED;
         }
+    }
+
+    /** The same, but with the error of an initializer that fails. */
+    static Object allocateOrThrow(Class<?> type) {
+        try {
+            return (Object) ALLOCATE.invokeExact(type);
+        } catch (Throwable e) {
+            throw unexpected(e);
+        }
+    }
+
+    /** Errors pass as they are, since callers act on a lack of stack or memory. */
+    private static RuntimeException unexpected(Throwable thrown) {
+        if (thrown instanceof Error error) {
+            throw error;
+        }
+        return new IllegalStateException(thrown);
+    }
+
+    static long offsetOf(Field field) {
+        return (Long) ask(UNSAFE, "objectFieldOffset", new Class<?>[] {Field.class}, field);
     }
 
     /** It serves static fields too, whose base is their class. */

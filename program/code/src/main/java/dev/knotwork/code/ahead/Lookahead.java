@@ -34,7 +34,7 @@ public abstract class Lookahead<K, C> {
     }
 
     /** Without an open {@code java.lang}, calls simply go one at a time. */
-    private static final boolean AVAILABLE = Object.class.getModule().isOpen("java.lang", Lookahead.class.getModule());
+    static final boolean AVAILABLE = Object.class.getModule().isOpen("java.lang", Lookahead.class.getModule());
 
     private static final System.Logger LOG = System.getLogger(Lookahead.class.getName());
 
@@ -147,7 +147,7 @@ public abstract class Lookahead<K, C> {
         complaint = pass.complaint != null || mostGap == Limits.MOST_GAP_STEPS ? pass.complaint : complaint;
         aloneCalls = search.started > 0 ? 0 : aloneCalls;
 
-        forecast.record(pass, search.started > 0, System.nanoTime());
+        forecast.record(pass, search.started > 0, now, System.nanoTime());
     }
 
     private interface Work {

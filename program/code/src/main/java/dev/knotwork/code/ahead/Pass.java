@@ -125,6 +125,14 @@ final class Pass {
                 && immutable.computeIfAbsent(object, code::isImmutable);
     }
 
+    /** Such an argument cannot reach what this pass has written, so a trade that recurs is not searched each time. */
+    private boolean isKnownImmutable(@Nullable Object object, Routine function) {
+        return object != null
+                && Shape.of(object.getClass()).isBundled()
+                && !heap.isMadeHere(object)
+                && function.signature().isKnownImmutable(object);
+    }
+
     /** A deferring lambda returns its last call for the dispatcher to make. */
     @Nullable
     Object complete(@Nullable Object result) {
@@ -150,7 +158,8 @@ final class Pass {
         } else {
             @Nullable Object[] arguments = new Object[Array.getLength(array)];
             for (int i = 0; i < arguments.length; i++) {
-                arguments[i] = heap.realize(heap.read(array, HeapOps.offsetIn(array, i, 'L'), 'L'));
+                Object argument = heap.read(array, HeapOps.offsetIn(array, i, 'L'), 'L');
+                arguments[i] = isKnownImmutable(argument, function) ? argument : heap.realize(argument);
             }
             if (Unknown.isAmong(arguments)) {
                 hold(Obstacle.ARGUMENTS);

@@ -26,8 +26,11 @@ final class Function implements Callee {
      */
     private record Shared(Function owner, Object result) {}
 
-    /** Marks a result that has been downloaded, and that each caller decodes for itself. */
+    /** Marks a large result that has been decoded once, and that each caller decodes for itself. */
     private static final Object COPIED = new Object();
+
+    /** Decoding a result of this size costs more than waiting for another caller to do it. */
+    private static final int DEAR_BYTES = 1024;
 
     private static final int CREDIT_PER_DUPLICATE = 1024;
     private static final int MOST_CREDIT = 1 << 16;
@@ -151,10 +154,12 @@ final class Function implements Callee {
     @Nullable
     Object deliver(Outcome outcome, UserStrand caller) throws Throwable {
         try {
-            if (!Outcomes.isSpilled(outcome.bytes) || outcome.decoded == COPIED) {
+            boolean spilled = Outcomes.isSpilled(outcome.bytes);
+            boolean mayBeShared = worthCaching && outcome.decoded == null && outcome.bytes.length >= DEAR_BYTES;
+            if (!(spilled || mayBeShared) || outcome.decoded == COPIED) {
                 return decode(outcome);
             }
-            // One caller downloads a large result while the others wait, holding nothing.
+            // One caller downloads or decodes a large result while the others wait, holding nothing.
             synchronized (outcome) {
                 return decode(outcome);
             }
@@ -180,7 +185,7 @@ final class Function implements Callee {
         if (worthCaching && result != null && routine.signature().isShareable(result)) {
             outcome.decoded =
                     new Shared(this, Outcomes.isSpilled(outcome.bytes) ? new SoftReference<>(result) : result);
-        } else if (worthCaching && Outcomes.isSpilled(outcome.bytes)) {
+        } else if (worthCaching && (Outcomes.isSpilled(outcome.bytes) || outcome.bytes.length >= DEAR_BYTES)) {
             outcome.decoded = COPIED;
         }
         return result;
