@@ -185,6 +185,10 @@ public class Surroundings {
             case "tomorrow" -> tomorrow();
             case "days-left" -> daysLeft(2_000_000_000_000L);
             case "lap" -> lap();
+            case "date-of-helper" -> dayOf(now());
+            case "date-of-record" -> new Date(new Stamp(System.currentTimeMillis()).millis()).getTime();
+            case "days-of-helper" -> now() / 86_400_000;
+            case "date-of-number" -> lap() + " " + dayOf(5);
             case "digest" -> java.security.MessageDigest.getInstance("SHA-256").getProvider().getName();
             case "this-year" -> Calendar.getInstance().get(Calendar.YEAR);
             case "set-zone" -> done(() -> TimeZone.setDefault(TimeZone.getTimeZone("Asia/Kabul")));
@@ -287,5 +291,15 @@ public class Surroundings {
         } catch (Exception e) {
             throw new IllegalStateException(e);
         }
+    }
+
+    record Stamp(long millis) {}
+
+    static long now() {
+        return System.currentTimeMillis();
+    }
+
+    static String dayOf(long millis) {
+        return java.time.Instant.ofEpochMilli(millis).toString();
     }
 }

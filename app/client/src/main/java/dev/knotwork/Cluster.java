@@ -56,7 +56,7 @@ public final class Cluster implements AutoCloseable {
     private Cluster(Session session, boolean patient, Consumer<String> notices) {
         this.notices = notices;
         this.session = session;
-        this.caller = new Caller(session);
+        this.caller = new Caller(session, notices);
         this.patient = patient;
     }
 

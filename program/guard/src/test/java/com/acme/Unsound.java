@@ -139,6 +139,33 @@ public final class Unsound {
         return last = Math.sqrt(last + 2);
     }
 
+    static final class Stop extends RuntimeException {
+        private static final long serialVersionUID = 1;
+        int thrown;
+    }
+
+    @SuppressWarnings("StaticAssignmentOfThrowable")
+    private static final Stop STOP = new Stop();
+
+    private static final org.library.Element ELEMENT = new org.library.Element();
+
+    public static Object sharedException() throws Throwable {
+        return ++STOP.thrown;
+    }
+
+    public static Object listMadeOnDemand() throws Throwable {
+        return ELEMENT.text("a").size();
+    }
+
+    public static Object commandWithAnotherName() throws Throwable {
+        ELEMENT.bind("a");
+        return ELEMENT.size();
+    }
+
+    public static Object stateMadeOnDemand() throws Throwable {
+        return ELEMENT.attribute("a").size();
+    }
+
     public static Object caught() throws Throwable {
         try {
             return NEXT.incrementAndGet();

@@ -3,7 +3,9 @@ package dev.knotwork.client;
 import dev.knotwork.code.Bundle;
 import dev.knotwork.code.ProgramValues;
 import dev.knotwork.code.Salts;
+import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.inputs.UncheckedInputs;
 import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Signature;
@@ -18,14 +20,17 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a session's calls out of the lambdas of a program that has not been woven. */
 public final class Caller {
     /** The code of one class loader, which is durable on the cluster. */
-    private record Shipped(Bundle bundle, Salts salts, Values values, StaticChecks statics) {}
+    private record Shipped(
+            Bundle bundle, Salts salts, Values values, StaticChecks statics, UncheckedInputs unchecked) {}
 
     private record Body(Shipped code, String name, Signature signature) {
         /** The same, named with the fingerprint of the static state that it reads, as that is now. */
@@ -42,10 +47,13 @@ public final class Caller {
 
     private final Session session;
     private final SaltLease lease;
+    private final Consumer<String> notices;
+    private final Set<String> told = ConcurrentHashMap.newKeySet();
     private final Map<ClassLoader, Shipped> shipped = new HashMap<>();
     private final Map<Method, Body> bodies = new ConcurrentHashMap<>();
 
-    public Caller(Session session) {
+    public Caller(Session session, Consumer<String> notices) {
+        this.notices = notices;
         this.session = session;
         this.lease = new SaltLease(session);
     }
@@ -148,6 +156,9 @@ public final class Caller {
         }
         Shipped code = ship(method.getDeclaringClass().getClassLoader(), salts);
         Body body = new Body(code, Routine.nameOf(method), Signature.of(code.values, method));
+        body.code.unchecked.noticesFrom(Symbol.of(method)).stream()
+                .filter(told::add)
+                .forEach(notices);
         bodies.put(method, body);
         return body;
     }
@@ -161,8 +172,12 @@ public final class Caller {
         bundle.publish(session.chunks());
         Shipped code = before == null
                 ? new Shipped(
-                        bundle, salts, ProgramValues.of(bundle, loader, session.chunks()), bundle.staticsIn(loader))
-                : new Shipped(bundle, salts, before.values, before.statics);
+                        bundle,
+                        salts,
+                        ProgramValues.of(bundle, loader, session.chunks()),
+                        bundle.staticsIn(loader),
+                        bundle.uncheckedInputs())
+                : new Shipped(bundle, salts, before.values, before.statics, before.unchecked);
         shipped.put(loader, code);
         return code;
     }

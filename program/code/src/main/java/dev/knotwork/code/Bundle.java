@@ -4,6 +4,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.inputs.Environment;
 import dev.knotwork.code.inputs.EnvironmentProbe;
+import dev.knotwork.code.inputs.UncheckedInputs;
 import dev.knotwork.code.library.ClassPath;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Library;
@@ -178,6 +179,10 @@ public final class Bundle {
     /** Looks at the static state of its classes, as a loader of this process has them. */
     public StaticChecks staticsIn(ClassLoader loader) {
         return new StaticChecks(new Catalog(classes), loader);
+    }
+
+    public UncheckedInputs uncheckedInputs() {
+        return new UncheckedInputs(new Catalog(classes));
     }
 
     /** In the order in which they are searched. */

@@ -1,7 +1,6 @@
 package dev.knotwork.code;
 
 import dev.knotwork.KnotworkException;
-import dev.knotwork.code.classfile.Header;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Routine;
@@ -13,8 +12,6 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.form.Immutability;
 import dev.knotwork.values.form.Values;
-import java.lang.classfile.AnnotationValue;
-import java.lang.classfile.Attributes;
 import java.lang.classfile.MethodModel;
 import java.lang.reflect.AccessFlag;
 import java.util.Map;
@@ -161,15 +158,7 @@ public final class Program {
     }
 
     boolean acceptsFirstAnswer(Symbol function) {
-        return Objects.requireNonNull(classes.resolve(function))
-                .findAttribute(Attributes.runtimeVisibleAnnotations())
-                .stream()
-                .flatMap(attribute -> attribute.annotations().stream())
-                .filter(annotation -> annotation.className().equalsString(Header.KNOT))
-                .flatMap(annotation -> annotation.elements().stream())
-                .anyMatch(element -> element.name().equalsString("acceptFirstAnswer")
-                        && element.value() instanceof AnnotationValue.OfBoolean given
-                        && given.booleanValue());
+        return Classes.acceptsFirstAnswer(Objects.requireNonNull(classes.resolve(function)));
     }
 
     ProgramLoader programLoader() {

@@ -9,6 +9,7 @@ import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.inputs.CallSites;
 import dev.knotwork.code.inputs.Machine;
+import dev.knotwork.code.inputs.UncheckedInputs;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Library;
 import dev.knotwork.code.reach.Catalog;
@@ -36,6 +37,7 @@ final class ProgramLoader extends BundleLoader implements Hooks.Host, GuardedLoa
 
     private final Bundle bundle;
     private final Weaver weaver;
+    private final UncheckedInputs unchecked;
     private final LibraryWeaving libraries;
     private final Branching branching;
     private final Dispatcher dispatcher;
@@ -65,6 +67,7 @@ final class ProgramLoader extends BundleLoader implements Hooks.Host, GuardedLoa
         super(bundle);
         this.bundle = bundle;
         this.weaver = new Weaver(bundle.classes());
+        this.unchecked = new UncheckedInputs(catalog);
         this.libraries = new LibraryWeaving(catalog);
         this.mayLoadByName = mayLoadByName;
         this.dispatcher = dispatcher;
@@ -157,7 +160,9 @@ final class ProgramLoader extends BundleLoader implements Hooks.Host, GuardedLoa
         try {
             byte[] woven = libraries.woven(name.replace('.', '/'), () -> weave(name, bytes));
             // This step depends on the environment, and adds no write.
-            return machine == null ? woven : CallSites.adapt(machine, weaver.classFile(), woven);
+            return machine == null
+                    ? woven
+                    : CallSites.adapt(machine, weaver.classFile(), woven, unchecked.readingsEscape());
         } catch (IllegalArgumentException e) {
             throw new KnotworkException(
                     "Cannot prepare " + name + " to run on a cluster: " + e.getMessage()

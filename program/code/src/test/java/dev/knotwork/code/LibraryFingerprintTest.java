@@ -76,6 +76,57 @@ class LibraryFingerprintTest {
         assertThat(changesFingerprint(sample)).isEqualTo(changes);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            true  | X.page().tag("a")
+            true  | String.valueOf(X.page().widened())
+            true  | X.page().note("a")
+            true  | X.limits().fallback(2)
+            true  | org.other.Model.shift(2)
+            true  | org.other.Model.global().tag("a")
+            false | Objects.hash(X.page().title(), X.page().copy(), X.limits())
+            """)
+    void whatTheCallerCanGetAtCountsUnlessItIsACache(boolean changes, String statement) throws Throwable {
+        Sample library = Sample.compile("""
+                package org.other;
+                public class Model {
+                    private static final Page GLOBAL = new Page();
+                    public static Page global() { return GLOBAL; }
+                    static final class Deep { static int offset; static boolean move(int by) { offset = by; return true; } }
+                    public static boolean shift(int by) { return Deep.move(by); }
+                    public static String describe() { return Deep.offset + GLOBAL.tag; }
+                    public static final class Limits extends ArrayList<Integer> {
+                        private int fallback;
+                        public void fallback(int value) { fallback = value; }
+                    }
+                    public static final class Page {
+                        private String tag = "";
+                        private int width;
+                        private String title;
+                        private List<String> notes;
+                        private final Random random = new Random();
+                        public boolean tag(String name) { tag = name; return true; }
+                        public int widened() { return ++width; }
+                        public String title() { if (title == null) { title = "t"; } return title; }
+                        private List<String> notes() { if (notes == null) { notes = new ArrayList<>(); } return notes; }
+                        public int note(String text) { notes().add(text); return 0; }
+                        public Page copy() { Page copy = new Page(); if (title != null) { copy.title = title; } copy.width = width; return copy; }
+                    }
+                    public static final class Book {
+                        private final Page page = new Page();
+                        private final Limits limits = new Limits();
+                        public Page page() { return page; }
+                        public Limits limits() { return limits; }
+                    }
+                }""");
+        Sample sample = library.linkedTo("""
+                static final org.other.Model.Book X = new org.other.Model.Book();
+                @Knot static Object read() { return X + org.other.Model.describe(); }
+                static Object test() { %s; return 0; }""".formatted(statement));
+
+        assertThat(changesFingerprint(sample)).isEqualTo(changes);
+    }
+
     private static Object changesFingerprint(Sample sample) throws Throwable {
         return sample.inPlainJava(loader -> {
             StaticChecks checks = sample.bundle().staticsIn(loader);

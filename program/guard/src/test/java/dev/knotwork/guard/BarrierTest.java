@@ -4,6 +4,7 @@ import static dev.knotwork.guard.runtime.StaticState.Place.MAIN;
 import static dev.knotwork.guard.runtime.StaticState.Place.WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.acme.Declared;
 import com.acme.Mains;
 import com.acme.Routes;
 import com.acme.Sound;
@@ -53,6 +54,12 @@ class BarrierTest {
             Object plain = Sound.class.getMethod(outcome.getKey()).invoke(null);
             assertThat(outcome.getValue()).as(outcome.getKey()).isEqualTo(plain.toString());
         }
+    }
+
+    @Test
+    void aLibrarysInitializerMayNotKeepAnInputForOtherFunctions() throws IOException {
+        assertThat(Probes.run(WORKER, Declared.class.getName()))
+                .isEqualTo(Map.of("function", "true", "librarysInitializer", "false"));
     }
 
     @Test

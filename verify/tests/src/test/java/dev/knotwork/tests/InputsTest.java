@@ -104,6 +104,30 @@ class InputsTest {
     }
 
     @Test
+    void aReadingOfTheClockIsFollowedOutOfItsMethod() throws Exception {
+        assertThat(run(HERE, "date-of-helper date-of-record days-of-helper"))
+                .hasSize(3)
+                .allMatch(line -> line.startsWith("refused") && line.contains("today's date"));
+    }
+
+    @Test
+    void everyRunSaysThatAFunctionAsksWhetherAFileExists() throws Exception {
+        Path jar = UserProgram.ofSource("Flag", """
+                public class Flag {
+                    @dev.knotwork.Knot static boolean isSet(String file) { return new java.io.File(file).exists(); }
+                    public static void main(String[] args) { System.out.println(isSet(args[0])); }
+                }""").jar();
+        String notice = "Flag.isSet(String) asks whether a file exists, at Flag.java:2.";
+
+        for (int run = 0; run < 2; run++) {
+            Command.Result result = cluster.knotwork("run", jar, dir).await();
+            assertThat(result.output()).contains("true");
+            assertThat(result.err()).containsOnlyOnce(notice);
+        }
+        assertThat(Command.knotwork(HERE, "explain", jar).await().err()).containsOnlyOnce(notice);
+    }
+
+    @Test
     void aDeclaredFunctionKeepsItsFirstAnswer() throws Exception {
         assertThat(run(HERE, "declared")).containsExactly("[4.5 true, 4.5 true]");
         Files.writeString(dir.resolve("rate"), "9");
@@ -129,7 +153,7 @@ class InputsTest {
 
     @Test
     void stopwatchesLogsScratchFilesAndResourcesAreAllowed() throws Exception {
-        String probes = "stopwatch lap log scratch resource";
+        String probes = "stopwatch lap date-of-number log scratch resource";
 
         assertThat(run(HERE, probes)).isEqualTo(plain(HERE, probes));
     }

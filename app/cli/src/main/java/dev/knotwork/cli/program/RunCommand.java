@@ -100,6 +100,10 @@ public final class RunCommand implements Callable<Integer> {
         try (Target target = Target.open(cluster, shape);
                 Session session = target.session(String.join(" ", JarRun.nameOf(jar), String.join(" ", arguments))
                         .strip())) {
+            bundle.join()
+                    .uncheckedInputs()
+                    .notices()
+                    .forEach(notice -> err.println("knotwork: " + Table.printable(notice)));
             end = execute(new JarRun(bundle.join(), session, !noWait, verifier, this::exit), session, err);
         }
         boolean pure = verifier == null || verifier.report(err);

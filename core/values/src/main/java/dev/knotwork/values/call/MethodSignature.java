@@ -19,6 +19,7 @@ import java.lang.reflect.Parameter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -106,6 +107,7 @@ final class MethodSignature implements Signature {
         return new Arguments(out.finish(), out.numbered(), out.repeated(), unsynced);
     }
 
+    @SuppressWarnings("ReferenceEquality") // AS_RECEIVED is one object.
     private Encoder newEncoder(@Nullable IntUnaryOperator tables) {
         if (tables == null) {
             return new Encoder(values, Envelope.VALUE);
@@ -114,6 +116,8 @@ final class MethodSignature implements Signature {
         out.blurTables(tables);
         if (tables == AS_RECEIVED) {
             out.repeatReceived();
+        } else {
+            out.skipUnseen();
         }
         return out;
     }
@@ -157,16 +161,17 @@ final class MethodSignature implements Signature {
                                 : "")
                         + ". On a cluster it has a copy, so its caller would not see the change. Work on a copy of your"
                         + " own, and return what the caller needs."
-                        + Difference.fieldBetween(before[count - 1], after[count - 1], values)
-                                .map(MethodSignature::adviceOn)
-                                .orElse(""));
+                        + adviceOn(Difference.fieldsBetween(fresh, arguments, values)));
             }
         }
     }
 
-    private static String adviceOn(String field) {
-        return " The change is in the field " + field + ". If that is only a cache, mark it @Cache, or list it in"
-                + " META-INF/knotwork/caches.";
+    private static String adviceOn(Set<String> fields) {
+        return fields.isEmpty()
+                ? ""
+                : " The change is in the field" + (fields.size() == 1 ? " " : "s ") + String.join(", ", fields)
+                        + (fields.size() == 1 ? ". If that" : ". If one")
+                        + " is only a cache, mark it @Cache, or list it in META-INF/knotwork/caches.";
     }
 
     /** A hash table gets its first 16 buckets with its first entry, and keeps them when that is taken out again. */

@@ -29,6 +29,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What the code of one class, and of the classes nested with it, does with the fields that it declares. */
@@ -82,8 +84,12 @@ public final class FieldUse {
     }
 
     public static Optional<ClassModel> classFile(Class<?> type) {
+        return bytesOf(type).map(SharedModels::parse);
+    }
+
+    public static Optional<byte[]> bytesOf(Class<?> type) {
         try (InputStream file = type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
-            return file == null ? Optional.empty() : Optional.of(SharedModels.parse(file.readAllBytes()));
+            return file == null ? Optional.empty() : Optional.of(file.readAllBytes());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -149,6 +155,22 @@ public final class FieldUse {
                 && initialValue(field).map(FieldUse::isZero).orElse(false)
                 && writers(field).allMatch(code -> takesNothingFromCaller(code, field))
                 && methods.stream().noneMatch(code -> mayChangeArray(code, field));
+    }
+
+    /** Whether the field is only ever emptied, or given a new object whose constructor takes just this one. */
+    public boolean holdsViewOfOwner(Field field) {
+        return writers(field)
+                .allMatch(code -> IntStream.range(1, code.instructions.size())
+                        .filter(i -> writes(code.instructions.get(i), field))
+                        .allMatch(i -> isViewOrNull(code.instructions.get(i - 1))));
+    }
+
+    /** Older compilers add a parameter of a synthetic class to a private constructor. */
+    private boolean isViewOrNull(Instruction step) {
+        return step.opcode() == Opcode.ACONST_NULL
+                || (step instanceof InvokeInstruction call
+                        && call.name().equalsString(ConstantDescs.INIT_NAME)
+                        && call.type().stringValue().matches("\\(L" + Pattern.quote(owner) + ";(L[^;]*\\$\\d+;)?\\)V"));
     }
 
     private boolean takesNothingFromCaller(Code code, Field field) {
@@ -267,6 +289,13 @@ public final class FieldUse {
                         || access.type().stringValue().matches("Ljava/util/.*(Atomic|Random).*"));
     }
 
+    List<MethodModel> users(Field field) {
+        return methods.stream()
+                .filter(code -> code.instructions.stream().anyMatch(step -> touches(step, field)))
+                .map(Code::method)
+                .toList();
+    }
+
     private Stream<Code> writers(Field field) {
         return methods.stream().filter(code -> code.instructions.stream().anyMatch(step -> writes(step, field)));
     }
@@ -275,13 +304,13 @@ public final class FieldUse {
         return step.opcode() == Opcode.PUTFIELD && touches(step, field);
     }
 
-    private boolean touches(Instruction step, Field field) {
+    boolean touches(Instruction step, Field field) {
         return step instanceof FieldInstruction access
                 && access.name().equalsString(field.getName())
                 && access.owner().name().equalsString(owner);
     }
 
-    private static List<Instruction> instructions(CodeModel code) {
+    static List<Instruction> instructions(CodeModel code) {
         List<Instruction> found = new ArrayList<>();
         for (CodeElement element : code) {
             if (element instanceof Instruction instruction) {

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -187,6 +188,7 @@ final class Constants {
     private boolean mayHold(Slot slot, Set<Class<?>> seen) {
         Class<?> declared = slot.type;
         if (declared.isAssignableFrom(form.type)
+                || isItsContainer(slot)
                 || slot.arguments().stream().anyMatch(argument -> mayHold(argument, seen))) {
             return true;
         }
@@ -206,11 +208,16 @@ final class Constants {
     }
 
     /**
-     * Whether a declaration gives this class as a type argument, as {@code Graph<String, Edge>} does. Only then are a
-     * library's objects searched, since the rest of what they hold is their own business and may differ between JVMs.
+     * Whether a declaration gives this class as a type argument, as {@code Graph<String, Edge>} does, or {@link
+     * #isItsContainer may hold it anyway}. Only then are a library's objects searched, since the rest of what they hold is their own business and may differ between JVMs.
      */
     private boolean namesAsElement(Slot slot, Set<Class<?>> seen) {
-        return slot.arguments().stream()
+        return isItsContainer(slot)
+                || (slot.type.isArray() && namesAsElement(Slot.of(slot.type.componentType()), seen))
+                || (isOwn(slot.type)
+                        && slot.type.getSuperclass() != null
+                        && namesAsElement(Slot.of(slot.type.getGenericSuperclass()), seen))
+                || slot.arguments().stream()
                         .anyMatch(
                                 argument -> (!Member.isJdk(argument.type) && argument.type.isAssignableFrom(form.type))
                                         || namesAsElement(argument, seen))
@@ -218,6 +225,17 @@ final class Constants {
                         && seen.add(slot.type)
                         && Member.declaredBy(slot.type).stream()
                                 .anyMatch(field -> namesAsElement(Slot.of(field.getGenericType()), seen)));
+    }
+
+    /** A library's object may hold any class of that library, as a document holds its elements. */
+    private boolean isItsContainer(Slot slot) {
+        return form.isLibrary()
+                && values.program.isLibrary(slot.type)
+                && publisherOf(slot.type).equals(publisherOf(form.type));
+    }
+
+    private static List<String> publisherOf(Class<?> type) {
+        return Arrays.stream(type.getPackageName().split("\\.", -1)).limit(2).toList();
     }
 
     private boolean isOwn(Class<?> type) {
@@ -256,14 +274,16 @@ final class Constants {
             if (!(holder instanceof ObjectForm object && object.isLibrary())) {
                 return holder.parts(value);
             }
-            return object.state().stream()
-                    .filter(member -> inLibraries
-                            && !FILLED_ON_USE
-                                    .matcher(object.type.getName() + "." + member.field.getName())
-                                    .find())
-                    .map(member -> member.get(value))
+            return Stream.<@Nullable Object>concat(
+                            object.state().stream()
+                                    .filter(member -> inLibraries
+                                            && !FILLED_ON_USE
+                                                    .matcher(object.type.getName() + "." + member.field.getName())
+                                                    .find())
+                                    .map(member -> member.get(value)),
+                            object.inherited(value).filter(_ -> inLibraries))
                     .toArray();
-        } catch (Refusal _) {
+        } catch (Refusal | LinkageError _) {
             return new Object[0];
         }
     }

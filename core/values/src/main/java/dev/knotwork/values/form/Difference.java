@@ -1,10 +1,13 @@
 package dev.knotwork.values.form;
 
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the field in which two copies of a value have come to differ, for an error's message. */
+/** Finds the fields in which two copies of a value have come to differ, for an error's message. */
 public final class Difference {
     private static final int MAX_DEPTH = 20;
 
@@ -12,31 +15,49 @@ public final class Difference {
     private int looks = 10_000;
 
     private final Values values;
+    private final Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final Set<String> found = new LinkedHashSet<>();
 
     private Difference(Values values) {
         this.values = values;
     }
 
-    /** The innermost field of a class that differs, as {@code com.acme.Curve.points}. */
-    public static Optional<String> fieldBetween(@Nullable Object before, @Nullable Object after, Values values) {
-        return new Difference(values).search(before, after, 0);
+    /** The innermost fields of classes that differ, such as {@code com.acme.Curve.points}. */
+    public static Set<String> fieldsBetween(@Nullable Object before, @Nullable Object after, Values values) {
+        Difference difference = new Difference(values);
+        difference.search(before, after, 0);
+        return difference.found;
     }
 
-    private Optional<String> search(@Nullable Object before, @Nullable Object after, int depth) {
+    /** Returns whether it has named a field. */
+    private boolean search(@Nullable Object before, @Nullable Object after, int depth) {
         if (before == null || after == null || before.getClass() != after.getClass() || depth > MAX_DEPTH) {
-            return Optional.empty();
+            return false;
+        }
+        if (!seen.add(before)) {
+            return true; // What differs in it is named where it was first met.
         }
         Form form = values.forms.bind(before.getClass()).form();
         @Nullable Object[] old = form.parts(before);
         @Nullable Object[] now = form.parts(after);
+        boolean named = false;
         for (int i = 0; old.length == now.length && i < old.length && looks-- > 0; i++) {
-            if (!Objects.equals(Encoder.tryDigest(values, old[i]), Encoder.tryDigest(values, now[i]))) {
-                Optional<String> here = form instanceof ObjectForm object
-                        ? Optional.of(object.state().get(i).toString())
-                        : Optional.empty();
-                return search(old[i], now[i], depth + 1).or(() -> here);
+            Member member =
+                    form instanceof ObjectForm object && i < object.state().size()
+                            ? object.state().get(i)
+                            : null;
+            if ((member != null && ((ObjectForm) form).isUnseen(member))
+                    || Objects.equals(
+                            Encoder.tryDigest(values, old[i], true), Encoder.tryDigest(values, now[i], true))) {
+                continue;
+            }
+            if (search(old[i], now[i], depth + 1)) {
+                named = true;
+            } else if (member != null) {
+                found.add(member.toString());
+                named = true;
             }
         }
-        return Optional.empty();
+        return named;
     }
 }

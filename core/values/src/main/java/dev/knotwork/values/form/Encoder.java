@@ -36,6 +36,9 @@ public final class Encoder extends ByteSink {
     private boolean namesConstants = true;
     private boolean repeatsReceived;
 
+    /** Whether it leaves out the fields whose changes no code can see. */
+    boolean skipsUnseen;
+
     /** Null unless it writes a call's arguments. */
     private LargeArguments.@Nullable Fields largeFields;
 
@@ -59,7 +62,12 @@ public final class Encoder extends ByteSink {
 
     /** The digest of a value, with the content of its constants spelled out; or null if it cannot be encoded. */
     static @Nullable Key tryDigest(Values values, @Nullable Object value) {
+        return tryDigest(values, value, false);
+    }
+
+    static @Nullable Key tryDigest(Values values, @Nullable Object value, boolean skipsUnseen) {
         Encoder out = new Encoder(values, null, Envelope.VALUE, 0, 0);
+        out.skipsUnseen = skipsUnseen;
         out.namesConstants = false;
         try {
             return Depth.walk(() -> out.digestOf(value));
@@ -117,6 +125,7 @@ public final class Encoder extends ByteSink {
         alone.sorted = sorted;
         alone.open = open == null ? null : new IdentityHashMap<>(open);
         alone.namesConstants = namesConstants;
+        alone.skipsUnseen = skipsUnseen;
         return alone;
     }
 
@@ -170,6 +179,11 @@ public final class Encoder extends ByteSink {
     /** Has the logarithm of each hash table's size written as another, for an encoding that is only compared. */
     public void blurTables(IntUnaryOperator sizeBits) {
         tables = sizeBits;
+    }
+
+    /** Has the fields whose changes no code can see written as empty, for an encoding that is only compared. */
+    public void skipUnseen() {
+        skipsUnseen = true;
     }
 
     /** Of a container's traits, only the size of a hash table is a number. */

@@ -36,6 +36,7 @@ public final class Forms {
     private final Values values;
     private final ClassLoader loader;
     private final Codecs codecs;
+    private final LambdaForm lambdas;
     private final Map<Class<?>, Binding> bindings = new ConcurrentHashMap<>(BUILT_IN);
     private final Map<String, Class<?>> classes = new ConcurrentHashMap<>();
 
@@ -43,6 +44,7 @@ public final class Forms {
         this.values = values;
         this.loader = loader;
         this.codecs = new Codecs(loader);
+        this.lambdas = new LambdaForm(values);
         for (Primitive primitive : Primitive.values()) {
             classes.put(primitive.type.getName(), primitive.type);
         }
@@ -115,6 +117,12 @@ public final class Forms {
         if (type.isRecord()) {
             return new RecordForm(type);
         }
+        if (type.isHidden()) {
+            lambdas.admit(type);
+        }
+        if (type.isHidden() || type == LambdaForm.MARKER) {
+            return lambdas;
+        }
         if (Enum.class.isAssignableFrom(type)) {
             // A constant with a body has a class of its own.
             Class<?> declaring = type.isEnum() ? type : type.getSuperclass();
@@ -124,7 +132,7 @@ public final class Forms {
         if (other != null) {
             return other;
         }
-        if (Member.isJdk(type) || type.isHidden() || type.isInterface()) {
+        if (Member.isJdk(type) || type.isInterface()) {
             throw Substitutes.refuse(type);
         }
         return new ObjectForm(type, new Layout(type, values.program), values);

@@ -2,9 +2,12 @@ package dev.knotwork.values.form;
 
 import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.fields.FieldUse;
+import dev.knotwork.values.fields.ScratchFields;
 import java.io.Externalizable;
 import java.io.Serializable;
 import java.lang.constant.ConstantDesc;
+import java.lang.ref.SoftReference;
+import java.lang.ref.WeakReference;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -13,13 +16,17 @@ import java.util.AbstractList;
 import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,9 +41,10 @@ import org.jspecify.annotations.Nullable;
  *       in {@code readObject}, or makes a new object in {@code readResolve}. That is trust in the library's own
  *       serialization.
  *   <li>It is a library's, is filled on demand from the object's own state, and holds only numbers that stay as they are.
+ *   <li>It is a library's transient view of the object itself, such as a map's key set.
  * </ul>
  *
- * <p>The last two are trust and not proof, so the program's own classes get neither.
+ * <p>The last three are trust and not proof, so the program's own classes get none of them.
  */
 final class Layout {
     /** A field that is not copied, and what a copy starts with in its place. */
@@ -49,14 +57,21 @@ final class Layout {
     /** Caches that a constructor makes. A copy has an empty one of the same class. */
     final List<Member> emptied = new ArrayList<>();
 
+    /** The members of a library's state that are {@link ScratchFields}, each with the names of its getters. */
+    final Map<Member, Set<String>> scratch = new HashMap<>();
+
+    /** A library's thread-locals. A copy has new ones, as it is used on other threads anyway. */
+    final List<Member> threadLocals = new ArrayList<>();
+
     /** The {@code readObject} methods that bring transient fields back, from the top of the hierarchy down. */
     final List<Method> restorers = new ArrayList<>();
 
     final @Nullable Method resolver;
     final boolean library;
+    final @Nullable CollectionBase base;
 
     /** Whether no field of its state is assigned after construction. */
-    boolean fixed = true;
+    boolean fixed;
 
     /** Whether its state may include a hash code that a constructor took. */
     boolean storesHash;
@@ -80,6 +95,11 @@ final class Layout {
                 || SerialHooks.inherited(type, "writeReplace") != null
                 || hierarchy(type).stream().anyMatch(owner -> SerialHooks.writer(owner) != null);
         library = program.isLibrary(type);
+        base = library ? CollectionBase.of(type) : null;
+        if (base == null && inheritsState(type)) {
+            throw Substitutes.refuse(type);
+        }
+        fixed = base == null;
         resolver = SerialHooks.inherited(type, "readResolve");
         for (Class<?> owner : hierarchy(type)) {
             List<Field> fields = Member.declaredBy(owner);
@@ -89,19 +109,17 @@ final class Layout {
         }
     }
 
-    /** The class and its superclasses outside the JDK, from the top down. The JDK's may hold no state. */
+    /** The class and its superclasses outside the JDK, from the top down. */
     static List<Class<?>> hierarchy(Class<?> type) {
-        List<Class<?>> owners = new ArrayList<>();
-        for (Class<?> owner = type; owner != null; owner = owner.getSuperclass()) {
-            if (!Member.isJdk(owner)) {
-                owners.addFirst(owner);
-            } else if (owner != AbstractList.class
-                    && owner != AbstractMap.class
-                    && !Member.declaredBy(owner).isEmpty()) {
-                throw Substitutes.refuse(type);
-            }
-        }
-        return owners;
+        return Stream.<Class<?>>iterate(type, owner -> owner != null && !Member.isJdk(owner), Class::getSuperclass)
+                .toList()
+                .reversed();
+    }
+
+    private static boolean inheritsState(Class<?> type) {
+        return Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
+                .filter(owner -> Member.isJdk(owner) && owner != AbstractList.class && owner != AbstractMap.class)
+                .anyMatch(owner -> !Member.declaredBy(owner).isEmpty());
     }
 
     private void add(Class<?> owner, List<Field> fields, boolean trusted) {
@@ -124,12 +142,17 @@ final class Layout {
             if (droppable && resolver != null && restorer == null) {
                 continue;
             }
-            if (getter.isPresent()) {
+            if (trusted && field.getType() == ThreadLocal.class) {
+                threadLocals.add(member);
+            } else if (getter.isPresent()) {
                 lazy.add(new LazyField(member, getter.get(), trusted));
             } else if (trusted && isLibraryCache(field, use, droppable)) {
                 addCache(member, use.initialValue(field));
             } else {
                 state.add(member);
+                if (trusted && !nested) {
+                    ScratchFields.gettersOf(field, use).ifPresent(getters -> scratch.put(member, getters));
+                }
                 fixed &= use.isFixed(field);
                 storesHash |= field.getType() == int.class && use.hashesInConstructor();
             }
@@ -141,8 +164,14 @@ final class Layout {
         if (Executor.class.isAssignableFrom(type)) {
             return use.isDerived(field);
         }
+        if (type == WeakReference.class || type == SoftReference.class) {
+            return use.initialValue(field).isPresent(); // It may be empty at any time, so its class can do without it.
+        }
         if (!use.isFilledOnDemand(field)) {
             return false;
+        }
+        if (Modifier.isTransient(field.getModifiers()) && use.holdsViewOfOwner(field)) {
+            return true;
         }
         if (droppable && (!type.isPrimitive() || Serializable.class.isAssignableFrom(field.getDeclaringClass()))) {
             return use.initialValue(field).isPresent();

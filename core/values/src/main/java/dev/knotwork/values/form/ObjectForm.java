@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,13 @@ final class ObjectForm extends Form {
     private final boolean interned;
     private final boolean hasOwnCaches;
     private final int shape;
+    private final ProgramClasses program;
+
+    /**
+     * A bit for each of its {@link ScratchFields} that the program asks for. It is written with each object, so that a call which was
+     * allowed to change one has another key once it does.
+     */
+    private final int askedScratch;
 
     /** A library's {@code writeReplace}. The program's own classes are always copied whole. */
     private final @Nullable Method replacer;
@@ -46,6 +54,12 @@ final class ObjectForm extends Form {
         replacer = layout.library ? SerialHooks.inherited(type, "writeReplace") : null;
         interned = hasIdentity(type) && layout.resolver == null && replacer == null && keepsRegistry(type);
         hasOwnCaches = !layout.library && !(layout.lazy.isEmpty() && layout.blanks.isEmpty());
+        program = values.program;
+        askedScratch = IntStream.range(0, state.length)
+                .filter(i ->
+                        layout.scratch.getOrDefault(state[i], Set.of()).stream().anyMatch(program::isCalled))
+                .map(i -> 1 << i)
+                .reduce(0, (a, b) -> a | b);
         shape = members()
                 .map(member -> member + " " + member.field.getType().getName())
                 .toList()
@@ -97,6 +111,11 @@ final class ObjectForm extends Form {
         return replacer != null || layout.resolver != null;
     }
 
+    /** What it inherits from one of the JDK's collections, which comes last among its {@link #parts}. */
+    Stream<Object> inherited(Object value) {
+        return Stream.ofNullable(layout.base).map(base -> base.plain(value));
+    }
+
     List<Member> state() {
         return layout.state;
     }
@@ -135,8 +154,15 @@ final class ObjectForm extends Form {
         if (layout.resolver == null) {
             out.enter(value);
         }
+        if (!layout.scratch.isEmpty()) {
+            out.writeNumber(askedScratch);
+        }
         for (Member member : state) {
-            writeMember(out, member, member.get(value), nature == Nature.MUTABLE);
+            Object held = out.skipsUnseen && isUnseen(member) ? member.zero() : member.get(value);
+            writeMember(out, member, held, nature == Nature.MUTABLE);
+        }
+        if (layout.base != null) {
+            out.write(layout.base.plain(value), Slot.ANY);
         }
         for (LazyField lazy : layout.lazy) {
             writeMember(out, lazy.member, lazy.state(value, this, out), false);
@@ -144,12 +170,25 @@ final class ObjectForm extends Form {
         for (Member member : layout.emptied) {
             writeMember(out, member, Layout.emptyLike(member.get(value)), false);
         }
+        for (Member member : layout.threadLocals) {
+            Object local = member.get(value);
+            if (local != null && local.getClass() != ThreadLocal.class) {
+                throw Substitutes.refuse(local.getClass()).in(member.toString());
+            }
+            out.writeByte(local == null ? 0 : 1);
+        }
         if (layout.storesHash) {
             out.writeNumber(hashOfState(value));
         }
         if (layout.resolver == null) {
             out.leave(value);
         }
+    }
+
+    /** Whether no code in the program could tell that this field has changed. */
+    boolean isUnseen(Member member) {
+        Set<String> getters = layout.scratch.get(member);
+        return getters != null && getters.stream().noneMatch(program::isCalled);
     }
 
     /** Null unless the replacement can turn back into the object by itself, with no serial stream to read. */
@@ -190,8 +229,16 @@ final class ObjectForm extends Form {
         if (resolver == null) {
             in.enter(copy);
         }
+        if (!layout.scratch.isEmpty() && (askedScratch & ~in.readInt()) != 0) {
+            throw new Refusal(
+                    "it was saved before the program began to read the working fields of " + type.getTypeName()
+                            + ", which may be out of date in it. Drop the function's results with `knotwork forget`");
+        }
         for (Member member : state) {
             member.set(copy, in.read(member.slot));
+        }
+        if (layout.base != null) {
+            layout.base.fill(copy, in.read(Slot.ANY));
         }
         for (LazyField lazy : layout.lazy) {
             lazy.member.set(copy, in.read(lazy.member.slot));
@@ -199,6 +246,7 @@ final class ObjectForm extends Form {
         for (Member member : layout.emptied) {
             member.set(copy, in.read(member.slot));
         }
+        layout.threadLocals.forEach(member -> member.set(copy, in.readByte() == 0 ? null : new ThreadLocal<>()));
         layout.blanks.forEach(blank -> blank.member().set(copy, blank.literal()));
         layout.restorers.forEach(restorer -> SerialHooks.restore(restorer, copy));
         if (layout.storesHash) {
@@ -237,6 +285,9 @@ final class ObjectForm extends Form {
                 RawObjects.set(field, twin, RawObjects.get(field, value));
             }
         }
+        if (layout.base != null) {
+            layout.base.transfer(value, twin);
+        }
         return twin;
     }
 
@@ -245,6 +296,9 @@ final class ObjectForm extends Form {
         List<@Nullable Object> parts = new ArrayList<>();
         for (Member member : state) {
             parts.add(member.get(value));
+        }
+        if (layout.base != null) {
+            parts.add(layout.base.plain(value));
         }
         return parts.toArray();
     }

@@ -22,6 +22,11 @@ public interface ProgramClasses {
         return false;
     }
 
+    /** Whether any code that the program can run calls a method with this name. The first answer may take a second. */
+    default boolean isCalled(String method) {
+        return true;
+    }
+
     /** The libraries' static final fields that are declared as one of these types, in one of their packages. */
     default List<StaticField> libraryConstants(Set<Class<?>> types) {
         return List.of();

@@ -2,6 +2,7 @@ package dev.knotwork.values.form;
 
 import dev.knotwork.values.content.Refusal;
 import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -91,6 +92,13 @@ public final class RawObjects {
 
     public static Object allocate(Class<?> type) {
         return Objects.requireNonNull(unsafe("allocateInstance", new Class<?>[] {Class.class}, type));
+    }
+
+    /** The JDK's own lookup, which may link anything in any class. */
+    static MethodHandles.Lookup trustedLookup() {
+        Field field = field(MethodHandles.Lookup.class, "IMPL_LOOKUP");
+        long offset = (Long) Objects.requireNonNull(unsafe("staticFieldOffset", new Class<?>[] {Field.class}, field));
+        return (MethodHandles.Lookup) Objects.requireNonNull(get(MethodHandles.Lookup.class, offset, Object.class));
     }
 
     static long offset(Field field) {

@@ -7,6 +7,7 @@ import dev.knotwork.values.content.Refusal;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
+import java.nio.charset.Charset;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -128,6 +129,12 @@ public final class ScalarForms {
         }
         if (type == Class.class) {
             return leaf(Class.class, ScalarForms::write, in -> in.values.forms.load(in.readString()));
+        }
+        if (Charset.class.isAssignableFrom(type)) {
+            return leaf(
+                    Charset.class,
+                    (out, charset) -> out.writeString(charset.name()),
+                    in -> Charset.forName(in.readString()));
         }
         // A bare object is a lock, or the marker that a TreeSet keeps as the value of each key.
         return type != Object.class

@@ -86,6 +86,10 @@ public final class UnsupportedTypes {
                 : new Layout(type, program)
                         .state.stream().map(member -> member.field).toList();
         for (Field field : fields) {
+            if (program.isLibrary(field.getDeclaringClass())
+                    && field.getType().isAnnotationPresent(FunctionalInterface.class)) {
+                continue; // A library's own lambdas can be copied.
+            }
             visit(
                     field.getGenericType(),
                     "the field " + field.getDeclaringClass().getTypeName() + "." + field.getName());

@@ -1,17 +1,11 @@
 package dev.knotwork.code.ahead;
 
+import dev.knotwork.code.classfile.Scalars;
 import java.lang.reflect.Array;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.math.MathContext;
 import java.util.Arrays;
-import java.util.Currency;
-import java.util.Locale;
-import java.util.Set;
-import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -19,24 +13,6 @@ import org.jspecify.annotations.Nullable;
 final class Natives {
     /** The method has no stand-in, or must not be called with these arguments. */
     static final Object DECLINED = new Object();
-
-    private static final Set<Class<?>> SCALARS = Set.of(
-            Boolean.class,
-            Character.class,
-            Byte.class,
-            Short.class,
-            Integer.class,
-            Long.class,
-            Float.class,
-            Double.class,
-            String.class,
-            BigDecimal.class,
-            BigInteger.class,
-            MathContext.class,
-            UUID.class,
-            Locale.class,
-            Currency.class,
-            Class.class);
 
     /** These read or change something besides their arguments. */
     private static final Pattern IMPURE = Pattern.compile(
@@ -55,15 +31,11 @@ final class Natives {
     }
 
     static boolean isScalar(Object value) {
-        return isValueClass(value.getClass()) || (value instanceof Enum && isJdks(value.getClass()));
+        return Scalars.contains(value.getClass()) || (value instanceof Enum && isJdks(value.getClass()));
     }
 
     private static boolean isJdks(Class<?> type) {
         return type.getClassLoader() == null;
-    }
-
-    private static boolean isValueClass(Class<?> type) {
-        return SCALARS.contains(type) || (isJdks(type) && type.getPackageName().equals("java.time"));
     }
 
     static boolean isValueMethod(Code code) {
@@ -73,7 +45,7 @@ final class Natives {
         }
         return owner == Class.class
                 ? ABOUT_CLASS.matcher(code.name).matches()
-                : (isValueClass(owner) || owner == Math.class || owner == StrictMath.class)
+                : (Scalars.contains(owner) || owner == Math.class || owner == StrictMath.class)
                         && !IMPURE.matcher(code.name).matches();
     }
 

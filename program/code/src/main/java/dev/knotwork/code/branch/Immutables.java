@@ -1,33 +1,16 @@
 package dev.knotwork.code.branch;
 
 import dev.knotwork.Ref;
+import dev.knotwork.code.classfile.Scalars;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.util.Collection;
 import java.util.Map;
-import java.util.Set;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Recognizes objects through which nothing can be changed. In doubt it says no. */
 final class Immutables {
     private static final int MOST_DEPTH = 16;
-
-    private static final Set<Class<?>> SCALARS = Set.of(
-            Boolean.class,
-            Character.class,
-            Byte.class,
-            Short.class,
-            Integer.class,
-            Long.class,
-            Float.class,
-            Double.class,
-            String.class,
-            BigDecimal.class,
-            BigInteger.class,
-            UUID.class);
 
     private Immutables() {}
 
@@ -37,7 +20,7 @@ final class Immutables {
 
     private static boolean contains(@Nullable Object value, int depth) {
         // An enum's fields and a Ref's content count as static state, which has checks of its own.
-        if (value == null || SCALARS.contains(value.getClass()) || value instanceof Enum || value instanceof Ref) {
+        if (value == null || Scalars.contains(value.getClass()) || value instanceof Enum || value instanceof Ref) {
             return true;
         }
         Class<?> type = value.getClass();
@@ -49,8 +32,7 @@ final class Immutables {
                     ? all(map.keySet(), depth) && all(map.values(), depth)
                     : value instanceof Collection<?> elements && all(elements, depth);
         }
-        return type.getPackageName().equals("java.time")
-                || ((type.isRecord() || type.isHidden()) && allFields(value, depth));
+        return (type.isRecord() || type.isHidden()) && allFields(value, depth);
     }
 
     private static boolean all(Collection<?> values, int depth) {

@@ -4,6 +4,7 @@ import static java.lang.constant.ConstantDescs.CD_void;
 
 import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.Inputs;
+import dev.knotwork.guard.runtime.Scope;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
@@ -47,15 +48,19 @@ public final class CallSites {
 
     private CallSites() {}
 
-    /** Returns the same array if the class needs no change. */
-    public static byte[] adapt(Machine machine, ClassFile files, byte[] bytes) {
+    /**
+     * Returns the same array if the class needs no change.
+     *
+     * @param readingsEscape whether the authors' code passes on a reading of the clock anywhere
+     */
+    public static byte[] adapt(Machine machine, ClassFile files, byte[] bytes, boolean readingsEscape) {
         ClassModel model = files.parse(bytes);
         Map<String, Target> redirected = new HashMap<>();
         boolean usesStopwatch = false;
         for (PoolEntry constant : model.constantPool()) {
             if (constant instanceof MethodRefEntry method) {
                 String name = method.name().stringValue();
-                usesStopwatch |= name.equals(ClockFlow.STOPWATCH);
+                usesStopwatch |= name.equals(ClockFlow.STOPWATCH) || (readingsEscape && ClockFlow.isJdkDate(method));
                 MathFunction function = method.owner().matches(MATH) ? MathFunction.named(name) : null;
                 if (function != null) {
                     machine.note(function.entry());
@@ -67,23 +72,32 @@ public final class CallSites {
                 }
             }
         }
-        if (redirected.isEmpty() && !usesStopwatch) {
-            return bytes;
-        }
         String className = model.thisClass().asInternalName();
         boolean isOwn = machine.isOwn(className.replace('/', '.'));
+        if (redirected.isEmpty() && !usesStopwatch && !(isOwn && readingsEscape)) {
+            return bytes;
+        }
         return files.transformClass(
                 model,
-                ClassTransform.transformingMethodBodies(
-                        CodeTransform.ofStateful(() -> edits(redirected, new ClockFlow(className, isOwn)))));
+                ClassTransform.transformingMethodBodies(CodeTransform.ofStateful(
+                        () -> edits(redirected, new ClockFlow(className, isOwn), isOwn, readingsEscape))));
     }
 
-    private static CodeTransform edits(Map<String, Target> redirected, ClockFlow clock) {
+    private static CodeTransform edits(
+            Map<String, Target> redirected, ClockFlow clock, boolean isOwn, boolean readingsEscape) {
         return new CodeTransform() {
             @Override
             public void accept(CodeBuilder code, CodeElement element) {
-                if (element instanceof Instruction instruction && clock.makesDate(instruction)) {
-                    code.invokestatic(SELF, "readingClock", MethodTypeDesc.of(CD_void));
+                String hook = switch (element instanceof Instruction instruction
+                        ? clock.next(instruction)
+                        : ClockFlow.Use.NONE) {
+                    case DATE -> "readingClock";
+                    case ESCAPE -> isOwn ? "keepingClock" : null;
+                    case OTHER_DATE -> readingsEscape ? "makingDate" : null;
+                    case NONE, TEST -> null;
+                };
+                if (hook != null) {
+                    code.invokestatic(SELF, hook, MethodTypeDesc.of(CD_void));
                 }
                 if (element instanceof InvokeInstruction call) {
                     Target target = call.owner().matches(MATH)
@@ -119,9 +133,19 @@ public final class CallSites {
         return constant;
     }
 
-    /** These three are for adapted code alone. */
+    /** These five are for adapted code alone. */
     public static void readingClock() {
         Inputs.report(Source.CLOCK.ordinal(), null, null);
+    }
+
+    public static void keepingClock() {
+        Scope.noteClockReading();
+    }
+
+    public static void makingDate() {
+        if (Scope.holdsClockReading()) {
+            readingClock();
+        }
     }
 
     public static double otherMath(double x, double y) {

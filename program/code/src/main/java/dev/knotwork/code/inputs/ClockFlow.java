@@ -2,11 +2,14 @@ package dev.knotwork.code.inputs;
 
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.ConvertInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
+import java.lang.constant.ConstantDescs;
 import java.util.BitSet;
 import java.util.regex.Pattern;
 
@@ -14,6 +17,10 @@ import java.util.regex.Pattern;
  * Follows the value of {@code System.currentTimeMillis} through one method, in the order of its instructions, to see
  * whether it becomes a date or a number of days. It is followed through local variables, offsets and changes of unit. The difference of two
  * readings is a duration, and is followed no further.
+ *
+ * <p>A reading that leaves the method, in a call, a field, an array or a result, cannot be followed. From then on any
+ * number may be that reading, so the rest of the call may make no date from a number. {@link CallSites} checks that as
+ * the code runs.
  */
 final class ClockFlow {
     static final String STOPWATCH = "currentTimeMillis";
@@ -25,6 +32,22 @@ final class ClockFlow {
             "java/(util/(Date|.*Calendar)|sql/.*|time/Instant)\\.(<init>|setTime|setTimeInMillis|ofEpochMilli)");
     private static final Pattern ANY_DATES =
             Pattern.compile(".*/\\w*(Date|Calendar|Instant|Timestamp)\\w*\\..*|.*\\.(ofEpoch\\w+|toDays)");
+
+    /** These take a number of days or hours, and not a time. */
+    private static final Pattern OFFSETS = Pattern.compile("(plus|minus|with|add|roll|lambda).*");
+
+    /** What an instruction does with the clock. */
+    enum Use {
+        NONE,
+        /** It turns a reading into a date. */
+        DATE,
+        /** It passes a reading on, or keeps it. */
+        ESCAPE,
+        /** It decides something by a reading, as by comparing it with a number that is none. */
+        TEST,
+        /** It makes a date from a number of unknown origin. */
+        OTHER_DATE
+    }
 
     /** In milliseconds. */
     private static final double DAY = 86_400_000;
@@ -44,59 +67,102 @@ final class ClockFlow {
         this.isOwn = isOwn;
     }
 
-    /** Takes the method's next instruction, and says whether that turns a reading into a date. */
-    boolean makesDate(Instruction instruction) {
+    static boolean isJdkDate(MemberRefEntry method) {
+        return method.type().stringValue().startsWith("(J")
+                && JDK_DATES
+                        .matcher(method.owner().asInternalName() + "." + method.name())
+                        .matches();
+    }
+
+    /** Takes the method's next instruction. */
+    Use next(Instruction instruction) {
         Opcode opcode = instruction.opcode();
-        boolean countsDays =
-                isOwn && afterDayLength && (opcode == Opcode.LDIV || opcode == Opcode.DDIV) && (stack & 2) != 0;
+        Use use = Use.NONE;
+        if (isOwn && afterDayLength && (opcode == Opcode.LDIV || opcode == Opcode.DDIV)) {
+            use = (stack & 2) != 0 ? Use.DATE : Use.OTHER_DATE;
+        }
         afterDayLength = false;
         switch (instruction) {
-            case InvokeInstruction call -> {
-                return call(call);
+            case InvokeInstruction call -> use = call(call);
+            case InvokeDynamicInstruction site -> {
+                use = popAny(site.typeSymbol().parameterCount()) ? Use.ESCAPE : Use.NONE;
+                push(false);
             }
             case LoadInstruction load -> push(isOwn && variables.get(load.slot()));
             case StoreInstruction store -> variables.set(store.slot(), pop());
             case ConstantInstruction constant -> {
-                afterDayLength = constant.constantValue() instanceof Number number && number.doubleValue() >= DAY;
+                afterDayLength = constant.constantValue() instanceof Number number
+                        && number.doubleValue() >= DAY
+                        && number.doubleValue() % DAY == 0;
                 push(false);
             }
             case ConvertInstruction _ -> {}
-            default -> calculate(opcode);
+            default -> {
+                Use calculated = calculate(opcode);
+                use = use == Use.NONE ? calculated : use;
+            }
         }
-        return countsDays;
+        return use;
     }
 
-    private boolean call(InvokeInstruction call) {
+    private Use call(InvokeInstruction call) {
         String called = call.owner().asInternalName() + "." + call.name();
         if (called.equals("java/lang/System." + STOPWATCH)) {
             push(true);
-            return isClock;
+            return isClock ? Use.DATE : Use.NONE;
         }
-        boolean isGiven = false;
-        for (int i = call.typeSymbol().parameterCount(); i > 0; i--) {
-            isGiven |= pop();
-        }
+        boolean isGiven = popAny(call.typeSymbol().parameterCount());
         if (call.opcode() != Opcode.INVOKESTATIC) {
             pop();
         }
         if (!call.type().stringValue().endsWith(")V")) {
             push(false);
         }
-        return isGiven
-                && (JDK_DATES.matcher(called).matches()
-                        || (isOwn && ANY_DATES.matcher(called).matches()));
+        boolean isDate = JDK_DATES.matcher(called).matches()
+                || (isOwn && ANY_DATES.matcher(called).matches());
+        if (isGiven) {
+            return isDate ? Use.DATE : Use.ESCAPE;
+        }
+        return isDate
+                        && call.typeSymbol().parameterList().contains(ConstantDescs.CD_long)
+                        && !OFFSETS.matcher(call.name().stringValue()).matches()
+                ? Use.OTHER_DATE
+                : Use.NONE;
     }
 
-    private void calculate(Opcode opcode) {
+    private Use calculate(Opcode opcode) {
+        Use use = Use.NONE;
         switch (opcode) {
             case GETSTATIC -> push(false);
-            case LADD, LMUL, IADD, IMUL, LSUB, LDIV -> {
+            case GETFIELD, ARRAYLENGTH -> stack &= ~1L;
+            case LALOAD, DALOAD, IALOAD, AALOAD -> {
+                popAny(2);
+                push(false);
+            }
+            case LADD, LMUL, IADD, IMUL, LSUB, LDIV, DADD, DMUL, DSUB, DDIV -> {
                 boolean right = pop();
                 boolean left = pop();
-                push(isOwn && (opcode == Opcode.LDIV ? left && !right : left != right));
+                push(isOwn && (opcode == Opcode.LDIV || opcode == Opcode.DDIV ? left && !right : left != right));
             }
-            default -> stack = 0;
+            case LCMP, DCMPG, DCMPL, LREM -> {
+                boolean right = pop();
+                use = pop() != right ? Use.TEST : Use.NONE;
+                push(false);
+            }
+            default -> {
+                use = stack == 0 ? Use.NONE : Use.ESCAPE;
+                stack = 0;
+            }
         }
+        return use;
+    }
+
+    private boolean popAny(int count) {
+        boolean isReading = false;
+        for (int i = 0; i < count; i++) {
+            isReading |= pop();
+        }
+        return isReading;
     }
 
     private void push(boolean isReading) {

@@ -147,7 +147,9 @@ public final class Machine {
                     asker,
                     deed,
                     "A class initializer would keep that for every function, which acceptFirstAnswer does not cover."
-                            + " Read it in the declared function itself, and call that where the value is needed.");
+                            + " Read it in the declared function itself, and call that where the value is needed."
+                            + " If it is a library's class, and what it reads never changes an answer,"
+                            + " list the class in META-INF/knotwork/caches.");
         }
         return accepted;
     }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.classfile.Annotation;
+import java.lang.classfile.AnnotationValue;
 import java.lang.classfile.AttributedElement;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassModel;
@@ -122,6 +123,15 @@ public final class Classes {
     public static Stream<Annotation> annotations(AttributedElement element) {
         return element.findAttribute(Attributes.runtimeVisibleAnnotations()).stream()
                 .flatMap(attribute -> attribute.annotations().stream());
+    }
+
+    public static boolean acceptsFirstAnswer(MethodModel function) {
+        return annotations(function)
+                .filter(annotation -> annotation.className().equalsString(Header.KNOT))
+                .flatMap(annotation -> annotation.elements().stream())
+                .anyMatch(element -> element.name().equalsString("acceptFirstAnswer")
+                        && element.value() instanceof AnnotationValue.OfBoolean given
+                        && given.booleanValue());
     }
 
     public static boolean isKnot(MethodModel method) {

@@ -36,6 +36,7 @@ public final class ValueClasses implements ProgramClasses {
 
     private final Classes classes;
     private final Set<String> caches;
+    private final CalledNames called;
     private final Map<String, List<FieldModel>> byPackage = new ConcurrentHashMap<>();
     private volatile @Nullable List<StaticField> own;
     private volatile @Nullable Map<String, List<String>> names;
@@ -43,6 +44,7 @@ public final class ValueClasses implements ProgramClasses {
     public ValueClasses(Classes classes, Collection<String> caches) {
         this.caches = Set.copyOf(caches);
         this.classes = classes;
+        this.called = new CalledNames(classes);
     }
 
     @Override
@@ -52,6 +54,11 @@ public final class ValueClasses implements ProgramClasses {
 
     private boolean isLibrary(String name) {
         return classes.isBundled(name) && !classes.authored().contains(name);
+    }
+
+    @Override
+    public boolean isCalled(String method) {
+        return called.contains(method);
     }
 
     @Override

@@ -1,11 +1,20 @@
 package dev.knotwork.code.statics;
 
 import dev.knotwork.Ref;
+import java.io.ByteArrayOutputStream;
+import java.io.StringWriter;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.net.URL;
 import java.nio.Buffer;
+import java.nio.charset.Charset;
+import java.nio.file.Path;
+import java.text.Collator;
 import java.text.DecimalFormat;
 import java.text.SimpleDateFormat;
+import java.time.Clock;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Calendar;
@@ -19,10 +28,11 @@ import java.util.Optional;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
 import java.util.TimeZone;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,11 +56,18 @@ final class Contents {
     };
 
     private final Predicate<Class<?>> isAuthored;
-    private final BiPredicate<Class<?>, Field> isLibraryState;
+    private final Supplier<LibraryFields> libraries;
+    private final boolean thorough;
+
+    /** Whether it has met a lambda, or an object of the JDK, that it cannot tell from another. */
+    boolean metUnreadable;
+
     private final Map<Class<?>, List<Field>> fields = new HashMap<>();
 
-    Contents(Predicate<Class<?>> isAuthored, BiPredicate<Class<?>, Field> isLibraryState) {
-        this.isLibraryState = isLibraryState;
+    /** @param thorough whether the caller's own code can get at these objects */
+    Contents(Predicate<Class<?>> isAuthored, Supplier<LibraryFields> libraries, boolean thorough) {
+        this.libraries = libraries;
+        this.thorough = thorough;
         this.isAuthored = isAuthored;
     }
 
@@ -65,11 +82,29 @@ final class Contents {
         return switch (object) {
             case Class<?> type -> type.getName();
             case Date date -> "date " + date.getTime();
-            case Calendar calendar -> "calendar " + calendar.getTimeInMillis();
+            case Calendar calendar ->
+                "calendar "
+                        + List.of(
+                                calendar.getTimeInMillis(),
+                                calendar.getTimeZone().getID(),
+                                calendar.isLenient(),
+                                calendar.getFirstDayOfWeek(),
+                                calendar.getMinimalDaysInFirstWeek());
+            case Clock clock when isJdk(clock.getClass()) -> clock.toString();
+            case DateTimeFormatter format ->
+                format + " " + Arrays.asList(format.getZone(), format.getResolverStyle(), format.getLocale());
+            case Path _, Charset _, URL _ -> object.toString();
+            case Collator collator -> "collator " + List.of(collator.getStrength(), collator.getDecomposition());
+            case StringWriter text -> text.toString();
+            case ByteArrayOutputStream bytes -> Arrays.toString(bytes.toByteArray());
             case TimeZone zone -> zone.getID();
-            case DecimalFormat format -> format.toPattern() + format.getRoundingMode();
+            case DecimalFormat format ->
+                format.toPattern()
+                        + format.getRoundingMode()
+                        + format.isParseBigDecimal()
+                        + ((DecimalFormat) format.clone()).format(-1234567.5);
             case SimpleDateFormat format ->
-                format.toPattern() + format.getTimeZone().getID();
+                format.toPattern() + format.getTimeZone().getID() + format.isLenient();
             default ->
                 IS_TOLD_BY_TEXT.get(object.getClass()) ? object.getClass().getName() + " " + object : null;
         };
@@ -104,10 +139,23 @@ final class Contents {
         if (!isAuthored.test(object.getClass()) || extendsConcreteJdkClass(object.getClass())) {
             parts.addAll(Arrays.asList(elementsOf(object)));
         }
+        if (thorough && !isJdk(object.getClass()) && libraries.get().effects.storesIn(object.getClass())) {
+            parts.add(entriesOfCache(object));
+        }
         return parts.toArray();
     }
 
-    private static @Nullable Object[] elementsOf(Object object) {
+    /** Guava's and Caffeine's caches show their entries through {@code asMap}. */
+    private static @Nullable Object entriesOfCache(Object cache) {
+        try {
+            Method view = cache.getClass().getMethod("asMap");
+            return view.trySetAccessible() && view.invoke(cache) instanceof Map<?, ?> map ? new HashMap<>(map) : null;
+        } catch (ReflectiveOperationException _) {
+            return null;
+        }
+    }
+
+    private @Nullable Object[] elementsOf(Object object) {
         return switch (object) {
             case Object[] array -> array;
             case Collection<?> collection -> collection.toArray();
@@ -123,8 +171,19 @@ final class Contents {
                 IntStream.range(0, array.length()).mapToObj(array::get).toArray();
             case ThreadLocal<?> local -> new @Nullable Object[] {local.get()};
             case ScopedValue<?> scoped -> new Object[] {scoped.isBound()};
-            case Buffer buffer when buffer.hasArray() -> new Object[] {buffer.array()};
-            default -> new Object[0];
+            case Future<?> future ->
+                new @Nullable Object[] {future.state() == Future.State.SUCCESS ? future.resultNow() : null};
+            case Buffer buffer ->
+                new Object[] {
+                    buffer.position(),
+                    buffer.limit(),
+                    buffer.duplicate().clear().hashCode()
+                };
+            default -> {
+                metUnreadable |=
+                        object.getClass().isHidden() || (isJdk(object.getClass()) && !(object instanceof Enum));
+                yield new Object[0];
+            }
         };
     }
 
@@ -148,7 +207,15 @@ final class Contents {
                 || Modifier.isPublic(field.getModifiers())
                 || Arrays.stream(owner.getMethods())
                         .anyMatch(method -> method.getName().equalsIgnoreCase("set" + field.getName()))
-                || (!hasElements(type) && isLibraryState.test(type, field));
+                || (!hasElements(type) && libraries.get().isState(type, field))
+                || (thorough
+                        && (!hasElements(type) || isSetting(field))
+                        && libraries.get().mayBeState(field));
+    }
+
+    /** A collection may have a default value or a limit, besides its table and its views. */
+    private static boolean isSetting(Field field) {
+        return field.getType().isPrimitive() || field.getType() == Object.class;
     }
 
     /** The elements tell all about a collection, whose fields depend on its history and on identity hash codes. */

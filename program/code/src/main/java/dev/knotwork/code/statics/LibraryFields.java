@@ -3,7 +3,10 @@ package dev.knotwork.code.statics;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.Facts;
+import dev.knotwork.values.fields.FieldUse;
+import dev.knotwork.values.fields.ScratchFields;
 import java.lang.classfile.MethodModel;
+import java.lang.ref.Reference;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
@@ -12,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -23,10 +28,18 @@ import java.util.stream.Stream;
  * its {@code with} methods copy, and those used by a method that the authors call for its effect, which is one that
  * returns nothing or the object itself. A method that is named as a change, such as {@code setEdgeWeight}, often leaves
  * the work to other objects, so the fields that {@link DelegatedChanges} finds count too.
+ *
+ * <p>That is a guess at what is state, and is enough for an object that the caller's own code never gets at. For any
+ * other the burden is reversed: {@link #mayBeState every field counts} unless it shows that it is a cache.
  */
 final class LibraryFields {
     private static final Pattern CACHE = Pattern.compile("(?i)cache|hash|memo|lazy|pool|recycler");
     private static final Pattern COMMAND = Pattern.compile("(set|put|add|remove|increment|next|getAnd)([A-Z].*)?");
+
+    /** An initializer gives these another value in each process. A function that steps a generator is refused anyway. */
+    private static final Pattern DRAWN = Pattern.compile("(?i)_?(id|uu?id|seed|created\\w*|timestamp)");
+
+    private static final Pattern GENERATOR = Pattern.compile("Random|Rng|RNG");
 
     private record Used(Set<String> asValue, Set<String> byCommands) {}
 
@@ -36,6 +49,9 @@ final class LibraryFields {
     private final Set<Symbol> called;
 
     private final DelegatedChanges delegated;
+    private final Map<Class<?>, Set<String>> filled = new ConcurrentHashMap<>();
+    private final Map<Class<?>, FieldUse> uses = new ConcurrentHashMap<>();
+    final CallerEffects effects;
     private final Map<Class<?>, Used> used = new ConcurrentHashMap<>();
 
     LibraryFields(Catalog catalog) {
@@ -44,7 +60,9 @@ final class LibraryFields {
                 .flatMap(type -> catalog.classes.methods(type).stream())
                 .flatMap(method -> catalog.facts(method).virtual.stream())
                 .collect(Collectors.toSet());
-        delegated = new DelegatedChanges(catalog, CACHE.asPredicate());
+        LibraryCalls library = new LibraryCalls(catalog);
+        delegated = new DelegatedChanges(catalog, library);
+        effects = new CallerEffects(catalog, library);
     }
 
     /** @param type the class of the object, which declares or inherits the field */
@@ -57,6 +75,49 @@ final class LibraryFields {
         return fields.byCommands.contains(field.getName())
                 || delegated.uses(field)
                 || (fields.asValue.contains(field.getName()) && (isNumber || Modifier.isFinal(field.getModifiers())));
+    }
+
+    /**
+     * False only for a field that is named or typed as a cache, or that is filled on demand or built for many threads
+     * and lies on the way of none of the caller's commands. The write barrier trusts a library with the same kinds.
+     */
+    boolean mayBeState(Field field) {
+        Class<?> type = field.getType();
+        if (LibraryCalls.isNamedAsCache(field.getName())
+                || LibraryCalls.isNamedAsCache(type.getName())
+                || (type.isPrimitive() && CACHE.matcher(field.getName()).find())
+                || DRAWN.matcher(field.getName()).matches()
+                || GENERATOR.matcher(type.getSimpleName()).find()
+                || isNeverRead(field)
+                || type == ThreadLocal.class
+                || Reference.class.isAssignableFrom(type)) {
+            return false;
+        }
+        return effects.uses(field)
+                || !(Modifier.isVolatile(field.getModifiers())
+                        || ConcurrentMap.class.isAssignableFrom(type)
+                        || type == AtomicReference.class
+                        || filled.computeIfAbsent(field.getDeclaringClass(), this::filledOnDemand)
+                                .contains(field.getName()));
+    }
+
+    private boolean isNeverRead(Field field) {
+        Class<?> owner = field.getDeclaringClass();
+        return Modifier.isPrivate(field.getModifiers())
+                && !Modifier.isFinal(field.getModifiers())
+                && catalog.classes.isBundled(owner.getName().replace('.', '/'))
+                && ScratchFields.gettersOf(field, uses.computeIfAbsent(owner, FieldUse::new))
+                        .filter(Set::isEmpty)
+                        .isPresent();
+    }
+
+    private Set<String> filledOnDemand(Class<?> type) {
+        String name = type.getName().replace('.', '/');
+        return !catalog.classes.isBundled(name)
+                ? Set.of()
+                : catalog.classes.methods(name).stream()
+                        .flatMap(method -> LazyFills.filledBy(method).stream())
+                        .collect(Collectors.toSet());
     }
 
     private Used find(Class<?> type) {

@@ -21,6 +21,12 @@ public final class StaticChecks {
     /** It comes between a routine's name and a list such as {@code com/acme/Model.rate=3fk2,com/acme/Model.TABLE=9x}. */
     private static final char SEPARATOR = '#';
 
+    /** It begins a fingerprint that takes in all that may be state, and not only what is known to be. */
+    private static final String THOROUGH = "*";
+
+    /** It stands for a value that may have been replaced by one that looks the same, and so it matches nothing. */
+    private static final String UNREADABLE = "?";
+
     private static final String ADVICE = " Workers do not share static state with your process, so they would not see"
             + " the change. Pass the value as an argument (in a Ref if it is large), or set it only in its class's"
             + " initializer. If it is a cache that never changes an answer, mark it @Cache.";
@@ -91,7 +97,8 @@ public final class StaticChecks {
         }
         StringJoiner prints = new StringJoiner(",", routine + SEPARATOR, "").setEmptyValue(routine);
         for (Symbol field : fields) {
-            String print = fingerprint(field);
+            CallerEffects effects = libraryFields().effects;
+            String print = fingerprint(field, effects.touches(field), effects.assigned.contains(field));
             if (!print.isEmpty()) {
                 prints.add(field.owner() + "." + field.name() + "=" + print);
             }
@@ -125,19 +132,27 @@ public final class StaticChecks {
             int dot = entry.indexOf('.');
             int equals = entry.lastIndexOf('=');
             Symbol field = new Symbol(entry.substring(0, dot), entry.substring(dot + 1, equals), "");
-            String ours = fingerprint(field);
+            String ours = fingerprint(field, entry.startsWith(THOROUGH, equals + 1), false);
+            if (entry.endsWith(UNREADABLE)) {
+                throw refusal(
+                        Symbol.parse(name),
+                        field,
+                        "your process can assign, and whose value cannot be compared with a worker's");
+            }
             if (!ours.isEmpty() && !ours.equals(entry.substring(equals + 1))) {
                 throw refusal(Symbol.parse(name), field, trouble);
             }
         }
     }
 
-    private String fingerprint(Symbol field) {
+    /** @param mayBeReplaced whether the caller's code assigns the field */
+    private String fingerprint(Symbol field, boolean thorough, boolean mayBeReplaced) {
         Contents contents = new Contents(
-                type -> catalog.authored.contains(type.getName().replace('.', '/')),
-                (type, member) -> libraryFields().isState(type, member));
+                type -> catalog.authored.contains(type.getName().replace('.', '/')), this::libraryFields, thorough);
         return Fingerprint.valueOf(loader, field)
                 .map(new Fingerprint(contents)::of)
+                .map(print -> mayBeReplaced && contents.metUnreadable ? UNREADABLE : print)
+                .map(print -> thorough ? THOROUGH + print : print)
                 .orElse("");
     }
 
@@ -165,7 +180,8 @@ public final class StaticChecks {
     }
 
     /**
-     * The fields that the authors' code names, itself or in a library's setter that it calls. The rest of a library's
+     * The fields that the authors' code names, itself or in a library's setter that it calls, and those that its
+     * {@link CallerEffects commands} change. The rest of a library's
      * fields are mostly caches, which differ between any two processes.
      */
     private Set<Symbol> settable() {
@@ -185,6 +201,7 @@ public final class StaticChecks {
                     }
                 }
             }
+            known.addAll(libraryFields().effects.changedStatics);
             List<String> vouched = catalog.classes.listedIn(VOUCHED);
             known.removeIf(field -> vouched.contains(StaticReads.nameOf(field)));
             settable = known;

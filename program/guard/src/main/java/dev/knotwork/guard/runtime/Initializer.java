@@ -71,8 +71,9 @@ final class Initializer extends Scope {
         return found;
     }
 
-    boolean isPrograms() {
-        return layout.author == Layout.Author.PROGRAM;
+    /** Whether nothing that it keeps is part of an answer, as with a logger or a class that the program vouches for. */
+    boolean isOpaque() {
+        return layout.isOpaque;
     }
 
     static boolean isRunning(Class<?> type) {

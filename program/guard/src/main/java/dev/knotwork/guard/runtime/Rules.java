@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * takes microseconds, so most objects that have passed one are marked as part of a cache and not asked about again.
  */
 final class Rules {
+    private static final int FILLS = Store.LAZY | Store.GETTER | Store.CONSTANT;
+
     private Rules() {}
 
     @DontInline
@@ -28,8 +30,8 @@ final class Rules {
         }
         int state = Marks.state(target);
         Author author = Layout.of(writerClass).author;
-        if (state == Marks.CACHE_PART
-                || (state == Marks.CACHED && author == Author.LIBRARY && (kind & Store.SETTER) == 0)) {
+        boolean inCache = state == Marks.CACHED && author == Author.LIBRARY && (kind & Store.SETTER) == 0;
+        if (state == Marks.CACHE_PART || (inCache && ((kind & FILLS) != 0 || Layout.of(writerClass).isCache))) {
             admit(value, Marks.CACHED);
             return;
         }
@@ -42,7 +44,16 @@ final class Rules {
         if (author == Author.LIBRARY && state != 0 && field != null && field.holds(target, value, bits)) {
             return;
         }
-        if ((kind & Store.CONSTANT) != 0 || (author != Author.PROGRAM && (kind & Store.GETTER) != 0)) {
+        if (inCache) {
+            // What a getter made on demand may be no cache, but a place for state, such as an element's attributes.
+            Writer writer =
+                    Initializer.allowsAnything(value) || (field != null && field.isCache()) ? null : Writer.find();
+            if (writer != null && writer.isAskedForEffect()) {
+                change(target, field, writer);
+            } else {
+                admit(value, Marks.CACHED);
+            }
+        } else if ((kind & Store.CONSTANT) != 0 || (author != Author.PROGRAM && (kind & Store.GETTER) != 0)) {
             if (state != 0) {
                 admit(value, author == Author.PROGRAM ? Marks.SHARED : Marks.CACHED);
             } else if (author != Author.JDK && Marks.isMarkable(value, false)) {
@@ -85,6 +96,7 @@ final class Rules {
         boolean isAllowed = Marks.state(target) == Marks.SHARED
                 ? ((kind & Store.LAZY) != 0 && writer.isLibrary()) || writer.isFillingCache(kind, isVolatile(field))
                 : writer.isLibrary() && !writer.isCommanded();
+        isAllowed &= !writer.isAskedToStoreIn(target);
         isAllowed |= (kind & Store.SETTER) != 0 && writer.isWithinLibrary() && Trust.schedulesWork(target);
         if (isAllowed || writer.isHousekeeping()) {
             Class<?> type = target.getClass();
@@ -103,6 +115,10 @@ final class Rules {
             admit(value, Marks.CACHED);
             return;
         }
+        change(target, field, writer);
+    }
+
+    private static void change(Object target, @Nullable Slot field, Writer writer) {
         StaticState program = writer.program();
         if (program != null && program.isMainWriting()) {
             Guard.beforeWrite(null);

@@ -27,6 +27,9 @@ public class Scope {
     /** Whether it has read a file, the network or the date, as a function that accepts its first answer may. */
     boolean hasReadOutside;
 
+    /** Whether it has kept or passed on a reading of {@code System.currentTimeMillis}, and not just subtracted two. */
+    private boolean holdsClock;
+
     /** @param label what errors call it, such as {@code Pricing.value} */
     public Scope(Kind kind, String label) {
         this.kind = kind;
@@ -56,13 +59,13 @@ public class Scope {
     }
 
     /**
-     * Notes that this thread reads an input that can change between runs. Returns false if it does so for one of the
-     * program's own initializers, which would keep the input for functions that have not accepted a first answer.
+     * Notes that this thread reads an input that can change between runs. Returns false if it does so for a class
+     * initializer, which would keep the input for functions that have not accepted a first answer.
      */
     public static boolean mayReadOutside() {
         Scope scope = current();
         for (; scope instanceof Initializer running; scope = scope.outer) {
-            if (running.isPrograms()) {
+            if (!running.isOpaque()) {
                 return false;
             }
         }
@@ -70,6 +73,19 @@ public class Scope {
             scope.hasReadOutside = true;
         }
         return true;
+    }
+
+    /** Notes that a reading of the clock has gone where this thread's code may find it again. */
+    public static void noteClockReading() {
+        Scope scope = current();
+        if (scope != null) {
+            scope.holdsClock = true;
+        }
+    }
+
+    public static boolean holdsClockReading() {
+        Scope scope = current();
+        return scope != null && scope.holdsClock;
     }
 
     /** Makes this the current scope until {@link #exit}, which belongs in a {@code finally}. */

@@ -200,6 +200,9 @@ final class Trust {
                         || hasWord(words(simple(name)), POOL_WORDS))) {
             return true;
         }
+        if (author != Layout.Author.JDK && Throwable.class.isAssignableFrom(type)) {
+            return false; // Its own fields are state like any other. Those that it inherits from the JDK stay opaque.
+        }
         for (Class<?> opaque : OPAQUE_TYPES) {
             if (opaque.isAssignableFrom(type) && (author != Layout.Author.PROGRAM || !opaque.isInterface())) {
                 return true;

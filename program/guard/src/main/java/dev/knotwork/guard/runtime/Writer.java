@@ -3,6 +3,7 @@ package dev.knotwork.guard.runtime;
 import java.lang.StackWalker.Option;
 import java.lang.StackWalker.StackFrame;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumSet;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class Writer {
     /** A command that is further than this above a write only happens to fill a cache on its way. */
     private static final int COMMAND_DEPTH = 4;
+
+    /** The same for a write that neither fills a field nor is made by a cache, and so is more likely to be meant. */
+    private static final int EFFECT_DEPTH = 6;
 
     private static final Set<Option> OPTIONS = EnumSet.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_HIDDEN_FRAMES);
     private static final StackWalker WALKER = StackWalker.getInstance(OPTIONS);
@@ -128,6 +133,43 @@ final class Writer {
         StackFrame asked = library.getLast();
         return (library.size() <= COMMAND_DEPTH && Trust.isCommand(asked.getMethodName()))
                 || Trust.storesInCollection(asked.getDeclaringClass(), asked.getMethodName());
+    }
+
+    /** Whether the program has handed a library something, and gets back nothing or the object that it called. */
+    boolean isAskedForEffect() {
+        if (programLine == null || inCache || library.isEmpty() || library.size() > EFFECT_DEPTH) {
+            return false;
+        }
+        StackFrame asked = library.getLast();
+        String descriptor = asked.getDescriptor();
+        return !descriptor.startsWith("()")
+                && !asked.getMethodName().startsWith("<")
+                && (descriptor.endsWith(")V") || isFluent(asked));
+    }
+
+    /** A static method that returns its own class is a factory. */
+    private static boolean isFluent(StackFrame frame) {
+        Class<?> type = frame.getDeclaringClass();
+        try {
+            return frame.getDescriptor().endsWith(")" + type.descriptorString())
+                    && !Modifier.isStatic(type.getDeclaredMethod(
+                                    frame.getMethodName(), frame.getMethodType().parameterArray())
+                            .getModifiers());
+        } catch (NoSuchMethodException | LinkageError _) {
+            return false;
+        }
+    }
+
+    /**
+     * Whether such a call changes what a container holds. Caches are seldom lists, but often maps, so for a map the
+     * call must return nothing and be close to the write.
+     */
+    boolean isAskedToStoreIn(Object target) {
+        return target instanceof Map || target instanceof Map.Entry[] || target instanceof AtomicReference
+                ? library.size() < COMMAND_DEPTH
+                        && isAskedForEffect()
+                        && library.getLast().getDescriptor().endsWith(")V")
+                : target instanceof Collection && isAskedForEffect();
     }
 
     /**
