@@ -84,7 +84,7 @@ class LibraryFingerprintTest {
             true  | X.limits().fallback(2)
             true  | org.other.Model.shift(2)
             true  | org.other.Model.global().tag("a")
-            false | Objects.hash(X.page().title(), X.page().copy(), X.limits())
+            false | Objects.hash(X.page().title(), X.limits())
             """)
     void whatTheCallerCanGetAtCountsUnlessItIsACache(boolean changes, String statement) throws Throwable {
         Sample library = Sample.compile("""
@@ -98,6 +98,7 @@ class LibraryFingerprintTest {
                     public static final class Limits extends ArrayList<Integer> {
                         private int fallback;
                         public void fallback(int value) { fallback = value; }
+                        public int fallback() { return fallback; }
                     }
                     public static final class Page {
                         private String tag = "";
@@ -106,6 +107,7 @@ class LibraryFingerprintTest {
                         private List<String> notes;
                         private final Random random = new Random();
                         public boolean tag(String name) { tag = name; return true; }
+                        public String tag() { return tag; }
                         public int widened() { return ++width; }
                         public String title() { if (title == null) { title = "t"; } return title; }
                         private List<String> notes() { if (notes == null) { notes = new ArrayList<>(); } return notes; }

@@ -18,8 +18,8 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Parameter;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
