@@ -142,7 +142,8 @@ final class ClockFlow {
             case LADD, LMUL, IADD, IMUL, LSUB, LDIV, DADD, DMUL, DSUB, DDIV -> {
                 boolean right = pop();
                 boolean left = pop();
-                push(isOwn && (opcode == Opcode.LDIV || opcode == Opcode.DDIV ? left && !right : left != right));
+                boolean divides = opcode == Opcode.LDIV || opcode == Opcode.DDIV;
+                push(isOwn && (divides ? left && !right : left != right));
             }
             case LCMP, DCMPG, DCMPL, LREM -> {
                 boolean right = pop();

@@ -165,7 +165,8 @@ final class Writer {
      * call must return nothing and be close to the write.
      */
     boolean isAskedToStoreIn(Object target) {
-        return target instanceof Map || target instanceof Map.Entry[] || target instanceof AtomicReference
+        boolean isMap = target instanceof Map || target instanceof Map.Entry[] || target instanceof AtomicReference;
+        return isMap
                 ? library.size() < COMMAND_DEPTH
                         && isAskedForEffect()
                         && library.getLast().getDescriptor().endsWith(")V")
