@@ -113,7 +113,7 @@ final class ObjectForm extends Form {
 
     /** What it inherits from one of the JDK's collections, which comes last among its {@link #parts}. */
     Stream<Object> inherited(Object value) {
-        return Stream.ofNullable(layout.base).map(base -> base.plain(value));
+        return layout.base == null ? Stream.empty() : Stream.of(layout.base.plain(value));
     }
 
     List<Member> state() {
