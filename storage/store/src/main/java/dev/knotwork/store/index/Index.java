@@ -35,6 +35,8 @@ public final class Index implements Closeable {
     private final Log log;
     private final BloomBatchProbe screen = new BloomBatchProbe();
 
+    private final NextTable next = new NextTable();
+
     private RecentTable filling;
     private @Nullable RecentTable spilling;
 
@@ -173,7 +175,7 @@ public final class Index implements Closeable {
         RecentTable spare = spilled;
         guard.swap(() -> spilled = null);
         RecentTable fresh =
-                spare == null ? new RecentTable(filling.capacity() / 8, position) : spare.reusedFrom(position);
+                spare == null ? next.take(filling.capacity() / 8, position) : spare.reusedFrom(position);
         guard.swap(() -> {
             spilling = filling;
             filling = fresh;
@@ -225,12 +227,16 @@ public final class Index implements Closeable {
         RecentTable old = filling;
         int needed = old.count() + count;
         if (needed <= old.capacity()) {
+            // The next table is a larger one, or the second of the two that take turns.
+            if (needed > old.capacity() / 2 && spilling == null && spilled == null) {
+                next.prepare(Math.min(4 * old.capacity(), limits.recentKeys()));
+            }
             return;
         }
         int capacity = Math.max(needed, Math.min(4 * old.capacity(), limits.recentKeys()));
         // Once a table has been full it goes to that size at once, since malloc would keep the memory of each step.
         RecentTable full = spilling != null ? spilling : spilled;
-        RecentTable grown = new RecentTable(full == null ? capacity : Math.max(capacity, full.capacity()), old.start());
+        RecentTable grown = next.take(full == null ? capacity : Math.max(capacity, full.capacity()), old.start());
         grown.addAll(old);
         guard.swap(() -> filling = grown);
         old.close();
@@ -295,6 +301,7 @@ public final class Index implements Closeable {
 
     @Override
     public void close() throws IOException {
+        next.close();
         for (RecentTable table : Arrays.asList(filling, spilling, spilled)) {
             if (table != null) {
                 table.close();
