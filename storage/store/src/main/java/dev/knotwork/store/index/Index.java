@@ -174,8 +174,7 @@ public final class Index implements Closeable {
     public void startSpill(long position) {
         RecentTable spare = spilled;
         guard.swap(() -> spilled = null);
-        RecentTable fresh =
-                spare == null ? next.take(filling.capacity() / 8, position) : spare.reusedFrom(position);
+        RecentTable fresh = spare == null ? next.take(filling.capacity() / 8, position) : spare.reusedFrom(position);
         guard.swap(() -> {
             spilling = filling;
             filling = fresh;

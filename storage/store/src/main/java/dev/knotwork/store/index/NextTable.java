@@ -19,7 +19,10 @@ final class NextTable implements AutoCloseable {
         if (coming == null && capacity >= LEAST_CAPACITY) {
             coming = CompletableFuture.<@Nullable RecentTable>supplyAsync(
                             () -> new RecentTable(capacity, 0),
-                            task -> Thread.ofPlatform().name("store-table").daemon().start(task))
+                            task -> Thread.ofPlatform()
+                                    .name("store-table")
+                                    .daemon()
+                                    .start(task))
                     .exceptionally(_ -> null);
         }
     }
