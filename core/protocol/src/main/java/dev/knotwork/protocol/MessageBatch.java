@@ -6,9 +6,7 @@ import dev.knotwork.protocol.KeyMessage.Granted;
 import dev.knotwork.protocol.KeyMessage.Saved;
 import dev.knotwork.protocol.KeyMessage.Won;
 import dev.knotwork.values.Key;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -156,16 +154,5 @@ public final class MessageBatch {
             case SAVED -> new Saved(key(i), value(i));
             default -> Objects.requireNonNull(others[i]);
         };
-    }
-
-    /** The keys of those messages that have one. */
-    public List<Key> keys() {
-        List<Key> keys = new ArrayList<>(size);
-        for (int i = 0; i < size; i++) {
-            if (kinds[i] != NO_KEY) {
-                keys.add(key(i));
-            }
-        }
-        return keys;
     }
 }
