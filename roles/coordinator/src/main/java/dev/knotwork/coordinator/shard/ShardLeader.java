@@ -35,10 +35,8 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.Prefetch;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -46,11 +44,6 @@ import org.jspecify.annotations.Nullable;
 final class ShardLeader extends Claims<Pending> implements Endpoint {
     /** With this much waiting for the disk, no more is granted, which slows the workers to the disk's speed. */
     private static final long SLOW_BYTES = 16 << 20;
-
-    /** How long, and for how many keys, a crash count outlasts its claim. */
-    private static final long COUNT_NANOS = 300_000_000_000L;
-
-    private static final int MAX_COUNTS = 200_000;
 
     private final Loop loop;
     private final Results results;
@@ -63,10 +56,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     /** Keys that have claimants, and wait for the hearing to end or for the disk to catch up. */
     private final Set<Pending> ungranted = new LinkedHashSet<>();
 
-    private record Mark(CrashCount crashes, long until) {}
-
-    /** Those that run out soonest come first. */
-    private final SequencedMap<Key, Mark> counts = new LinkedHashMap<>();
+    private final CrashCounts counts = new CrashCounts();
 
     /** The one message that a short cut is sending. */
     private final WireWriter answer = new WireWriter(0);
@@ -137,8 +127,7 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     }
 
     private boolean grantAlone(Link hub, long high, long low) {
-        boolean crashed = !counts.isEmpty() && counts.containsKey(new Key(high, low));
-        if (crashed || !mayGrant() || !claimAlone(hub, high, low, LoneClaims.HELD)) {
+        if (counts.has(high, low) || !mayGrant() || !claimAlone(hub, high, low, LoneClaims.HELD)) {
             return false;
         }
         Wire.writeGranted(high, low, CrashCount.NONE, answer);
@@ -230,16 +219,14 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
             ungranted.clear();
             waiting.forEach(pending -> settle(pending, 0));
         }
-        while (!counts.isEmpty() && counts.firstEntry().getValue().until() <= now) {
-            counts.pollFirstEntry();
-        }
+        counts.expire(now);
         return next;
     }
 
     @Override
     protected Pending create(Key key) {
         Pending pending = new Pending(key);
-        pending.crashes = crashesOf(key);
+        pending.crashes = counts.of(key);
         return pending;
     }
 
@@ -331,17 +318,8 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
         return hearing.isOver() && committer.bytes() < SLOW_BYTES;
     }
 
-    private CrashCount crashesOf(Key key) {
-        Mark mark = counts.get(key);
-        return mark == null ? CrashCount.NONE : mark.crashes();
-    }
-
     private void remember(Key key, CrashCount told) {
-        CrashCount crashes = crashesOf(key).max(told);
-        counts.putLast(key, new Mark(crashes, loop.now() + COUNT_NANOS));
-        if (counts.size() > MAX_COUNTS) {
-            counts.pollFirstEntry();
-        }
+        CrashCount crashes = counts.raise(key, told, loop.now());
         Pending pending = get(key);
         if (pending != null) {
             pending.crashes = crashes;
