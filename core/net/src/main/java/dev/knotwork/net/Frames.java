@@ -4,7 +4,6 @@ import dev.knotwork.protocol.WireException;
 import dev.knotwork.protocol.WireWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
@@ -52,7 +51,12 @@ final class Frames {
     /** Sends a frame with one write to the socket. Its array is free for reuse afterwards. */
     static void send(Channel channel, byte[] frame, int size, long patience) {
         seal(frame, size, patience);
-        channel.writeAndFlush(Buffers.copyOf(frame, size)).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+        channel.writeAndFlush(Buffers.copyOf(frame, size)).addListener(written -> {
+            // A closed socket has said so already, and has no handler left, so Netty would log the failure as unhandled.
+            if (!written.isSuccess() && channel.isOpen()) {
+                channel.pipeline().fireExceptionCaught(written.cause());
+            }
+        });
     }
 
     static void send(Channel channel, WireWriter frame, long patience) {
