@@ -52,7 +52,8 @@ final class Frames {
     static void send(Channel channel, byte[] frame, int size, long patience) {
         seal(frame, size, patience);
         channel.writeAndFlush(Buffers.copyOf(frame, size)).addListener(written -> {
-            // A closed socket has said so already, and has no handler left, so Netty would log the failure as unhandled.
+            // A closed socket has said so already, and has no handler left, so Netty would log the failure as
+            // unhandled.
             if (!written.isSuccess() && channel.isOpen()) {
                 channel.pipeline().fireExceptionCaught(written.cause());
             }

@@ -57,6 +57,7 @@ public final class Worker implements Endpoint {
                 loop,
                 uplink,
                 config.batching(),
+                config.local(),
                 made -> new SlotEngine(loop, chunks, peers, made, config, () -> maxCrashes == 1));
         Printing.capture();
     }

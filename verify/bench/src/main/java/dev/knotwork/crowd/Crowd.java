@@ -19,7 +19,7 @@ public final class Crowd {
         List<Address> cluster = Address.parseAll(args[0]);
         Credentials credentials = Credentials.find();
         for (int i = 1; i <= Integer.parseInt(args[2]); i++) {
-            WorkerConfig config = new WorkerConfig(args[1] + "-" + i, cluster, 1, 1, List.of());
+            WorkerConfig config = new WorkerConfig(args[1] + "-" + i, cluster, 1, 1, false, List.of());
             SocketLoop.start("worker", credentials, loop -> new Worker(loop, config, null));
         }
         Thread.currentThread().join();

@@ -50,7 +50,7 @@ final class PeerPort implements PeerNetwork {
      * a peer's bytes cost the same cores as a hub's. See {@code journal/workers-as-sources.md}.
      */
     static @Nullable PeerPort of(@Nullable Integer given, Credentials credentials, List<Address> cluster) {
-        boolean local = cluster.stream().map(PeerPort::resolve).allMatch(PeerPort::isLoopback);
+        boolean local = isLocal(cluster);
         int port = Objects.requireNonNullElse(given, local ? 0 : USUAL_PORT);
         return port == 0 ? null : new PeerPort(credentials, cluster, port);
     }
@@ -109,6 +109,11 @@ final class PeerPort implements PeerNetwork {
 
     private static InetSocketAddress resolve(Address address) {
         return new InetSocketAddress(address.host(), address.port());
+    }
+
+    /** Whether the whole cluster is on loopback. */
+    static boolean isLocal(List<Address> cluster) {
+        return cluster.stream().map(PeerPort::resolve).allMatch(PeerPort::isLoopback);
     }
 
     private static boolean isLoopback(InetSocketAddress address) {

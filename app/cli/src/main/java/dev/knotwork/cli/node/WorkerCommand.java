@@ -65,7 +65,8 @@ public final class WorkerCommand extends NodeCommand {
         List<Address> addresses = cluster.required();
         String host = Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
         String name = nameOr(host + "-" + ProcessHandle.current().pid());
-        return new WorkerConfig(name, addresses, slots, batching, WorkerChild.command(name));
+        return new WorkerConfig(
+                name, addresses, slots, batching, PeerPort.isLocal(addresses), WorkerChild.command(name));
     }
 
     @Override

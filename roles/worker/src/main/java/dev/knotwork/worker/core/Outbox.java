@@ -35,10 +35,14 @@ final class Outbox {
     /** How many times the usual work a frame should carry. It is more than 1 where frames are dear. */
     final int batching;
 
+    /** The cluster is on this machine, so the servers use the cores that this worker leaves idle. */
+    final boolean local;
+
     /** Some run has more work here than the slots can take, so none of them idles while another run waits. */
     boolean busy;
 
-    Outbox(Uplink uplink, int batching) {
+    Outbox(Uplink uplink, int batching, boolean local) {
+        this.local = local;
         this.batching = batching;
         this.uplink = uplink;
     }

@@ -45,10 +45,10 @@ public final class Scheduler implements Endpoint, AttemptHost {
     /** Whether {@link Outbox#now} has been read in this turn. */
     private boolean inTurn;
 
-    public Scheduler(Loop loop, Uplink uplink, int batching, Function<Scheduler, Engine> engine) {
+    public Scheduler(Loop loop, Uplink uplink, int batching, boolean local, Function<Scheduler, Engine> engine) {
         this.loop = loop;
         this.uplink = uplink;
-        outbox = new Outbox(uplink, batching);
+        outbox = new Outbox(uplink, batching, local);
         this.engine = engine.apply(this);
         calls = new Calls(outbox, this.engine.isolation());
         loans = new Loans(calls, outbox);

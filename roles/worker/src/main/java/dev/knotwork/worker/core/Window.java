@@ -129,7 +129,9 @@ final class Window {
         double ample = outbox.batching * slots * Math.min(AMPLE_NANOS / step, AMPLE_STEPS);
         // A pause at any one shard holds up a share of every worker's claims, so with many shards such pauses are
         // frequent.
-        double hidden = 2.0 * slots * Math.max(outbox.roundTrip, plenty ? outbox.worstRoundTrip : 0) / step;
+        // On one machine they idle no core, and a wider window only costs CPU.
+        long pause = plenty && !outbox.local ? outbox.worstRoundTrip : 0;
+        double hidden = 2.0 * slots * Math.max(outbox.roundTrip, pause) / step;
         long safe = Math.min((long) FIRST_STEPS * slots + 2 * proven, MOST_VALUE_BYTES * slots / (1 + valueBytes));
         long wanted = (long) Math.min(Math.max(ample, hidden), (double) safe);
         long most = (long) MOST_STEPS * outbox.batching * slots;

@@ -42,7 +42,7 @@ final class TestWorker implements Engine, Lane, Callee {
         uplink.tick(0);
         uplink.opened();
         budget.limit = 1 << 30;
-        outbox = new Outbox(uplink, 1);
+        outbox = new Outbox(uplink, 1, false);
         calls = new Calls(outbox, isolation());
         run = new Run(1, this, calls, new Loans(calls, outbox), outbox, budget);
     }

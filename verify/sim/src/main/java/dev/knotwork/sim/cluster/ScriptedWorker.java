@@ -71,7 +71,7 @@ public final class ScriptedWorker implements Engine, Callee, Isolation {
         Hello hello = new Hello(Hello.Role.WORKER, node.name, Hello.HUB);
         scheduler = node.start(
                 Hello.HUB,
-                made -> new Scheduler(made, new Uplink(made, hello, world.seeds(), incarnation), 1, _ -> this));
+                made -> new Scheduler(made, new Uplink(made, hello, world.seeds(), incarnation), 1, false, _ -> this));
         loop = Objects.requireNonNull(node.loops.get(Hello.HUB));
         world.workers.put(node, this);
     }
