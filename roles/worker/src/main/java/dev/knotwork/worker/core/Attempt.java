@@ -42,6 +42,13 @@ public sealed class Attempt permits ChildAttempt {
     @Nullable
     Request requests;
 
+    /** Its own thread's request, while that waits in {@link DeepRequests}. */
+    @Nullable
+    Request unopened;
+
+    /** It descends from a top-level call on this worker, by calls that were reached and not only foreseen. */
+    boolean certain;
+
     /** Its groups that are in the backlog. */
     Set<MapItems> groups = Set.of();
 
@@ -87,6 +94,7 @@ public sealed class Attempt permits ChildAttempt {
         lost = call == null
                 ? Objects.requireNonNull(task).lost()
                 : call.state == Call.State.WAITING || call.crashes != CrashCount.NONE;
+        certain = task != null && task.ticket() != null;
         callee = call == null ? null : call.callee;
         arguments = call == null ? Objects.requireNonNull(task).arguments() : call.arguments;
     }

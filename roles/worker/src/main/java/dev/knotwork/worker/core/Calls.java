@@ -68,8 +68,14 @@ final class Calls {
         return table.get(key);
     }
 
-    /** Attaches a request to its call, and claims the call if it is new. */
+    /** Attaches a request to its call, and claims the call if it is new. A deep one may have to wait its turn. */
     void open(Request request) {
+        if (!request.frame.run.deep.holdsBack(request)) {
+            openNow(request);
+        }
+    }
+
+    private void openNow(Request request) {
         Call call = attach(request);
         if (call == null && request.frame.task() != null) {
             call = returnedLoan(request.call);
@@ -81,6 +87,15 @@ final class Calls {
                 start(call);
                 call.run.expect();
             }
+        }
+    }
+
+    /** Opens the request that a frame has in {@link DeepRequests}, if any. A closed frame's is answered at once. */
+    void openUnopened(Attempt frame) {
+        Request request = frame.unopened;
+        if (request != null) {
+            frame.unopened = null;
+            openNow(request);
         }
     }
 
@@ -223,6 +238,7 @@ final class Calls {
     private void start(Call call, Request request) {
         Attempt frame = hold(call, request.frame.run, request.frame.depth + 1);
         frame.startedFor(request.frame);
+        frame.certain = request.frame.certain && !request.isEarly();
         if (request.waiter() == Waiter.LOCK_HOLDER) {
             request.nested = frame;
             request.runHere(frame);
@@ -284,6 +300,7 @@ final class Calls {
             for (Request request; (request = next.requests) != null; ) {
                 withdraw(request, Outcome.ABANDONED);
             }
+            openUnopened(next);
             if (!next.groups.isEmpty()) {
                 next.groups.forEach(next.run::abandon);
             }

@@ -17,7 +17,7 @@ final class Run {
     private static final int MOST_BYTES_GIVEN = 512 * 1024;
 
     /** Down to this depth, chains are too short to matter to the budget. */
-    private static final int SHALLOW = 16;
+    static final int SHALLOW = 16;
 
     /** With more than this ready to run, a worker is not racing ahead of its slots. */
     private static final long LITTLE_WORK_NANOS = 5_000_000;
@@ -35,6 +35,7 @@ final class Run {
     final Backlog backlog = new Backlog();
     final IdleTimeWork idleTimeWork = new IdleTimeWork();
     final Postponed postponed;
+    final DeepRequests deep;
     final TaskQueue tasks = new TaskQueue();
     final Set<Attempt> taskFrames = new LinkedHashSet<>();
     private final Engine engine;
@@ -87,6 +88,7 @@ final class Run {
         this.loans = loans;
         this.outbox = outbox;
         this.budget = budget;
+        deep = new DeepRequests(this, calls);
         lane = engine.lane(id);
         load = lane.load();
         window = new Window(engine.slots());
@@ -123,10 +125,15 @@ final class Run {
         return budget.free(usedBytes) > 0;
     }
 
+    /** How long its steps take on average. */
+    long stepNanos() {
+        return window.nanosFor(engine.slots());
+    }
+
     void measure() {
         load = lane.load();
         window.update(load, outbox, load.ready() < engine.idleSlots(), plenty);
-        lane.pace(window.patience, Math.max(1, window.nanosFor(engine.slots())), load.ready());
+        lane.pace(window.patience, Math.max(1, stepNanos()), load.ready());
     }
 
     /** Opens requests, and then tasks, until the window is full. */
@@ -143,6 +150,7 @@ final class Run {
         if (postponed.size() > 0) {
             postponed.resume(asking + load.unstarted());
         }
+        deep.resume(expected - load.blocked() + load.running());
         if (!backlog.isEmpty()) {
             scattered = shouldScatter() ? new Gift(Submit.MAX_TASKS) : null;
             backlog.deepestFirst(this::fillFrom);
@@ -183,14 +191,14 @@ final class Run {
 
     /** How many more steps may be opened at a depth. */
     private int room(int depth) {
-        return postponed.isFull(depth) ? 0 : (int) Math.min(window.size, width(depth)) - asking - expected;
+        return postponed.isFull(depth) || depth < deep.nextDepth() ? 0 : (int) Math.min(window.size, width(depth)) - asking - expected;
     }
 
     /**
      * How wide a window the budget allows at a depth. A request may be the top of a chain as long again, so the window
      * narrows as memory runs out, and what is left goes to the deepest.
      */
-    private long width(int depth) {
+    long width(int depth) {
         long free = budget.free(usedBytes);
         return free <= 0 ? 0 : 1 + free / (2L * Attempt.BYTES * Math.max(1, depth - SHALLOW));
     }
