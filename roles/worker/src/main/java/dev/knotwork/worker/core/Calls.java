@@ -354,12 +354,16 @@ final class Calls {
         boolean tooDeep = call.waiters != null && outcome.isTooDeep();
         boolean hopeless = tooDeep || (call.waiters != null && outcome.isCrash());
         for (Request request; (request = call.waiters) != null; ) {
-            detach(call, request, outcome);
             if (tooDeep) {
                 request.frame.run.abstain(ABSTAIN_NANOS);
-                if (request.frame.depth > TRACED_DEPTH && !request.isEarly()) {
-                    doomed.add(request.frame);
-                }
+            }
+            if (tooDeep && dooms(request)) {
+                // Its thread only has to unwind, so it is spared decoding the trace, and encoding a longer one.
+                doomed.add(request.frame);
+                request.frame.markClosed();
+                detach(call, request, Outcome.ABANDONED);
+            } else {
+                detach(call, request, outcome);
             }
             if (hopeless && !request.isEarly()) {
                 giveUp(request.frame, outcome);
@@ -370,6 +374,11 @@ final class Calls {
             call.frame = null;
             close(overtaken);
         }
+    }
+
+    private static boolean dooms(Request request) {
+        Attempt frame = request.frame;
+        return frame.depth > TRACED_DEPTH && !request.isEarly() && frame.call != null && frame.call.frame == frame;
     }
 
     /** Waiting for its other branches to reach the depth limit too, or to end a child process each, would take for ever. */
