@@ -70,15 +70,18 @@ final class DeepRequests {
         }
     }
 
-    /** How many chains may grow at a depth. It is never none, or the memory that they hold would not be freed. */
-    private long chains(int depth) {
+    /** While this holds, looking ahead would only begin more chains. */
+    boolean seemsEndless() {
         if (callEndedAt != run.callEndedAt) {
             callEndedAt = run.callEndedAt;
             callsSinceEnd = 0;
         }
+        return callsSinceEnd >= ENDLESS_CALLS;
+    }
+
+    /** How many chains may grow at a depth. It is never none, or the memory that they hold would not be freed. */
+    private long chains(int depth) {
         long most = Math.max(1, run.width(depth));
-        return callsSinceEnd < ENDLESS_CALLS
-                ? most
-                : Math.min(most, 1 + run.stepNanos() / STEP_NANOS_PER_CHAIN);
+        return seemsEndless() ? Math.min(most, 1 + run.stepNanos() / STEP_NANOS_PER_CHAIN) : most;
     }
 }

@@ -138,7 +138,7 @@ final class Run {
 
     /** Opens requests, and then tasks, until the window is full. */
     void fill() {
-        if (window.patience == 0) {
+        if (window.patience == 0 && !deep.seemsEndless()) {
             idleTimeWork.wake(2 * engine.slots() - load.ready());
         }
         expected = load.ready() + load.blocked();
@@ -191,7 +191,9 @@ final class Run {
 
     /** How many more steps may be opened at a depth. */
     private int room(int depth) {
-        return postponed.isFull(depth) || depth < deep.nextDepth() ? 0 : (int) Math.min(window.size, width(depth)) - asking - expected;
+        return postponed.isFull(depth) || depth < deep.nextDepth()
+                ? 0
+                : (int) Math.min(window.size, width(depth)) - asking - expected;
     }
 
     /**
