@@ -20,6 +20,9 @@ public sealed interface ChildMessage extends Message {
     record Execute(long attempt, long run, Key bundle, String routine, byte[] arguments, int depth, boolean alone)
             implements ChildMessage {}
 
+    /** Down, to a spare: get ready to execute this function. It has no answer. */
+    record Preload(Key bundle, String routine) implements ChildMessage {}
+
     /** Down: run a request's callee on the thread that waits for it, which holds a lock. Answered with Finished. */
     record ExecuteNested(long attempt, long request) implements ChildMessage {}
 

@@ -1,5 +1,7 @@
 package dev.knotwork.worker;
 
+import dev.knotwork.worker.call.Preloader;
+import dev.knotwork.protocol.ChildMessage.Preload;
 import dev.knotwork.code.hooks.StopCheck;
 import dev.knotwork.protocol.ChildMessage;
 import dev.knotwork.protocol.ChildMessage.Abandon;
@@ -56,6 +58,7 @@ public final class Child implements RunLane.Owner {
     private final Pipe worker = new Pipe();
     private final ParentChunks chunks = new ParentChunks(worker);
     private final Programs programs = new Programs(chunks);
+    private final Preloader preloader = new Preloader(programs);
     private final Heap heap = new Heap();
     private final Map<Long, RunLane> lanes = new HashMap<>();
     private final BlockingQueue<ChildMessage> orders = new LinkedBlockingQueue<>();
@@ -97,6 +100,7 @@ public final class Child implements RunLane.Owner {
     private void received(ChildMessage message) {
         switch (message) {
             case Transferred transferred -> chunks.received(transferred);
+            case Preload order -> preloader.load(order);
 
             default -> {
                 orders.add(message);

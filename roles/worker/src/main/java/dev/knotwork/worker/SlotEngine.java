@@ -30,7 +30,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +50,7 @@ final class SlotEngine implements Engine, RunLane.Owner {
     private final UnwantedCalls unwanted;
     private final GcLoad gcLoad;
     private final IsolatedCalls isolation;
-    private final BooleanSupplier oneLossAway;
+    private final IntSupplier maxCrashes;
     private final Set<RunLane> lanes = new LinkedHashSet<>();
     private final AtomicBoolean woken = new AtomicBoolean();
     private final long incarnation = ThreadLocalRandom.current().nextLong();
@@ -63,8 +63,8 @@ final class SlotEngine implements Engine, RunLane.Owner {
             @Nullable PeerChunks peers,
             Scheduler scheduler,
             WorkerConfig config,
-            BooleanSupplier oneLossAway) {
-        this.oneLossAway = oneLossAway;
+            IntSupplier maxCrashes) {
+        this.maxCrashes = maxCrashes;
         this.loop = loop;
         this.scheduler = scheduler;
         name = config.name();
@@ -106,7 +106,7 @@ final class SlotEngine implements Engine, RunLane.Owner {
             if (gcLoad.update(now, Heap.collectionNanos(), heap.oldShare())) {
                 Restart.after(new OutOfMemoryError("The worker spends most of its time collecting garbage."));
             }
-            isolation.watch(lanes.stream().anyMatch(lane -> lane.record.executions() > 0), oneLossAway.getAsBoolean());
+            isolation.watch(!lanes.isEmpty(), lanes.stream().anyMatch(lane -> lane.record.executions() > 0), maxCrashes.getAsInt());
         }
     }
 
@@ -134,6 +134,7 @@ final class SlotEngine implements Engine, RunLane.Owner {
 
     @Override
     public Strand strandFor(RunLane lane, Attempt frame) {
+        isolation.observe(frame);
         return programs.strandFor(lane, frame);
     }
 

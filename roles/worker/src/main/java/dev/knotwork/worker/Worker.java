@@ -58,7 +58,7 @@ public final class Worker implements Endpoint {
                 uplink,
                 config.batching(),
                 config.local(),
-                made -> new SlotEngine(loop, chunks, peers, made, config, () -> maxCrashes == 1));
+                made -> new SlotEngine(loop, chunks, peers, made, config, () -> maxCrashes));
         Printing.capture();
     }
 

@@ -116,7 +116,11 @@ public final class StaticChecks {
             compare(routine, "has another value in your process than its initializer gives it");
             verified.add(routine); // Nothing here can change them.
         }
-        return routine.substring(0, routine.indexOf(SEPARATOR));
+        return withoutFingerprint(routine);
+    }
+
+    public static String withoutFingerprint(String routine) {
+        return hasFingerprint(routine) ? routine.substring(0, routine.indexOf(SEPARATOR)) : routine;
     }
 
     /** In a client: throws unless the fields are still as {@link #withFingerprint} found them. */

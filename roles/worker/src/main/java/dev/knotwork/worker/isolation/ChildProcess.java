@@ -1,5 +1,14 @@
 package dev.knotwork.worker.isolation;
 
+import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.content.HeldNames;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
+import dev.knotwork.protocol.ChildMessage.Transfer;
+import dev.knotwork.protocol.ChildMessage.Preload;
 import dev.knotwork.protocol.ChildMessage;
 import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.worker.restart.Restart;
@@ -46,9 +55,15 @@ public final class ChildProcess {
     private volatile Consumer<ChildMessage> listener = _ -> {};
     private volatile long deadline = System.nanoTime() + FailureTimes.CHILD_START_NANOS;
     private Duration cpu = Duration.ZERO;
+    private final ChunkStore chunks;
+    private final Set<Preload> preloaded = new HashSet<>();
+
+    /** The content that the child may know by name. The worker holds it for the child, so that it is not freed. */
+    private final Set<Key> names = ConcurrentHashMap.newKeySet();
 
     /** Returns at once. A thread of its own starts the process, and then reads from it. */
-    ChildProcess(List<String> command, int slots) {
+    ChildProcess(List<String> command, int slots, ChunkStore chunks) {
+        this.chunks = chunks;
         Restart.essential("child").start(() -> {
             try {
                 ended.complete(live(command, slots));
@@ -83,7 +98,12 @@ public final class ChildProcess {
         started.complete(true);
         pipe.serve(channel, message -> {
             expectSignOfLife();
-            listener.accept(message);
+            if (message instanceof Transfer transfer) {
+                hold(transfer.key());
+                ParentChunks.serve(transfer, chunks, pipe);
+            } else {
+                listener.accept(message);
+            }
         });
         kill();
         return new Ending(process.join().onExit().join().exitValue(), lastCalls.read());
@@ -106,6 +126,21 @@ public final class ChildProcess {
         for (Path file : List.of(folder.resolve(SOCKET), folder.resolve(LAST_CALLS), folder)) {
             Files.deleteIfExists(file);
         }
+    }
+
+    void hold(Key name) {
+        if (names.add(name)) {
+            HeldNames.hold(name);
+        }
+    }
+
+    /** Sends those of the orders that it has not had. */
+    void preload(Collection<Preload> orders) {
+        orders.stream().filter(preloaded::add).forEach(pipe::send);
+    }
+
+    boolean hasPreloaded() {
+        return !preloaded.isEmpty();
     }
 
     /** The listener runs on the thread that reads. */

@@ -71,9 +71,6 @@ final class ChildSession {
     private final Map<Long, RunLane> lanes = new HashMap<>();
     private final Map<List<?>, Usage> counted = new HashMap<>();
 
-    /** The content that the child may know by name. The worker holds it for the child, so that it is not freed. */
-    private final Set<Key> names = ConcurrentHashMap.newKeySet();
-
     private long busyAt;
 
     ChildSession(ChildProcess child, Programs programs, Inbox inbox, Owner owner, long now) {
@@ -135,10 +132,6 @@ final class ChildSession {
 
     private void received(ChildMessage message) {
         switch (message) {
-            case Transfer transfer -> {
-                hold(transfer.key());
-                ParentChunks.serve(transfer, programs.chunks(), child.pipe);
-            }
             case Nested nested -> resolver.execute(() -> resolve(nested));
             case Figures figures -> post(_ -> count(figures));
             case Finished finished -> post(_ -> finish(finished));
@@ -193,13 +186,7 @@ final class ChildSession {
     }
 
     private void holdNamesIn(byte[] encoded) {
-        Envelope.names(encoded).forEach(this::hold);
-    }
-
-    private void hold(Key name) {
-        if (names.add(name)) {
-            HeldNames.hold(name);
-        }
+        Envelope.names(encoded).forEach(child::hold);
     }
 
     private void post(Inbox.News news) {

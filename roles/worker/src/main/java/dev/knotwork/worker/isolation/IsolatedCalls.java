@@ -1,5 +1,6 @@
 package dev.knotwork.worker.isolation;
 
+import dev.knotwork.worker.call.Preloader;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.call.Programs;
 import dev.knotwork.worker.core.Attempt;
@@ -48,6 +49,9 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
     /** The number of the crash that all attempts share which ran out of memory in the worker itself. */
     private static final long WORKER_HEAP_FULL = -1;
 
+    /** For this long after a sign that children may be needed, the spares load every function that runs here. */
+    private static final long ALERT_NANOS = 5_000_000_000L;
+
     private final IsolatedFunctions functions;
     private final SpareChildren spares;
     private final Programs programs;
@@ -63,14 +67,18 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
     private long lastId;
     private long crashes;
     private int falseStarts;
+    private int maxCrashes;
+    private long alertUntil = Long.MIN_VALUE;
+    private volatile boolean alert;
 
     /** After a crash it returns only once a child is ready, so that the worker takes no call that would wait for one. */
     public IsolatedCalls(List<String> command, int slots, IsolatedFunctions functions, Programs programs, Inbox inbox) {
         this.functions = functions;
         this.programs = programs;
         this.inbox = inbox;
-        spares = new SpareChildren(command, slots);
+        spares = new SpareChildren(command, slots, programs.chunks());
         if (!functions.isEmpty()) {
+            alert = true;
             spares.awaitOne();
         }
     }
@@ -80,8 +88,17 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
         return functions.covers(callee);
     }
 
+    /** An attempt is about to run in the worker's own JVM. Any thread may call it. */
+    public void observe(Attempt attempt) {
+        if (alert) {
+            spares.expect(Preloader.orderFor(attempt));
+        }
+    }
+
     @Override
     public void run(Attempt attempt) {
+        alertUntil = now + ALERT_NANOS;
+        spares.expect(Preloader.orderFor(attempt));
         IsolatedAttempt isolated = new IsolatedAttempt(++lastId, attempt);
         if (attempt.hasRunOutOfMemory()) {
             isolated.alone = true;
@@ -107,10 +124,25 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
         }
     }
 
-    /** Call it about ten times a second. {@link SpareChildren#tick} explains the arguments. */
-    public void watch(boolean working, boolean oneLossAway) {
+    /**
+     * Call it about ten times a second.
+     *
+     * @param open some run is open
+     * @param working see {@link SpareChildren#tick}
+     * @param limit how many workers the cluster can now afford to lose to one call
+     */
+    public void watch(boolean open, boolean working, int limit) {
         functions.expire(now);
-        spares.tick(working, oneLossAway);
+        if (limit == 1 && maxCrashes > 1) {
+            alertUntil = now + ALERT_NANOS;
+        }
+        maxCrashes = limit;
+        alert = now < alertUntil || !functions.isEmpty();
+        if (!open) {
+            spares.dropPrograms();
+        }
+        spares.tick(working, limit == 1);
+        spares.preload(!alert);
         takeWaiting(isolated -> isolated.attempt.isClosed()).forEach(this::abandoned);
         shared = watch(shared);
         solo = watch(solo);

@@ -1,5 +1,9 @@
 package dev.knotwork.worker.isolation;
 
+import dev.knotwork.values.content.ChunkStore;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import dev.knotwork.protocol.ChildMessage.Preload;
 import dev.knotwork.protocol.FailureTimes;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -12,6 +16,10 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>As a rule a call must be lost twice or more before it needs one, so they can wait until a run is under way. But
  * with only two workers the first loss is enough, and may come at any moment. One spare is then always kept.
+ *
+ * <p>Loading a program takes longer still, and costs too much to do for every run. So spares are told of functions only
+ * once there is trouble. The next spare loads them at once, beside whoever is loading them already, and so the waits
+ * do not add up.
  */
 final class SpareChildren {
     private static final int SPARES = 2;
@@ -27,6 +35,11 @@ final class SpareChildren {
 
     private static final long REFILL_NANOS = 5_000_000_000L;
 
+    /** Functions of one program share most of the cost, so a few do for all. */
+    private static final int MOST_PRELOADS = 32;
+
+    private final Set<Preload> wanted = ConcurrentHashMap.newKeySet();
+    private final ChunkStore chunks;
     private final List<String> command;
     private final int slots;
     private final ArrayDeque<ChildProcess> spares = new ArrayDeque<>();
@@ -35,7 +48,8 @@ final class SpareChildren {
     private long retryAt = System.nanoTime();
 
     /** @param command empty for a worker that cannot have children */
-    SpareChildren(List<String> command, int slots) {
+    SpareChildren(List<String> command, int slots, ChunkStore chunks) {
+        this.chunks = chunks;
         this.command = command;
         this.slots = slots;
     }
@@ -45,9 +59,36 @@ final class SpareChildren {
         spares.removeIf(spare -> spare.ended.isDone());
         startAt = System.nanoTime() + REFILL_NANOS;
         while (spares.size() < SPARES) {
-            spares.add(new ChildProcess(command, slots));
+            spares.add(new ChildProcess(command, slots, chunks));
         }
         return spares.remove();
+    }
+
+    /** The spares are to load a function. Any thread may call it. */
+    void expect(Preload function) {
+        if (wanted.size() < MOST_PRELOADS) {
+            wanted.add(function);
+        }
+    }
+
+    /**
+     * Passes the functions on. Call it about ten times a second.
+     *
+     * @param calm there has been no trouble lately, so there is CPU for the second spare too
+     */
+    void preload(boolean calm) {
+        spares.stream().limit(calm ? SPARES : 1).forEach(spare -> spare.preload(wanted));
+    }
+
+    /** No run is open. A spare cannot unload a program, so one that has any is stopped. */
+    void dropPrograms() {
+        wanted.clear();
+        for (ChildProcess spare : List.copyOf(spares)) {
+            if (spare.hasPreloaded()) {
+                spares.remove(spare);
+                spare.kill();
+            }
+        }
     }
 
     boolean hasOneReady() {
@@ -57,7 +98,7 @@ final class SpareChildren {
     /** Returns once a spare is ready, or has failed to start. */
     void awaitOne() {
         while (spares.size() < SPARES) {
-            spares.add(new ChildProcess(command, slots));
+            spares.add(new ChildProcess(command, slots, chunks));
         }
         spares.element()
                 .started
@@ -78,7 +119,7 @@ final class SpareChildren {
         }
         int least = oneLossAway && !command.isEmpty() ? 1 : 0;
         if (spares.size() < least && now - retryAt >= 0) {
-            spares.add(new ChildProcess(command, slots));
+            spares.add(new ChildProcess(command, slots, chunks));
         }
         if (!working || command.isEmpty()) {
             startAt = Long.MAX_VALUE;
@@ -91,7 +132,7 @@ final class SpareChildren {
         startAt = startAt == Long.MAX_VALUE ? now + AFTER_NANOS : startAt;
         // One at a time, to take little from the slots.
         if (now >= startAt && spares.size() < SPARES && spares.stream().allMatch(spare -> spare.started.isDone())) {
-            spares.add(new ChildProcess(command, slots));
+            spares.add(new ChildProcess(command, slots, chunks));
         }
     }
 }
