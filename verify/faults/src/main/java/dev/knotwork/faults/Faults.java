@@ -122,7 +122,13 @@ public final class Faults implements Callable<Integer> {
         }
         ClusterShape.requireRange("--workers", workers, 2, 100);
         if (drives && stripes > 1) {
-            throw new KnotworkException("--drives cannot go with --stripes.");
+            List<Fault> possible = List.of(Fault.POWER_TWO, Fault.POWER_ALL);
+            if (!possible.containsAll(faults)) {
+                throw new KnotworkException("With --stripes, --drives has only these faults: " + possible);
+            }
+            if (faults.isEmpty()) {
+                faults.addAll(possible);
+            }
         }
         if (faults.isEmpty()) {
             Stream.of(Fault.values())

@@ -21,7 +21,7 @@ final class EarlyCalls extends Lookahead<Key, EarlyCalls.Early> {
 
     private final UserStrand strand;
     private final Function caller;
-    private final Group group;
+    private final MapItems group;
     private List<Request> made = new ArrayList<>();
 
     /** It doubles, so that the first calls leave at once and later ones in batches. */
@@ -31,7 +31,7 @@ final class EarlyCalls extends Lookahead<Key, EarlyCalls.Early> {
         super(caller.forecast, false);
         this.strand = strand;
         this.caller = caller;
-        group = new Group(strand);
+        group = new MapItems.Requested(strand.frame);
     }
 
     /** The call that the strand has now reached, if it was started early. */
@@ -151,33 +151,5 @@ final class EarlyCalls extends Lookahead<Key, EarlyCalls.Early> {
         protected void answer(Outcome answer) {
             outcome = answer;
         }
-    }
-
-    /** All its requests are made by the strand itself, so the scheduler has no turns to queue. */
-    private static final class Group extends MapItems {
-        Group(UserStrand strand) {
-            super(strand.frame);
-        }
-
-        @Override
-        protected int untouched() {
-            return 0;
-        }
-
-        @Override
-        protected int requestsPerTurn() {
-            return 1;
-        }
-
-        @Override
-        protected int queuedTurns() {
-            return 0;
-        }
-
-        @Override
-        protected void queueTurn() {}
-
-        @Override
-        protected void abandon() {}
     }
 }

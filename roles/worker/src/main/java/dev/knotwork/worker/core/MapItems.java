@@ -35,4 +35,32 @@ public abstract class MapItems {
 
     /** Fails the untouched items, because their frame is closed. */
     protected abstract void abandon();
+
+    /** Items that have all become requests by the time that the scheduler sees them, so it has no turns to queue. */
+    public static final class Requested extends MapItems {
+        public Requested(Attempt frame) {
+            super(frame);
+        }
+
+        @Override
+        protected int untouched() {
+            return 0;
+        }
+
+        @Override
+        protected int requestsPerTurn() {
+            return 1;
+        }
+
+        @Override
+        protected int queuedTurns() {
+            return 0;
+        }
+
+        @Override
+        protected void queueTurn() {}
+
+        @Override
+        protected void abandon() {}
+    }
 }

@@ -35,7 +35,7 @@ final class IsolatedAttempt {
         this.id = id;
         this.attempt = attempt;
         function = IsolatedFunctions.hashOf(attempt);
-        items = new ForwardedItems(attempt);
+        items = new MapItems.Requested(attempt);
         countInWindow(1);
     }
 
@@ -68,33 +68,5 @@ final class IsolatedAttempt {
     /** An active one takes no slot here, but must count against its run's window, or the worker would take them all. */
     private void countInWindow(int change) {
         ((RunLane) attempt.lane()).countBlocked(change);
-    }
-
-    /** A group whose items have all become requests by the time that the worker sees them. */
-    private static final class ForwardedItems extends MapItems {
-        ForwardedItems(Attempt attempt) {
-            super(attempt);
-        }
-
-        @Override
-        protected int untouched() {
-            return 0;
-        }
-
-        @Override
-        protected int requestsPerTurn() {
-            return 1;
-        }
-
-        @Override
-        protected int queuedTurns() {
-            return 0;
-        }
-
-        @Override
-        protected void queueTurn() {}
-
-        @Override
-        protected void abandon() {}
     }
 }

@@ -32,6 +32,9 @@ import java.util.stream.Stream;
 final class Liveness {
     static final long REASSIGN_MILLIS = 10_000;
 
+    /** A re-read meets no fault, but every worker may be loading the program. A longer pause in it is a stall. */
+    private static final long REREAD_MILLIS = 30_000;
+
     /** In an outage of this length, callers must have been told. */
     private static final long TELL_MILLIS = 15_000;
 
@@ -61,8 +64,9 @@ final class Liveness {
         Waits waits = new Waits(history, timeline);
         List<Wait> reassignments = waits.reassignments();
         List<Wait> answers = waits.answers();
-        addOverdue(reassignments, "stood still for", violations);
-        addOverdue(answers, "was answered after", violations);
+        addOverdue(reassignments, REASSIGN_MILLIS, "stood still for", violations);
+        addOverdue(answers, REASSIGN_MILLIS, "was answered after", violations);
+        addOverdue(waits.rereads(), REREAD_MILLIS, "held up a re-read for", violations);
         List<Event> told = Stream.concat(history.of(TOLD).stream(), history.of(FAILED).stream())
                 .toList();
         for (Timeline.Spell outage : timeline.outages()) {
@@ -86,9 +90,9 @@ final class Liveness {
     }
 
     /** The longest come first, since a report shows only a few. */
-    private void addOverdue(List<Wait> waits, String what, List<String> violations) {
+    private void addOverdue(List<Wait> waits, long limitMillis, String what, List<String> violations) {
         waits.stream()
-                .filter(wait -> wait.millis() > REASSIGN_MILLIS)
+                .filter(wait -> wait.millis() > limitMillis)
                 .sorted(Comparator.comparingLong(Wait::millis).reversed())
                 .forEach(wait -> violations.add(wait.call() + " " + what + " " + describe(wait)));
     }

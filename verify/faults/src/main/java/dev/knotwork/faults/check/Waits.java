@@ -1,5 +1,7 @@
 package dev.knotwork.faults.check;
 
+import static dev.knotwork.faults.record.Event.Type.REREAD;
+import java.util.stream.Collectors;
 import static dev.knotwork.faults.record.Event.Type.ACCEPTED;
 import static dev.knotwork.faults.record.Event.Type.ALIVE;
 import static dev.knotwork.faults.record.Event.Type.ERRED;
@@ -44,6 +46,17 @@ final class Waits {
         return history.requests().stream()
                 .filter(request -> callOf(request).isShort())
                 .map(request -> only(request, ACCEPTED, RECEIVED, ERRED))
+                .flatMap(this::gaps)
+                .toList();
+    }
+
+    /** From each answer of a re-read to the next. They come in order, so one call that stalls holds up all. */
+    List<Wait> rereads() {
+        return history.of(REREAD).stream()
+                .sorted(Comparator.comparingLong(Event::at))
+                .collect(Collectors.groupingBy(Event::since))
+                .values()
+                .stream()
                 .flatMap(this::gaps)
                 .toList();
     }

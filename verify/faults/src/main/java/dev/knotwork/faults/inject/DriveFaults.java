@@ -89,7 +89,7 @@ final class DriveFaults {
                 Thread.sleep(LOST);
                 reboot(victims, nodes.kill(victims));
             }
-            case POWER_ALL -> blackOut(all, () -> {});
+            case POWER_ALL -> blackOut(nodes.running("coordinator"), () -> {});
             case POWER_IN_CHECKPOINT -> inCheckpoint(all);
             case POWER_AFTER_CHECKPOINT -> afterCheckpoint(all);
             case POWER_IN_CATCH_UP -> inCatchUp(all);

@@ -217,4 +217,14 @@ class CheckerTest extends SoundRecord {
         add(800, FAULT, "", "");
         assertThat(broken()).isEmpty();
     }
+
+    @Test
+    void catchesARereadThatStalls() {
+        events.add(new Event(END + 29_000, REREAD, END, "", "HOLD:1", "a"));
+        events.add(new Event(END + 80_000, REREAD, END + 40_000, "", "HOLD:1", "a"));
+        assertThat(broken()).isEmpty();
+
+        events.add(new Event(END + 111_000, REREAD, END + 40_000, "", "HOLD:1", "a"));
+        assertThat(broken()).containsExactly("P4");
+    }
 }
