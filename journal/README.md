@@ -94,6 +94,7 @@ Many figures are single runs on a busy machine, and each entry says so. Trust th
 | [silent-peers](silent-peers.md) | The steps against a silent peer grow with its silence. | Yes |
 | [lost-calls](lost-calls.md) | Lost calls go first in every queue. | Yes |
 | [planned-stops](planned-stops.md) | A worker drains, and a new leader ends its pause once all hubs have spoken. | Yes |
+| [series-of-losses](series-of-losses.md) | Each step of recovery is shortened, so that calls finish between one loss and the next. | Yes |
 | [child-processes](child-processes.md) | A child process only executes, and a supervisor restarts workers. | Yes |
 | [bad-programs](bad-programs.md) | A call that may have crashed a worker runs in a child. | The idea does. [child-processes](child-processes.md) replaced its children and restarts. |
 | [starting-children](starting-children.md) | A child was a whole worker, tuned to start quickly. | No. [child-processes](child-processes.md) replaced it. |

@@ -46,6 +46,8 @@ The threads now share one query, and the same figure is 0.4 s in a short run. A 
 
 ## What is still missed
 
+Both were [taken up later](series-of-losses.md).
+
 - **A cut that reaches its victims one by one.** In `spread-up` the slow calls met two workers, a hub and two leaders, 2.5 s apart, and the lead passed to the very coordinator that was cut next.
   No probe stood still for more than 9.2 s. This is the miss that [0.1.0 had](fault-runs.md#known-misses), and nothing bounds a series yet.
 - **A worker lost in the others' first seconds.** With three workers, one loss sends a call to a child process. One was killed 3.7 s after a restart of every node, before any had a spare, and the children took

@@ -1,7 +1,5 @@
 package dev.knotwork.worker;
 
-import dev.knotwork.worker.call.Preloader;
-import dev.knotwork.protocol.ChildMessage.Preload;
 import dev.knotwork.code.hooks.StopCheck;
 import dev.knotwork.protocol.ChildMessage;
 import dev.knotwork.protocol.ChildMessage.Abandon;
@@ -9,12 +7,14 @@ import dev.knotwork.protocol.ChildMessage.Execute;
 import dev.knotwork.protocol.ChildMessage.ExecuteNested;
 import dev.knotwork.protocol.ChildMessage.Figures;
 import dev.knotwork.protocol.ChildMessage.Finished;
+import dev.knotwork.protocol.ChildMessage.Preload;
 import dev.knotwork.protocol.ChildMessage.Resolved;
 import dev.knotwork.protocol.ChildMessage.Transferred;
 import dev.knotwork.protocol.NodeMessage.Usage;
 import dev.knotwork.protocol.RunMessage.Printed;
 import dev.knotwork.protocol.Wire;
 import dev.knotwork.worker.call.Heap;
+import dev.knotwork.worker.call.Preloader;
 import dev.knotwork.worker.call.Printing;
 import dev.knotwork.worker.call.Programs;
 import dev.knotwork.worker.call.Stopped;

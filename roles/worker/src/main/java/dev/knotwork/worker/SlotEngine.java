@@ -30,8 +30,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.IntSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs frames as user code on slots, and carries their news back to the scheduler's thread. */
@@ -106,7 +106,10 @@ final class SlotEngine implements Engine, RunLane.Owner {
             if (gcLoad.update(now, Heap.collectionNanos(), heap.oldShare())) {
                 Restart.after(new OutOfMemoryError("The worker spends most of its time collecting garbage."));
             }
-            isolation.watch(!lanes.isEmpty(), lanes.stream().anyMatch(lane -> lane.record.executions() > 0), maxCrashes.getAsInt());
+            isolation.watch(
+                    !lanes.isEmpty(),
+                    lanes.stream().anyMatch(lane -> lane.record.executions() > 0),
+                    maxCrashes.getAsInt());
         }
     }
 

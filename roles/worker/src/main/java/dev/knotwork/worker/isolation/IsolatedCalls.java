@@ -1,7 +1,7 @@
 package dev.knotwork.worker.isolation;
 
-import dev.knotwork.worker.call.Preloader;
 import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.worker.call.Preloader;
 import dev.knotwork.worker.call.Programs;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.Callee;

@@ -1,12 +1,12 @@
 package dev.knotwork.worker.isolation;
 
-import dev.knotwork.values.content.ChunkStore;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import dev.knotwork.protocol.ChildMessage.Preload;
 import dev.knotwork.protocol.FailureTimes;
+import dev.knotwork.values.content.ChunkStore;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -1,12 +1,11 @@
 package dev.knotwork.faults.check;
 
-import static dev.knotwork.faults.record.Event.Type.REREAD;
-import java.util.stream.Collectors;
 import static dev.knotwork.faults.record.Event.Type.ACCEPTED;
 import static dev.knotwork.faults.record.Event.Type.ALIVE;
 import static dev.knotwork.faults.record.Event.Type.ERRED;
 import static dev.knotwork.faults.record.Event.Type.MADE;
 import static dev.knotwork.faults.record.Event.Type.RECEIVED;
+import static dev.knotwork.faults.record.Event.Type.REREAD;
 import static dev.knotwork.faults.record.Event.Type.STARTED;
 
 import dev.knotwork.faults.record.Event;
@@ -17,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 

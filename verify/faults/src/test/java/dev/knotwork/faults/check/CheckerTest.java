@@ -17,6 +17,7 @@ import static dev.knotwork.faults.record.Event.Type.SENT;
 import static dev.knotwork.faults.record.Event.Type.STARTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.knotwork.faults.record.Event;
 import dev.knotwork.faults.workload.Call;
 import dev.knotwork.faults.workload.Functions;
 import org.junit.jupiter.api.Test;

@@ -1,0 +1,83 @@
+# Finishing calls between one loss and the next
+
+This follows [silent peers](silent-peers.md) and [child processes](child-processes.md), and takes up the [misses of P4](checking-the-rebuild.md#what-is-still-missed) that they left.
+
+## The problem
+
+On an overloaded machine, cuts that reached five victims 2.5 s apart held short calls for up to 13.4 s. On eight cores of their own the same cuts held them for 6.7 s, which
+hid the cause. Counting answers in each half second showed it: a recovery took about as long as the gap to the next cut, so a little load closed every gap.
+
+| Loss | Wait before | Why |
+| --- | --- | --- |
+| The first worker or hub | 4 s, and 1 s more for a hub | It might only have paused. |
+| A leader | 1.8 s, and then 1 s for a shard or 0.5 s for control | The new leader waited to hear from every hub, and one of them had been in the old leader's process. |
+| Whatever came after an election | 4 s again | The new leader might have heard no alarm. |
+| A worker's or client's hub | 1.3 s for each dead address that it tried next, and 3 s for a frozen one | It tried them in turn, in full. |
+| Two of three workers | A child process | Two silences made a suspect. A lambda counts one when it is merely dealt again. |
+
+No design bounds a series that is dense enough. The aim was to make each step much shorter than before, without taking a pause for a loss.
+
+## The options
+
+| Option | Verdict |
+| --- | --- |
+| A shorter silence for all | It reruns calls after a pause of 3 s, or on a starved machine. |
+| **Ask TCP whether the machine answers** | Chosen. The kernel acknowledges packets for a process that is stopped or starved. If it has been retransmitting, and nothing has come for 2 s, the link closes. |
+| **End a new leader's wait once only quiet hubs are missing** | Chosen, for control too, which had a fixed wait. The election has sat out that silence already. |
+| **Tell a shard's new leader of a recent loss** | Chosen |
+| **After a loss, give each address 0.2 s to answer a packet and 0.8 s to say a word** | Chosen. One that is skipped gets its full time in the next round. |
+| Dial several hubs at once | It gains little more, and every endpoint would have to cope with two open links. Not built. |
+| Shorter election timeouts after a loss | It would gain 0.7 s a leader, but depose leaders on busy machines. Not built. |
+| Steer the lead away from the next victim | Nobody knows who that is, and its own shard needs an election at the same moment anyway. |
+
+The price of asking TCP is that a network outage of 1.5 to 3 s now counts as a loss and reruns some calls, where the link used to outlast it. It needs epoll, so a client in a plain JVM
+cannot tell, but that leaves a quiet hub after 1.5 s anyway. A proxy that acknowledges for a dead machine gives the old 4 s.
+A hub that finds itself cut off must now send its workers on at 2 s, since the shards keep their claims only until 3 s.
+
+## Results for series
+
+`bin/simulate cut-series` and `frozen-series` have the same five victims. The figure is each seed's slowest call, from the call to its answer, over 100 seeds.
+The old build's rows leave out the 3 and 4 seeds that took over 7 s from acceptance to disk, the worst of which took 10.3 and 9.5 s.
+
+| Build | Cut: median | Worst | Frozen: median | Worst |
+| --- | --- | --- | --- | --- |
+| Before, e2565952 | 6.0 s | 7.0 s | 6.0 s | 9.5 s |
+| All but asking TCP | 2.5 s | 4.7 s | 2.5 s | 5.0 s |
+| All but skipping addresses | 2.5 s | 5.3 s | 2.5 s | 9.5 s |
+| **All, 717d3fee** | 2.5 s | 4.3 s | 2.5 s | 5.0 s |
+
+We had expected TCP to matter most. Here most of the gain is in the remaining changes, which we did not measure apart. With twelve workers the median fell only from 5.0 to 4.0 s, and the worst seed took 7.1 s, since calls still pass from victim to victim.
+
+On real processes the figure is the slowest short call that ended during each cut. The overloaded runs had four cores each, shared with six busy loops, and ran side by side.
+Their scripts fell behind the load, so they have times but no verdict. The new build did not yet skip frozen addresses.
+
+| `partitions` | Before | After |
+| --- | --- | --- |
+| Three workers on eight cores: `spread-up`, `-site`, `-down` | 6.3, 4.2, 6.7 s | 4.7, 3.4, 2.2 s |
+| Twelve workers on eight cores | 5.4, 6.5, 4.0 s | 5.0, 4.8, 3.3 s |
+| Overloaded: `spread-up`, three times | 12.3, 12.6, 10.1 s | 15.0, 4.6, 7.5 s |
+| Overloaded: `spread-site`, twice | 5.7, 9.1 s | 7.1, 3.3 s |
+| Overloaded: `spread-down` | 16.3 s | 5.5 s |
+
+The call of 15.0 s was accepted 10 s before the first cut, while the workers were still loading the program. R1 held through 16 pauses, for 26,626 calls.
+
+## Child processes
+
+With three workers, one kill used to make suspects of all its calls. The rule was that a call which kills workers must leave half of them. It may now take two of three, since a worker
+comes back from any crash but `SIGKILL`. A worker that is unreachable counts against its calls as in a large cluster, where it takes four losses.
+With two workers the first loss must still lead to a child, so each keeps one spare from the moment that it joins.
+
+That was not enough. A run with three halting calls then broke P4, at 11.8 s. The spares had started, but the shared child loaded the program, and crashed, and only then did the solo child begin to load it.
+
+| Option | Verdict |
+| --- | --- |
+| Every spare loads every program | It triples the cost of loading for every run, and most runs never need it. |
+| **The next spare loads the functions that are running, once there is trouble** | Chosen. Trouble is a call sent to a child, a restart after a crash, or a fleet that has just fallen to two. The other spare follows when that has passed. |
+
+With the same seed, the slowest calls beside the three halting calls went from 11.8, 3.2 and 10.9 s to 5.7, 2.3 and 8.3 s. The rest of the machine was at a load of 50 to 70 in both runs, and slowed the first more.
+
+## What is left
+
+- A new worker takes calls before it has loaded their program. The 8.3 s above came eight seconds after a restart of every node, and the two workers that the call crashed then took 3.5 s each to load it again.
+  With twelve workers on eight cores, a run's first calls take 6 to 8 s with no fault at all, which is now the slowest thing in those runs.
+- In one `spread-up` with two stripes, calls waited 7.8 s. Answers came 1.9 s after the last election, and we did not find out why. The machine's disk was shared with a load of 100.
