@@ -1,5 +1,9 @@
 package dev.knotwork.worker.core;
 
+import dev.knotwork.protocol.MessageBatch;
+import dev.knotwork.protocol.Wire;
+import dev.knotwork.protocol.WireReader;
+import dev.knotwork.protocol.WireWriter;
 import static dev.knotwork.worker.core.TestWorker.VALUE;
 import static dev.knotwork.worker.core.TestWorker.key;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -43,6 +47,36 @@ class CallsTest {
         worker.calls.received(new KeyMessage.Saved(key(1), winner));
         assertThat(request.answers.getFirst().bytes).isEqualTo(winner);
         assertThat(worker.budget.used).as("only the parent is left").isEqualTo(Attempt.BYTES);
+    }
+
+    @Test
+    void aWinInABatchCountsOnlyForTheValueThatWasCommitted() {
+        var request = worker.ask(parent, 1);
+        assertThat(takes(new KeyMessage.Granted(key(1), CrashCount.NONE))).isTrue();
+        worker.calls.finish(worker.ready.removeLast(), VALUE);
+
+        assertThat(takes(KeyMessage.Won.of(key(1), new byte[] {0x20, 8}))).isTrue();
+        assertThat(request.answers).isEmpty();
+        assertThat(takes(KeyMessage.Won.of(key(1), VALUE))).isTrue();
+        assertThat(request.answers).singleElement().satisfies(outcome -> assertThat(outcome.bytes).isEqualTo(VALUE));
+    }
+
+    @Test
+    void aBatchLeavesOtherMessagesAndUnknownKeysToTheScheduler() {
+        worker.ask(parent, 1);
+        assertThat(takes(new KeyMessage.Wait(key(1)))).isFalse();
+        assertThat(takes(new KeyMessage.Granted(key(2), CrashCount.NONE))).isFalse();
+        assertThat(worker.ready).isEmpty();
+    }
+
+    /** Sends a message in a batch of its own, and returns whether it was taken from the batch's arrays. */
+    private boolean takes(KeyMessage message) {
+        WireWriter frame = new WireWriter(0);
+        Wire.write(message, frame);
+        MessageBatch batch = new MessageBatch();
+        batch.read(new WireReader(frame.array(), 0, frame.size()));
+        worker.calls.prefetch(batch);
+        return worker.calls.received(batch, 0);
     }
 
     @Test
