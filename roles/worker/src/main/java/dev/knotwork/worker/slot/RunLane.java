@@ -44,12 +44,6 @@ public final class RunLane implements Lane, FairShare.Contender {
     /** How many steps a slot takes at once. */
     private volatile int handful = 1;
 
-    /**
-     * How many of those carry on started work. A thread that ends such a step goes on with a new body from the same hand,
-     * so fewest threads are made if the two kinds run out together. It is from a quarter to a half.
-     */
-    private volatile int resumedInHand = 1;
-
     /** How many ready steps make it worth waking a slot. */
     private int stepsToWakeFor = 1;
 
@@ -124,7 +118,8 @@ public final class RunLane implements Lane, FairShare.Contender {
 
     /**
      * Moves the next few steps to the start of an array, and returns how many. Each is a {@link Strand}, or the
-     * {@link Attempt} of a body that {@link #strandFor} has yet to be asked about.
+     * {@link Attempt} of a body that {@link #strandFor} has yet to be asked about. Half may be new work, which the
+     * threads of the other half can go on with.
      *
      * @param reserve the slot is there to keep started work moving, so it takes a lost body only for want of that
      */
@@ -137,10 +132,10 @@ public final class RunLane implements Lane, FairShare.Contender {
                 return lost;
             }
         }
-        int share = Math.min(resumedInHand, most);
-        int resumed = take(started, hand, 0, share);
+        int half = Math.ceilDiv(most, 2);
+        int resumed = take(started, hand, 0, half);
         int count = take(others, hand, take(awaited, hand, resumed, most), most);
-        return resumed < share ? count : take(started, hand, count, most);
+        return resumed < half ? count : take(started, hand, count, most);
     }
 
     /** It casts nothing. That would read each step, and the next poll would wait for the trip to memory. */
@@ -243,11 +238,6 @@ public final class RunLane implements Lane, FairShare.Contender {
         int now = Math.clamp(Math.min(stepsToWakeFor, ready / 2 / slots.count()), 1, SlotBatch.MOST_STEPS);
         if (handful != now) {
             handful = now;
-        }
-        int share = Math.clamp(
-                Math.ceilDiv((long) now * started.size(), Math.max(1, ready)), Math.ceilDiv(now, 4), now - now / 2);
-        if (resumedInHand != share) {
-            resumedInHand = share;
         }
     }
 
