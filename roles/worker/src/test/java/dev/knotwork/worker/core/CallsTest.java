@@ -1,9 +1,5 @@
 package dev.knotwork.worker.core;
 
-import dev.knotwork.protocol.MessageBatch;
-import dev.knotwork.protocol.Wire;
-import dev.knotwork.protocol.WireReader;
-import dev.knotwork.protocol.WireWriter;
 import static dev.knotwork.worker.core.TestWorker.VALUE;
 import static dev.knotwork.worker.core.TestWorker.key;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.MessageBatch;
+import dev.knotwork.protocol.Wire;
+import dev.knotwork.protocol.WireReader;
+import dev.knotwork.protocol.WireWriter;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -58,7 +58,9 @@ class CallsTest {
         assertThat(takes(KeyMessage.Won.of(key(1), new byte[] {0x20, 8}))).isTrue();
         assertThat(request.answers).isEmpty();
         assertThat(takes(KeyMessage.Won.of(key(1), VALUE))).isTrue();
-        assertThat(request.answers).singleElement().satisfies(outcome -> assertThat(outcome.bytes).isEqualTo(VALUE));
+        assertThat(request.answers)
+                .singleElement()
+                .satisfies(outcome -> assertThat(outcome.bytes).isEqualTo(VALUE));
     }
 
     @Test
