@@ -84,9 +84,10 @@ Many figures are single runs on a busy machine, and each entry says so. Trust th
 | [claim-table](claim-table.md) | Hubs and shards share one table of claims. | Yes, with the short cut in [lone-claims](lone-claims.md) |
 | [lone-claims](lone-claims.md) | A key with one waiter lives in flat arrays, and its holder is answered without the value. | Yes |
 | [socket-threads](socket-threads.md) | Servers give their sockets to other threads, and a hub's machine runs several hubs. | Yes |
+| [first-minute](first-minute.md) | Nodes touch their heaps as they start, windows cover the worst round trip, and dealt calls are not counted as waiting. | Yes |
 | [spreading-hot-values](spreading-hot-values.md) | Workers also read chunks from the coordinators' idle hubs. | Yes |
 | [client-pacing](client-pacing.md) | A client batches with no timer, within a limit that the control leader sends. | Yes |
-| [busy-limits](busy-limits.md) | A run may have five seconds of its own work unfinished. | Yes |
+| [busy-limits](busy-limits.md) | A run may have five seconds of its own work unfinished. | Yes, but calls that workers have taken [no longer count](first-minute.md). |
 
 ## Failures
 
