@@ -1,5 +1,6 @@
 package dev.knotwork.code;
 
+import dev.knotwork.code.ahead.DirectFields;
 import dev.knotwork.code.library.ValueClasses;
 import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.values.content.ChunkStore;
@@ -15,6 +16,7 @@ public final class ProgramValues {
     }
 
     static ValueClasses classesOf(Bundle bundle) {
-        return new ValueClasses(bundle.classes(), bundle.classes().listedIn(StaticChecks.VOUCHED));
+        return new ValueClasses(
+                bundle.classes(), bundle.classes().listedIn(StaticChecks.VOUCHED), DirectFields.ifAvailable());
     }
 }

@@ -2,8 +2,8 @@ package dev.knotwork.code.library;
 
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.values.fields.FieldUse;
+import dev.knotwork.values.form.FieldAccess;
 import dev.knotwork.values.form.ProgramClasses;
-import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
@@ -20,11 +20,9 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,11 +35,13 @@ public final class ValueClasses implements ProgramClasses {
     private final Classes classes;
     private final Set<String> caches;
     private final CalledNames called;
-    private final Map<String, List<FieldModel>> byPackage = new ConcurrentHashMap<>();
+    private final LibraryConstants constants;
+    private final @Nullable FieldAccess fields;
     private volatile @Nullable List<StaticField> own;
-    private volatile @Nullable Map<String, List<String>> names;
 
-    public ValueClasses(Classes classes, Collection<String> caches) {
+    public ValueClasses(Classes classes, Collection<String> caches, @Nullable FieldAccess fields) {
+        this.fields = fields;
+        this.constants = new LibraryConstants(classes);
         this.caches = Set.copyOf(caches);
         this.classes = classes;
         this.called = new CalledNames(classes);
@@ -70,31 +70,19 @@ public final class ValueClasses implements ProgramClasses {
     public List<StaticField> libraryConstants(Set<Class<?>> types) {
         Set<String> declared = types.stream().map(Class::descriptorString).collect(Collectors.toSet());
         return types.stream()
+                .map(ValueClasses::internalName)
                 .filter(this::isLibrary)
-                .map(type -> Classes.packageOf(internalName(type)))
+                .flatMap(name -> constants.beside(name).stream())
+                .filter(constant -> declared.contains(constant.descriptor()))
+                .map(LibraryConstants.Constant::field)
                 .distinct()
-                .flatMap(home -> byPackage.computeIfAbsent(home, this::constantsIn).stream())
-                .filter(field -> declared.contains(field.fieldType().stringValue()))
-                .map(ValueClasses::named)
                 .sorted(BY_NAME)
                 .toList();
     }
 
-    private List<FieldModel> constantsIn(String home) {
-        int constant = ClassFile.ACC_STATIC | ClassFile.ACC_FINAL;
-        return namesByPackage().getOrDefault(home, List.of()).stream()
-                .filter(this::isLibrary)
-                .flatMap(name -> Objects.requireNonNull(classes.model(name)).fields().stream())
-                .filter(field -> (field.flags().flagsMask() & constant) == constant)
-                .toList();
-    }
-
-    private Map<String, List<String>> namesByPackage() {
-        Map<String, List<String>> known = names;
-        if (known == null) {
-            names = known = classes.bundled().stream().collect(Collectors.groupingBy(Classes::packageOf));
-        }
-        return known;
+    @Override
+    public @Nullable FieldAccess fieldAccess() {
+        return fields;
     }
 
     @Override
