@@ -40,7 +40,8 @@ class RecurringValuesTest {
                 }
                 @Knot static String f(All all) { return all.show(); }""");
         Routine function = functionOf(sample.load(new Recorder()));
-        assertThat(function.runBody(function.signature().receive(encoded(sample)).values()))
+        assertThat(function.runBody(
+                        function.signature().receive(encoded(sample)).values()))
                 .isEqualTo(List.of(true, -2, -3, 0xfffe, -5, Long.MIN_VALUE + 6, Integer.MIN_VALUE, Long.MIN_VALUE, "x")
                         .toString());
     }
