@@ -2,6 +2,7 @@ package dev.knotwork.hub;
 
 import static dev.knotwork.protocol.relay.Patience.sendDown;
 
+import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.KeyMessage.Claim;
@@ -41,6 +42,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     private final Shards shards;
     private final Predicate<Link> isLate;
     private final KeyCache<Cached> cache;
+    private final KeyCache<Cached> readOnce = new KeyCache<>(4 << 20, _ -> ENTRY_BYTES);
     private final ShardGates gates = new ShardGates(merged -> sendUp(Objects.requireNonNull(merged.commit), 0));
     private final ReuseBySize reuse = new ReuseBySize();
     private long forwarded;
@@ -373,10 +375,24 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         } else {
             reuse.requested(saved.value().length);
         }
-        // Most results are wanted by their computer alone. A chunk has no holder, so it is always kept.
-        if (merged.holder == null || merged.waiters() > 1) {
+        // Most results are wanted by their computer alone. A chunk has no holder.
+        if (merged.waiters() > 1 || (merged.holder == null && mayBeWantedAgain(saved, merged))) {
             cache.put(new Cached(saved));
         }
+    }
+
+    /**
+     * Workers that share large chunks ask for each only once, and keeping those would cost long collections. So such a chunk
+     * is kept from the second time that it is read through here.
+     */
+    private boolean mayBeWantedAgain(Saved saved, Merged merged) {
+        if (saved.value().length < ChunkStore.MAX_BYTES / 2 || readOnce.get(saved.key()) != null) {
+            return true;
+        }
+        if (merged.commit == null) {
+            readOnce.put(new Cached(new Saved(saved.key(), new byte[0])));
+        }
+        return false;
     }
 
     private static void answerAsker(Merged merged) {

@@ -1,5 +1,6 @@
 package dev.knotwork.values.content;
 
+import java.util.function.IntFunction;
 import dev.knotwork.values.Key;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -12,12 +13,31 @@ public interface ChunkStore {
     /** The most bytes in one chunk, and in one encoded outcome or list of arguments. */
     int MAX_BYTES = 256 * 1024;
 
+    /** A chunk that has reached this process. */
+    interface Fetched {
+        static Fetched of(Key key, byte[] chunk) {
+            return _ -> Content.verified(key, chunk);
+        }
+
+        /**
+         * Its bytes, which match its key and must not be changed, or null if they have been dropped since.
+         *
+         * @param buffers gives an array of the length asked for, in case they must be copied
+         */
+        byte @Nullable [] bytes(IntFunction<byte[]> buffers);
+    }
+
     /** Fetches a chunk that is known to be stored. */
     CompletableFuture<byte[]> read(Key key);
 
     /** The same for a chunk that a manifest lists. It is large, so a longer way round can pay. */
     default CompletableFuture<byte[]> readBulk(Key key) {
         return read(key);
+    }
+
+    /** The same for a reader that takes one chunk at a time, and keeps none. */
+    default CompletableFuture<Fetched> fetch(Key key) {
+        return readBulk(key).thenApply(chunk -> Fetched.of(key, chunk));
     }
 
     /** Whether a chunk is durable. It may say no for one that is. */

@@ -21,7 +21,7 @@ public final class Content {
     /** The limit on the content of one {@code Ref}: a gigabyte of data, and room to describe it. */
     public static final long MAX_REF_BYTES = 1100L << 20;
 
-    /** How many chunks one reader or writer keeps in flight. */
+    /** How many chunks one writer keeps in flight. */
     static final int WINDOW = 16;
 
     /** The very arrays that have matched their keys, so that a store's cached chunk is hashed once and not per read. */

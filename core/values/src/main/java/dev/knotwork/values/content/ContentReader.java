@@ -11,19 +11,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads stored content in order, with a window of chunks fetched ahead. */
 final class ContentReader extends InputStream {
+    /** How many chunks it asks for ahead, which is 8 MB. */
+    private static final int WINDOW = 32;
+
     private final ChunkStore store;
     private final Manifest manifest;
-    private final Queue<CompletableFuture<byte[]>> ahead = new ArrayDeque<>();
+    private final Queue<CompletableFuture<ChunkStore.Fetched>> ahead = new ArrayDeque<>();
     private int taken;
     private byte[] chunk = new byte[0];
     private int position;
+    private byte[] buffer = new byte[0];
 
     ContentReader(ChunkStore store, Manifest manifest) {
         this.store = store;
         this.manifest = manifest;
     }
 
-    /** The next run of bytes, which may be empty and must not be changed, or null at the end. */
+    /** The next run of bytes, or null at the end. It may be empty, must not be changed, and lasts until the next call. */
     byte @Nullable [] nextChunk() {
         List<Key> keys = manifest.chunks();
         if (taken >= keys.size()) {
@@ -31,14 +35,28 @@ final class ContentReader extends InputStream {
             taken = keys.size() + 1;
             return tailTaken ? null : manifest.tail();
         }
-        while (ahead.size() < Content.WINDOW && taken + ahead.size() < keys.size()) {
-            ahead.add(store.readBulk(keys.get(taken + ahead.size())));
+        while (ahead.size() < WINDOW && taken + ahead.size() < keys.size()) {
+            ahead.add(store.fetch(keys.get(taken + ahead.size())));
+        }
+        if (taken == 0) {
+            // A decoder that began sooner would hold a large, half-filled array through the collections meanwhile.
+            ahead.forEach(arrival -> arrival.exceptionally(_ -> null).join());
         }
         // A chunk leaves the queue only once it is good, so that reading on after an error cannot skip it.
-        byte[] next = Content.verified(keys.get(taken), Content.await(ahead.element()));
+        byte[] next = Content.await(ahead.element()).bytes(this::bufferOf);
+        if (next == null) {
+            next = Content.verified(keys.get(taken), Content.await(store.readBulk(keys.get(taken))));
+        }
         ahead.poll();
         taken++;
         return next;
+    }
+
+    private byte[] bufferOf(int length) {
+        if (buffer.length != length) {
+            buffer = new byte[length];
+        }
+        return buffer;
     }
 
     @Override

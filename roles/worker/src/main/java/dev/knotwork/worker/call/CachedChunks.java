@@ -1,5 +1,10 @@
 package dev.knotwork.worker.call;
 
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ThreadPoolExecutor;
+import dev.knotwork.worker.restart.Restart;
+import dev.knotwork.values.content.Content;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.guard.runtime.Guard;
@@ -12,18 +17,46 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster's content, with the chunks that this worker has read or written of late kept in memory. */
 final class CachedChunks implements ChunkStore {
+    /** Outside the heap every chunk takes the room of the largest. */
+    private static final int LEAST_BULK_BYTES = MAX_BYTES / 2;
+
+    private static final int COPIERS = 3;
+
     private final ChunkStore cluster;
     private final Cache<Key, byte[]> durable = Caffeine.newBuilder()
             .maximumWeight(Heap.CHUNK_CACHE_BYTES)
-            .softValues()
+            
             .weigher((Key _, byte[] chunk) -> 100 + chunk.length)
             .executor(Runnable::run)
             .build();
-    private final Runnable release = durable::invalidateAll;
+    /** Where large chunks go instead, unless it would be the smaller cache of the two. */
+    private final @Nullable OffHeapChunks bulk;
+
+    /** Fills {@link #bulk}, which would hold up a loop. */
+    private final ThreadPoolExecutor copiers = new ThreadPoolExecutor(
+            COPIERS, COPIERS, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), Restart.essential("chunk-copier").factory());
+
+    private final Runnable release = this::clear;
 
     CachedChunks(ChunkStore cluster) {
+        this(cluster, Heap.BULK_CACHE_BYTES > Heap.CHUNK_CACHE_BYTES ? new OffHeapChunks(Heap.BULK_CACHE_BYTES) : null);
+    }
+
+    CachedChunks(ChunkStore cluster, @Nullable OffHeapChunks bulk) {
         this.cluster = cluster;
+        this.bulk = bulk;
+        if (bulk != null) {
+            // A thread that was started from a program's code would inherit its class loader.
+            copiers.prestartAllCoreThreads();
+        }
         HeldNames.onRelease(release);
+    }
+
+    private void clear() {
+        durable.invalidateAll();
+        if (bulk != null) {
+            bulk.clear();
+        }
     }
 
     @Override
@@ -36,36 +69,67 @@ final class CachedChunks implements ChunkStore {
         return read(key, cluster::readBulk);
     }
 
+    @Override
+    public CompletableFuture<Fetched> fetch(Key key) {
+        if (bulk == null) {
+            return ChunkStore.super.fetch(key);
+        }
+        HeldNames.hold(key);
+        Fetched outside = buffers -> bulk.copy(key, buffers);
+        return bulk.has(key)
+                ? CompletableFuture.completedFuture(outside)
+                : readBulk(key).thenApply(chunk -> bulk.has(key) ? outside : Fetched.of(key, chunk));
+    }
+
     private CompletableFuture<byte[]> read(Key key, java.util.function.Function<Key, CompletableFuture<byte[]>> fetch) {
         HeldNames.hold(key);
         byte[] chunk = durable.getIfPresent(key);
+        chunk = chunk == null && bulk != null ? bulk.copy(key, byte[]::new) : chunk;
         if (chunk != null) {
             return CompletableFuture.completedFuture(chunk);
         }
         // Ref.get reads with no call in between, so this is the only place to see a function catch its failure.
         UserStrand reader = UserStrand.current();
-        return fetch.apply(key).whenComplete((read, failure) -> {
-            if (failure == null) {
-                durable.put(key, read);
-            } else if (reader != null) {
-                reader.inherited(failure.getCause() == null ? failure : failure.getCause());
-            }
-        });
+        return fetch.apply(key)
+                .whenComplete((_, failure) -> {
+                    if (failure != null && reader != null) {
+                        reader.inherited(failure.getCause() == null ? failure : failure.getCause());
+                    }
+                })
+                .thenCompose(read -> keep(key, read));
+    }
+
+    private CompletableFuture<byte[]> keep(Key key, byte[] chunk) {
+        if (bulk == null || chunk.length < LEAST_BULK_BYTES) {
+            durable.put(key, chunk);
+            return CompletableFuture.completedFuture(chunk);
+        }
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    // It is checked once, here, and not at each copy.
+                    if (Content.matches(key, chunk)) {
+                        bulk.put(key, chunk);
+                    }
+                    return chunk;
+                },
+                copiers);
+    }
+
+    private boolean isCached(Key key) {
+        HeldNames.hold(key);
+        return durable.getIfPresent(key) != null || (bulk != null && bulk.has(key));
     }
 
     @Override
     public CompletableFuture<Boolean> has(Key key) {
-        HeldNames.hold(key);
-        return durable.getIfPresent(key) != null ? CompletableFuture.completedFuture(true) : cluster.has(key);
+        return isCached(key) ? CompletableFuture.completedFuture(true) : cluster.has(key);
     }
 
     @Override
     public CompletableFuture<?> write(Key key, byte[] chunk) {
-        HeldNames.hold(key);
-        if (durable.getIfPresent(key) != null) {
-            return CompletableFuture.completedFuture(chunk);
-        }
-        return cluster.write(key, chunk).thenRun(() -> durable.put(key, chunk));
+        return isCached(key)
+                ? CompletableFuture.completedFuture(chunk)
+                : cluster.write(key, chunk).thenCompose(_ -> keep(key, chunk));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.knotwork.worker.call;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.knotwork.worker.slot.HeldMemory;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
@@ -16,9 +17,12 @@ public final class Heap implements HeldMemory.Gauge {
     private static final long MAX_BYTES = Runtime.getRuntime().maxMemory();
 
     static final long RESULT_CACHE_BYTES = MAX_BYTES / 12;
+    static final long CHUNK_CACHE_BYTES = MAX_BYTES / 12;
 
-    /** A large heap can spare more, which saves fetching hot values again. They are held softly, in case it cannot. */
-    static final long CHUNK_CACHE_BYTES = Math.max(MAX_BYTES / 12, (MAX_BYTES - (2L << 30)) / 4);
+    /** For large chunks, outside the heap: a quarter of its size beyond 2 GB, if the machine has three times that left. */
+    static final long BULK_CACHE_BYTES = Math.min(
+            (MAX_BYTES - (2L << 30)) / 4,
+            (ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() - MAX_BYTES) / 3);
 
     /** For the static fields of programs that no open run uses, and as much again for their classes. */
     static final long IDLE_PROGRAM_BYTES = MAX_BYTES / 6;
