@@ -72,12 +72,12 @@ class PeerChunksScenarioTest extends Scenario {
         public CompletableFuture<byte[]> read(Key key) {
             return cached.containsKey(key)
                     ? CompletableFuture.completedFuture(cached.get(key))
-                    : peers.readBulk(key).whenComplete((chunk, _) -> cached.computeIfAbsent(key, _ -> chunk));
+                    : peers.fetch(key).thenApply(fetched -> fetched.bytes(byte[]::new)).whenComplete((chunk, _) -> cached.computeIfAbsent(key, _ -> chunk));
         }
 
         @Override
-        public CompletableFuture<byte[]> readBulk(Key key) {
-            return serving.apply(read(key));
+        public CompletableFuture<Fetched> fetch(Key key) {
+ return serving.apply(read(key)).thenApply(chunk -> _ -> chunk);
         }
 
         @Override

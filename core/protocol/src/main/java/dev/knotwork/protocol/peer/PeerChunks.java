@@ -1,5 +1,6 @@
 package dev.knotwork.protocol.peer;
 
+import java.util.function.Function;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.KeyMessage;
@@ -85,8 +86,13 @@ public final class PeerChunks implements ChunkStore, Endpoint {
     }
 
     @Override
-    public CompletableFuture<byte[]> readBulk(Key key) {
-        return CompletableFuture.completedFuture(key).thenComposeAsync(this::start, loop);
+    public CompletableFuture<Fetched> fetch(Key key, Function<byte[], CompletableFuture<Fetched>> keep) {
+        CompletableFuture<Fetched> kept = new CompletableFuture<>();
+        loop.execute(() -> start(key, outcome -> {
+            var _ = outcome.thenCompose(keep)
+                    .handle((chunk, failure) -> failure == null ? kept.complete(chunk) : kept.completeExceptionally(failure));
+        }));
+        return kept;
     }
 
     @Override
@@ -104,13 +110,13 @@ public final class PeerChunks implements ChunkStore, Endpoint {
         return cluster.write(key, chunk);
     }
 
-    private CompletableFuture<byte[]> start(Key key) {
+    private void start(Key key, Consumer<CompletableFuture<byte[]>> reader) {
         lastReadAt = loop.now();
         if (++recentReads == JOIN_AFTER_READS) {
             member = port.get().orElse(null);
             repeat();
         }
-        return reads.read(key, wanted.containsKey(key));
+        reads.read(key, wanted.containsKey(key), reader);
     }
 
     @Override
@@ -132,7 +138,7 @@ public final class PeerChunks implements ChunkStore, Endpoint {
         List<Link> waiting = wanted.computeIfAbsent(key, _ -> new ArrayList<>());
         waiting.add(peer);
         if (waiting.size() == 1) {
-            var _ = cache.readBulk(key)
+            var _ = cache.fetch(key).thenCompose(fetched -> bytesOf(key, fetched))
                     .whenCompleteAsync(
                             (chunk, failure) -> {
                                 wanted.remove(key);
@@ -142,6 +148,11 @@ public final class PeerChunks implements ChunkStore, Endpoint {
                             },
                             loop);
         }
+    }
+
+    private CompletableFuture<byte[]> bytesOf(Key key, Fetched fetched) {
+        byte[] chunk = fetched.bytes(byte[]::new);
+        return chunk == null ? cache.read(key) : CompletableFuture.completedFuture(chunk);
     }
 
     @Override

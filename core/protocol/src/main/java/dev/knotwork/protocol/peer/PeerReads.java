@@ -1,5 +1,6 @@
 package dev.knotwork.protocol.peer;
 
+import java.util.function.Consumer;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.KeyMessage;
@@ -34,7 +35,7 @@ final class PeerReads {
     private static final int HUB_WINDOW = 16;
 
     private static final class Read {
-        final CompletableFuture<byte[]> chunk = new CompletableFuture<>();
+        final List<Consumer<CompletableFuture<byte[]>>> readers = new ArrayList<>(1);
 
         /** The hub has been asked, and has the last word. */
         boolean atHub;
@@ -73,17 +74,20 @@ final class PeerReads {
         requeue();
     }
 
-    /** @param forPeer a peer waits for it, so it goes straight to the hub */
-    CompletableFuture<byte[]> read(Key key, boolean forPeer) {
+    /**
+     * @param forPeer a peer waits for it, so it goes straight to the hub
+     * @param reader is given how the read has ended
+     */
+    void read(Key key, boolean forPeer, Consumer<CompletableFuture<byte[]>> reader) {
         boolean isNew = !reads.containsKey(key);
-        Read read = reads.computeIfAbsent(key, _ -> new Read());
+        reads.computeIfAbsent(key, _ -> new Read()).readers.add(reader);
         if (forPeer) {
             askHub(key);
         } else if (isNew) {
             enqueue(key);
             fill();
         }
-        return read.chunk;
+        
     }
 
     void opened(Link link) {
@@ -101,7 +105,7 @@ final class PeerReads {
         }
         if (Content.matches(saved.key(), saved.value())) {
             peer.answered();
-            end(saved.key(), saved.value(), null);
+            end(saved.key(), CompletableFuture.completedFuture(saved.value()));
         } else {
             giveUp(peer);
         }
@@ -211,17 +215,16 @@ final class PeerReads {
         if (read != null && !read.atHub) {
             read.atHub = true;
             self.askedAt.put(key, loop.now());
-            var _ = cluster.read(key).whenCompleteAsync((chunk, failure) -> end(key, chunk, failure), loop);
+            CompletableFuture<byte[]> chunk = cluster.read(key);
+ var _ = chunk.whenCompleteAsync((_, _) -> end(key, chunk), loop);
         }
     }
 
-    private void end(Key key, byte[] chunk, @Nullable Throwable failure) {
+    private void end(Key key, CompletableFuture<byte[]> outcome) {
         self.askedAt.remove(key);
         Read read = reads.remove(key);
-        if (read != null && failure == null) {
-            read.chunk.complete(chunk);
-        } else if (read != null) {
-            read.chunk.completeExceptionally(failure);
+        if (read != null) {
+            read.readers.forEach(reader -> reader.accept(outcome));
         }
         fill();
     }

@@ -1,5 +1,6 @@
 package dev.knotwork.values.content;
 
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import dev.knotwork.values.Key;
 import java.util.concurrent.CompletableFuture;
@@ -31,13 +32,16 @@ public interface ChunkStore {
     CompletableFuture<byte[]> read(Key key);
 
     /** The same for a chunk that a manifest lists. It is large, so a longer way round can pay. */
-    default CompletableFuture<byte[]> readBulk(Key key) {
-        return read(key);
+    default CompletableFuture<Fetched> fetch(Key key) {
+        return fetch(key, chunk -> CompletableFuture.completedFuture(Fetched.of(key, chunk)));
     }
 
-    /** The same for a reader that takes one chunk at a time, and keeps none. */
-    default CompletableFuture<Fetched> fetch(Key key) {
-        return readBulk(key).thenApply(chunk -> Fetched.of(key, chunk));
+    /**
+     * The same for a cache, which is handed the bytes as they come. A future that has waited long is in the old generation,
+     * and if it were given them it would drag them there too, however soon it died.
+     */
+    default CompletableFuture<Fetched> fetch(Key key, Function<byte[], CompletableFuture<Fetched>> keep) {
+        return read(key).thenCompose(keep);
     }
 
     /** Whether a chunk is durable. It may say no for one that is. */

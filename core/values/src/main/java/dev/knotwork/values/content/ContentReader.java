@@ -45,7 +45,7 @@ final class ContentReader extends InputStream {
         // A chunk leaves the queue only once it is good, so that reading on after an error cannot skip it.
         byte[] next = Content.await(ahead.element()).bytes(this::bufferOf);
         if (next == null) {
-            next = Content.verified(keys.get(taken), Content.await(store.readBulk(keys.get(taken))));
+            next = Content.verified(keys.get(taken), Content.await(store.read(keys.get(taken))));
         }
         ahead.poll();
         taken++;

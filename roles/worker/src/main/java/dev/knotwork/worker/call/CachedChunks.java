@@ -61,56 +61,49 @@ final class CachedChunks implements ChunkStore {
 
     @Override
     public CompletableFuture<byte[]> read(Key key) {
-        return read(key, cluster::read);
-    }
-
-    @Override
-    public CompletableFuture<byte[]> readBulk(Key key) {
-        return read(key, cluster::readBulk);
+        HeldNames.hold(key);
+        byte[] chunk = durable.getIfPresent(key);
+        chunk = chunk == null && bulk != null ? bulk.copy(key, byte[]::new) : chunk;
+        return chunk != null
+                ? CompletableFuture.completedFuture(chunk)
+                : watched(cluster.read(key).thenCompose(read -> keep(key, read).thenApply(_ -> read)));
     }
 
     @Override
     public CompletableFuture<Fetched> fetch(Key key) {
-        if (bulk == null) {
-            return ChunkStore.super.fetch(key);
+        HeldNames.hold(key);
+        if (bulk != null && bulk.has(key)) {
+            return CompletableFuture.completedFuture(buffers -> bulk.copy(key, buffers));
         }
-        HeldNames.hold(key);
-        Fetched outside = buffers -> bulk.copy(key, buffers);
-        return bulk.has(key)
-                ? CompletableFuture.completedFuture(outside)
-                : readBulk(key).thenApply(chunk -> bulk.has(key) ? outside : Fetched.of(key, chunk));
-    }
-
-    private CompletableFuture<byte[]> read(Key key, java.util.function.Function<Key, CompletableFuture<byte[]>> fetch) {
-        HeldNames.hold(key);
         byte[] chunk = durable.getIfPresent(key);
-        chunk = chunk == null && bulk != null ? bulk.copy(key, byte[]::new) : chunk;
-        if (chunk != null) {
-            return CompletableFuture.completedFuture(chunk);
-        }
-        // Ref.get reads with no call in between, so this is the only place to see a function catch its failure.
-        UserStrand reader = UserStrand.current();
-        return fetch.apply(key)
-                .whenComplete((_, failure) -> {
-                    if (failure != null && reader != null) {
-                        reader.inherited(failure.getCause() == null ? failure : failure.getCause());
-                    }
-                })
-                .thenCompose(read -> keep(key, read));
+        return chunk != null
+                ? CompletableFuture.completedFuture(Fetched.of(key, chunk))
+                : watched(cluster.fetch(key, read -> keep(key, read)));
     }
 
-    private CompletableFuture<byte[]> keep(Key key, byte[] chunk) {
+    /** Ref.get reads with no call in between, so this is the only place to see a function catch its failure. */
+    private static <T> CompletableFuture<T> watched(CompletableFuture<T> read) {
+        UserStrand reader = UserStrand.current();
+        return read.whenComplete((_, failure) -> {
+            if (failure != null && reader != null) {
+                reader.inherited(failure.getCause() == null ? failure : failure.getCause());
+            }
+        });
+    }
+
+    private CompletableFuture<Fetched> keep(Key key, byte[] chunk) {
         if (bulk == null || chunk.length < LEAST_BULK_BYTES) {
             durable.put(key, chunk);
-            return CompletableFuture.completedFuture(chunk);
+            return CompletableFuture.completedFuture(Fetched.of(key, chunk));
         }
         return CompletableFuture.supplyAsync(
                 () -> {
-                    // It is checked once, here, and not at each copy.
-                    if (Content.matches(key, chunk)) {
-                        bulk.put(key, chunk);
+                    // It is checked once, here, and not at each copy. One that fails is left to its reader to refuse.
+                    if (!Content.matches(key, chunk)) {
+                        return Fetched.of(key, chunk);
                     }
-                    return chunk;
+                    bulk.put(key, chunk);
+                    return buffers -> bulk.copy(key, buffers);
                 },
                 copiers);
     }

@@ -1,5 +1,7 @@
 package dev.knotwork.worker.call;
 
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
+import java.util.concurrent.CompletableFuture;
 import dev.knotwork.code.ahead.Forecast;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.values.Key;
@@ -173,13 +175,36 @@ final class Function implements Callee {
         }
     }
 
+    /**
+     * One caller downloads a large result while the others wait, holding nothing. They are woken together, whereas a lock
+     * would pass from each to the next only once that had had its turn at a slot.
+     */
+    private @Nullable Object decodeLarge(Outcome outcome) throws Throwable {
+        Object shared = sharedIn(outcome);
+        if (shared != null) {
+            return shared;
+        }
+        Object before = outcome.decoded;
+        Download mine = new Download(new CompletableFuture<>());
+        if (before instanceof Download || before == COPIED || !DECODED.compareAndSet(outcome, before, mine)) {
+            if (outcome.decoded instanceof Download other) {
+                other.ended().join();
+            }
+            return decode(outcome);
+        }
+        try {
+            return decode(outcome);
+        } finally {
+            DECODED.compareAndSet(outcome, mine, null);
+            mine.ended().complete(true);
+        }
+    }
+
     @Nullable
     Object decode(Outcome outcome) throws Throwable {
-        if (outcome.decoded instanceof Shared shared && shared.owner() == this) {
-            Object result = shared.result() instanceof Reference<?> soft ? soft.get() : shared.result();
-            if (result != null) {
-                return result;
-            }
+        Object shared = sharedIn(outcome);
+        if (shared != null) {
+            return shared;
         }
         Object result = routine.signature().decodeOutcome(outcome.bytes, outcome.passed);
         if (worthCaching && result != null && routine.signature().isShareable(result)) {
@@ -189,6 +214,13 @@ final class Function implements Callee {
             outcome.decoded = COPIED;
         }
         return result;
+    }
+
+    private @Nullable Object sharedIn(Outcome outcome) {
+        if (outcome.decoded instanceof Shared shared && shared.owner() == this) {
+            return shared.result() instanceof Reference<?> soft ? soft.get() : shared.result();
+        }
+        return null;
     }
 
     /** The outcome of a call that threw. After a failure of circumstance it is a failure, whatever was thrown. */
