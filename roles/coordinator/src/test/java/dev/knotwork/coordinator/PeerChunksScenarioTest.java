@@ -72,12 +72,14 @@ class PeerChunksScenarioTest extends Scenario {
         public CompletableFuture<byte[]> read(Key key) {
             return cached.containsKey(key)
                     ? CompletableFuture.completedFuture(cached.get(key))
-                    : peers.fetch(key).thenApply(fetched -> fetched.bytes(byte[]::new)).whenComplete((chunk, _) -> cached.computeIfAbsent(key, _ -> chunk));
+                    : peers.fetch(key)
+                            .thenApply(fetched -> fetched.bytes(byte[]::new))
+                            .whenComplete((chunk, _) -> cached.computeIfAbsent(key, _ -> chunk));
         }
 
         @Override
         public CompletableFuture<Fetched> fetch(Key key) {
- return serving.apply(read(key)).thenApply(chunk -> _ -> chunk);
+            return serving.apply(read(key)).thenApply(chunk -> _ -> chunk);
         }
 
         @Override

@@ -2,7 +2,6 @@ package dev.knotwork.hub;
 
 import static dev.knotwork.protocol.relay.Patience.sendDown;
 
-import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.KeyMessage.Claim;
@@ -27,6 +26,7 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
 import dev.knotwork.values.Keyed;
 import dev.knotwork.values.Prefetch;
+import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Content;
 import java.util.List;
 import java.util.Objects;

@@ -48,7 +48,8 @@ class PeerPortTest {
             for (int i = 0; i < count; i++) {
                 byte[] chunk = ByteBuffer.allocate(1024).putInt(stored.size()).array();
                 stored.put(Key.ofContent(chunk), chunk);
-                assertThat(chunks.fetch(Key.ofContent(chunk)).join().bytes(byte[]::new)).isEqualTo(chunk);
+                assertThat(chunks.fetch(Key.ofContent(chunk)).join().bytes(byte[]::new))
+                        .isEqualTo(chunk);
             }
         }
 

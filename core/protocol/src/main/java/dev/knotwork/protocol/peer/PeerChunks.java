@@ -1,6 +1,5 @@
 package dev.knotwork.protocol.peer;
 
-import java.util.function.Function;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.KeyMessage;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +90,8 @@ public final class PeerChunks implements ChunkStore, Endpoint {
         CompletableFuture<Fetched> kept = new CompletableFuture<>();
         loop.execute(() -> start(key, outcome -> {
             var _ = outcome.thenCompose(keep)
-                    .handle((chunk, failure) -> failure == null ? kept.complete(chunk) : kept.completeExceptionally(failure));
+                    .handle((chunk, failure) ->
+                            failure == null ? kept.complete(chunk) : kept.completeExceptionally(failure));
         }));
         return kept;
     }
@@ -138,7 +139,8 @@ public final class PeerChunks implements ChunkStore, Endpoint {
         List<Link> waiting = wanted.computeIfAbsent(key, _ -> new ArrayList<>());
         waiting.add(peer);
         if (waiting.size() == 1) {
-            var _ = cache.fetch(key).thenCompose(fetched -> bytesOf(key, fetched))
+            var _ = cache.fetch(key)
+                    .thenCompose(fetched -> bytesOf(key, fetched))
                     .whenCompleteAsync(
                             (chunk, failure) -> {
                                 wanted.remove(key);

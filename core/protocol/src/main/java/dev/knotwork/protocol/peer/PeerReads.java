@@ -1,6 +1,5 @@
 package dev.knotwork.protocol.peer;
 
-import java.util.function.Consumer;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.KeyMessage;
@@ -17,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +87,6 @@ final class PeerReads {
             enqueue(key);
             fill();
         }
-        
     }
 
     void opened(Link link) {
@@ -216,7 +215,7 @@ final class PeerReads {
             read.atHub = true;
             self.askedAt.put(key, loop.now());
             CompletableFuture<byte[]> chunk = cluster.read(key);
- var _ = chunk.whenCompleteAsync((_, _) -> end(key, chunk), loop);
+            var _ = chunk.whenCompleteAsync((_, _) -> end(key, chunk), loop);
         }
     }
 

@@ -1,9 +1,9 @@
 package dev.knotwork.values.content;
 
-import java.util.function.Function;
-import java.util.function.IntFunction;
 import dev.knotwork.values.Key;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

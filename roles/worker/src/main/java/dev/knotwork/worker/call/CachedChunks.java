@@ -1,18 +1,18 @@
 package dev.knotwork.worker.call;
 
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ThreadPoolExecutor;
-import dev.knotwork.worker.restart.Restart;
-import dev.knotwork.values.content.Content;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.content.Content;
 import dev.knotwork.values.content.HeldNames;
 import dev.knotwork.values.content.Seal;
+import dev.knotwork.worker.restart.Restart;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's content, with the chunks that this worker has read or written of late kept in memory. */
@@ -25,7 +25,6 @@ final class CachedChunks implements ChunkStore {
     private final ChunkStore cluster;
     private final Cache<Key, byte[]> durable = Caffeine.newBuilder()
             .maximumWeight(Heap.CHUNK_CACHE_BYTES)
-            
             .weigher((Key _, byte[] chunk) -> 100 + chunk.length)
             .executor(Runnable::run)
             .build();
@@ -34,7 +33,12 @@ final class CachedChunks implements ChunkStore {
 
     /** Fills {@link #bulk}, which would hold up a loop. */
     private final ThreadPoolExecutor copiers = new ThreadPoolExecutor(
-            COPIERS, COPIERS, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), Restart.essential("chunk-copier").factory());
+            COPIERS,
+            COPIERS,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Restart.essential("chunk-copier").factory());
 
     private final Runnable release = this::clear;
 

@@ -1,7 +1,5 @@
 package dev.knotwork.worker.call;
 
-import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
-import java.util.concurrent.CompletableFuture;
 import dev.knotwork.code.ahead.Forecast;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.values.Key;
@@ -17,6 +15,8 @@ import dev.knotwork.worker.slot.RunRecord;
 import dev.knotwork.worker.slot.Tally;
 import java.lang.ref.Reference;
 import java.lang.ref.SoftReference;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
 /** A routine of a loaded program, with what this worker has learnt about it. */
@@ -30,6 +30,12 @@ final class Function implements Callee {
 
     /** Marks a large result that has been decoded once, and that each caller decodes for itself. */
     private static final Object COPIED = new Object();
+
+    /** Marks a large result that one caller is fetching and decoding. */
+    private record Download(Thread caller, CompletableFuture<Boolean> ended) {}
+
+    private static final AtomicReferenceFieldUpdater<Outcome, @Nullable Object> DECODED =
+            AtomicReferenceFieldUpdater.newUpdater(Outcome.class, Object.class, "decoded");
 
     /** Decoding a result of this size costs more than waiting for another caller to do it. */
     private static final int DEAR_BYTES = 1024;
@@ -156,15 +162,8 @@ final class Function implements Callee {
     @Nullable
     Object deliver(Outcome outcome, UserStrand caller) throws Throwable {
         try {
-            boolean spilled = Outcomes.isSpilled(outcome.bytes);
-            boolean mayBeShared = worthCaching && outcome.decoded == null && outcome.bytes.length >= DEAR_BYTES;
-            if (!(spilled || mayBeShared) || outcome.decoded == COPIED) {
-                return decode(outcome);
-            }
-            // One caller downloads or decodes a large result while the others wait, holding nothing.
-            synchronized (outcome) {
-                return decode(outcome);
-            }
+            boolean isDear = Outcomes.isSpilled(outcome.bytes) || (worthCaching && outcome.bytes.length >= DEAR_BYTES);
+            return isDear && outcome.decoded != COPIED ? decodeLarge(outcome) : decode(outcome);
         } catch (Throwable thrown) {
             if (Outcomes.isFailure(outcome.bytes)) {
                 throw caller.inherited(thrown);
@@ -176,7 +175,7 @@ final class Function implements Callee {
     }
 
     /**
-     * One caller downloads a large result while the others wait, holding nothing. They are woken together, whereas a lock
+     * One caller downloads or decodes a large result while the others wait, holding nothing. They are woken together, whereas a lock
      * would pass from each to the next only once that had had its turn at a slot.
      */
     private @Nullable Object decodeLarge(Outcome outcome) throws Throwable {
@@ -185,9 +184,9 @@ final class Function implements Callee {
             return shared;
         }
         Object before = outcome.decoded;
-        Download mine = new Download(new CompletableFuture<>());
+        Download mine = new Download(Thread.currentThread(), new CompletableFuture<>());
         if (before instanceof Download || before == COPIED || !DECODED.compareAndSet(outcome, before, mine)) {
-            if (outcome.decoded instanceof Download other) {
+            if (outcome.decoded instanceof Download other && other.caller() != mine.caller()) {
                 other.ended().join();
             }
             return decode(outcome);

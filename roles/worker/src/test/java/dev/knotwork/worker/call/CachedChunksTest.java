@@ -56,7 +56,8 @@ class CachedChunksTest implements ChunkStore {
     @Test
     void readersGetTheirOwnBytesWhileEachOtherTakeTheMemory() {
         ChunkStore cached = withRoomFor(3);
-        List<byte[]> values = IntStream.range(0, 8).mapToObj(CachedChunksTest::value).toList();
+        List<byte[]> values =
+                IntStream.range(0, 8).mapToObj(CachedChunksTest::value).toList();
         List<Key> keys = values.stream()
                 .map(value -> Content.write(this, new ByteArrayInputStream(value)))
                 .toList();
