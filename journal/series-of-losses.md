@@ -78,6 +78,13 @@ With the same seed, the slowest calls beside the three halting calls went from 1
 
 ## What is left
 
+- **A halting call in a cluster's first seconds still breaks P4.** At f59f2e49, `bin/faults --seed 874228 --faults halting-call,kill-all,kill-worker,freeze-chain,pause-hub` made one 4 s into the first run,
+  and one sound call of 7,362 took 12.9 s. No spare was ready. The shared child crashed after 4.6 s and the solo one after 4.7 s more, and the call had by then been sent to a third, which was still loading.
+  Two restarted workers and their spares were starting on the same eight cores, so letting a call take two of three workers has probably made this case worse. We have no run of the old build for it.
+  Two remedies are untried: hold calls back from a child until it has loaded their function, and start a restarted worker's second spare later.
+- `hubs-from-leader` took 8.3 s, where earlier builds took 5.8 to 8.1 s. Most calls went on at 5 s, when the hubs send their workers away. We infer that one worker was referred straight back,
+  since a hub reports that it is stranded only once a second, and then had to stay for 3 s.
+- In 20 seeds of the simulator's `spread`, every call was saved within 5.9 s of its acceptance, but one took 11.6 s from the call to its answer. The worst of 308 had been 10.9 s. It was not traced.
 - A new worker takes calls before it has loaded their program. The 8.3 s above came eight seconds after a restart of every node, and the two workers that the call crashed then took 3.5 s each to load it again.
   With twelve workers on eight cores, a run's first calls take 6 to 8 s with no fault at all, which is now the slowest thing in those runs.
 - In one `spread-up` with two stripes, calls waited 7.8 s. Answers came 1.9 s after the last election, and we did not find out why. The machine's disk was shared with a load of 100.
