@@ -32,8 +32,8 @@ This is the default `stress` from cold at `e2565952`, in CPU-seconds. It took 16
 | Ten spare child processes starting, at 0.9 s each on another machine | About 9 |
 | The client, collections, the kernel's threads and the host | About 19 |
 
-Only about 13 of the slots' extra seconds are our code. The rest is probably the cores running slower when all are busy: `BareThreads`, which has no Knotwork in it, reached 92% in one run.
-So 90% at COST 100 leaves about 4 us for a call, and is the harder of the goals.
+We first put the slots' extra seconds down to the cores running slower when all are busy. That was wrong: `BareThreads` on all cores burns at 97 to 98% of one idle core's speed, which explains 8 s.
+In cold profiles 7 to 8% of the slots' samples are outside the call's loop, which is about 14 us a call, or 29 s. So 90% at COST 100 leaves about 15 us for all nodes, where a warm cluster spends about 20.
 
 ## Kept
 
@@ -62,6 +62,21 @@ They run once for a frame. [Earlier](cold-runs.md) we had dropped the idea of ne
 | Optimized without inlining, as kept | 0.2 s | Not measured | Not measured |
 
 Seven CPU-seconds are about one point of efficiency, which is less than two runs differ by.
+
+## On 32 cores, no gain shows
+
+`e2565952` and `00a29b50` took turns for three rounds of `bin/knotwork stress` and `SECONDS_EACH=8 bin/bench 0 10 100`. The newer commit has other work in it too.
+Every digest was right, and executions equalled distinct calls. The older commit's first round paid for the machine's untouched memory and met a busy host.
+
+| | Before | After |
+| --- | --- | --- |
+| From cold | 62.4, 67.4, 70.9% | 70.6, 69.8, 71.3% |
+| COST 0, million calls a second | 1.09, 1.55, 1.55 | 1.61, 1.55, 1.73 |
+| COST 0, CPU for a call in us | 19.7, 13.3, 13.7 | 13.9, 14.3, 13.2 |
+| COST 10, million calls a second | 0.78, 0.88, 0.91 | 0.89, 0.90, 0.90 |
+| COST 100 | 81.5, 86.5, 84.4% | 83.7, 84.0, 84.9% |
+
+The medians from cold and at COST 0 are higher, but the ranges overlap.
 
 ## Tried and dropped
 
