@@ -49,6 +49,7 @@ Many figures are single runs on a busy machine, and each entry says so. Trust th
 | [views](views.md) | A wrapper is copied with what it wraps. | Yes |
 | [natural-types](natural-types.md) | Ordinary classes are copied by their fields, without their caches. | Yes |
 | [passing-large-values](passing-large-values.md) | Shared results are decoded once, and large arguments go by digest. | Yes |
+| [holding-calls-back](holding-calls-back.md) | A new `Ref` holds back the call that passes it, and not its thread. | Yes |
 | [key-hashing](key-hashing.md) | A thread clones a prototype digest. | Yes, except on slots, which [keep their own](worker-cpu.md) |
 
 ## Workers and scheduling
@@ -87,6 +88,8 @@ Many figures are single runs on a busy machine, and each entry says so. Trust th
 | [socket-threads](socket-threads.md) | Servers give their sockets to other threads, and a hub's machine runs several hubs. | Yes |
 | [first-minute](first-minute.md) | Nodes touch their heaps as they start, windows cover the worst round trip, and dealt calls are not counted as waiting. | Yes |
 | [spreading-hot-values](spreading-hot-values.md) | Workers also read chunks from the coordinators' idle hubs. | Yes |
+| [workers-as-sources](workers-as-sources.md) | Workers read large content from each other, and cache it outside the heap. | Yes |
+| [scattered-duplicates](scattered-duplicates.md) | Claims of saved keys go in batches, and the last table that spilled stays in use. | Yes |
 | [client-pacing](client-pacing.md) | A client batches with no timer, within a limit that the control leader sends. | Yes |
 | [busy-limits](busy-limits.md) | A run may have five seconds of its own work unfinished. | Yes, but calls that workers have taken [no longer count](first-minute.md). |
 

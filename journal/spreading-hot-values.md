@@ -32,7 +32,7 @@ With separate hubs, the coordinators' built-in hubs have no workers. A worker th
 On one busy machine, with a separate hub, three coordinators and two workers, the answer was right and a worker got 120 of its 717 MB from the coordinators. The hub was not short of network there.
 
 Workers still listen on no port. With one stripe and five hubs the ceiling is 57%, just under the goal, and a sixth hub lifts it to 62%. That seemed too little reason for open ports,
-server certificates and a directory of who holds what.
+server certificates and a directory of who holds what. A larger program later [gave the reason](workers-as-sources.md).
 
 ## What was left alone
 
