@@ -4,7 +4,7 @@
 
 `Unseen`'s `skew` makes six requests for each distinct call, far apart. On 800 cores that is 160 million requests, of which 133 million find their key saved, and it did not finish in 55 s. The goal is 70% of a bound of 20 s.
 
-The short cuts of [lone claims](lone-claims.md) served only new keys. `RoleBenchmark.scatteredDuplicates` times a claim of a saved key, drawn from the last two million. Old and new ran side by side, once, on a busy machine:
+The short cuts of [lone claims](lone-claims.md) served only new keys. `RoleBenchmark.scatteredDuplicates` times a claim of a saved key, drawn from the last two million. Old and new ran side by side, once, on a busy machine. The table leaves out the first two rounds, and one in which the new hub took 1,600:
 
 | ns on the role's thread | Before | After 566bbcdd |
 | --- | --- | --- |

@@ -31,7 +31,7 @@ With about 4 s of each core for tunnels, TLS and decoding, and 2 s for the clien
 - Only workers that have wanted 16 MB are on the roster, and only they listen. So most deployments never open the port, and a home is someone who probably wants the chunk anyway.
 - Manifests and small values stay with the hub. A second hop would only add to their latency.
 - Each peer has four reads out, and the hub takes from the longest queue whenever fewer than 16 are out in all. A timeout alone would have let one slow peer set the pace. The windows are reasoned, not tuned.
-- A firewall costs nothing but the dials: in the scenario test, reads end as soon with every peer link cut.
+- A firewall costs nothing but the dials: in the scenario test, reads end as soon with every dial refused. One that drops packets was not tried.
 - It is off on loopback, where a peer's bytes cost the same cores as a hub's. That too is reasoned.
 
 ## What it did, and the next limit

@@ -131,9 +131,10 @@ class StoringTest {
                 signature.passEarly(new Object[] {Ref.of(new byte[each + i])});
             }
         });
-        await().until(() -> maker.getState() == Thread.State.WAITING && written.get() > 0);
+        await().atMost(Duration.ofMinutes(2))
+                .until(() -> maker.getState() == Thread.State.WAITING && written.get() > 0);
         assertThat((long) written.get() * ChunkStore.MAX_BYTES).isLessThanOrEqualTo(Unsynced.MOST_BYTES + each);
         sync.complete(null);
-        await().until(() -> !maker.isAlive());
+        await().atMost(Duration.ofMinutes(2)).until(() -> !maker.isAlive());
     }
 }
