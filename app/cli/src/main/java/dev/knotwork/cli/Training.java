@@ -24,11 +24,10 @@ final class Training {
 
     private Training() {}
 
-    /** Takes a folder for the data, which must also be the one that {@link Credentials#VARIABLE} names. */
+    /** Takes a folder for the data. {@link Credentials#VARIABLE} must name a node's credentials. */
     public static void main(String[] arguments) throws IOException {
 
         Path dir = Path.of(arguments[0]);
-        Credentials.create(dir);
         int first = Ports.findFree(COORDINATORS * Ports.PER_NODE);
         List<String> addresses = IntStream.range(0, COORDINATORS)
                 .mapToObj(i -> Ports.HOST + ":" + (first + i * Ports.PER_NODE))
