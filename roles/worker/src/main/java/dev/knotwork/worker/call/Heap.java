@@ -1,7 +1,6 @@
 package dev.knotwork.worker.call;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.knotwork.worker.slot.HeldMemory;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
@@ -13,7 +12,7 @@ import java.util.List;
  * How the heap is divided. What calls use is only estimated, so
  * their budget shrinks whenever a collection leaves the heap nearly full.
  */
-public final class Heap implements HeldMemory.Gauge {
+public final class Heap {
     private static final long MAX_BYTES = Runtime.getRuntime().maxMemory();
 
     static final long RESULT_CACHE_BYTES = MAX_BYTES / 12;
@@ -62,7 +61,7 @@ public final class Heap implements HeldMemory.Gauge {
         return budget;
     }
 
-    @Override
+    /** The part of the budget that waiting strands may have allocated. Any thread may ask. */
     public long allowance() {
         return budget / 4 * 3;
     }

@@ -1,6 +1,7 @@
 package dev.knotwork.worker.slot;
 
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * The memory that waiting strands hold in their local variables, and how many more such strands may begin.
@@ -21,16 +22,11 @@ public final class HeldMemory {
     private static final double NESTED_FACTOR = 1.75;
 
     private final AtomicLong bytes = new AtomicLong();
-    private final Gauge heap;
+    private final LongSupplier allowance;
 
-    /** The state of the heap. Any thread may ask. */
-    public interface Gauge {
-        /** How much waiting strands may have allocated, however full the heap is. */
-        long allowance();
-    }
-
-    public HeldMemory(Gauge heap) {
-        this.heap = heap;
+    /** @param allowance how much waiting strands may have allocated, however full the heap is. Any thread may ask. */
+    public HeldMemory(LongSupplier allowance) {
+        this.allowance = allowance;
     }
 
     void add(long change) {
@@ -41,7 +37,7 @@ public final class HeldMemory {
     int admissible(long bytesEach, boolean nested) {
         double factor = nested ? NESTED_FACTOR : 1;
         long each = Math.max(1, bytesEach);
-        long count = ((long) (factor * heap.allowance()) - bytes.get()) / each;
+        long count = ((long) (factor * allowance.getAsLong()) - bytes.get()) / each;
         if (count <= 0) {
             Runtime runtime = Runtime.getRuntime();
             long used = runtime.totalMemory() - runtime.freeMemory();
