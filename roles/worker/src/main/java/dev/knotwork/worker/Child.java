@@ -116,7 +116,8 @@ public final class Child implements RunLane.Owner {
     private void serve(int slotCount, LastCallFile lastCalls) throws InterruptedException {
         Execute first = (Execute) orders.take();
         int count = first.alone() ? 1 : slotCount;
-        Slots slots = new Slots(count, first.alone() ? 0 : Slots.RESERVES, new HeldMemory(heap::allowance), lastCalls, this::wake);
+        Slots slots = new Slots(
+                count, first.alone() ? 0 : Slots.RESERVES, new HeldMemory(heap::allowance), lastCalls, this::wake);
         Inbox inbox = new Inbox(count + Slots.RESERVES, this::wake);
         UnwantedCalls unwanted = new UnwantedCalls(slots);
         ChildScheduler scheduler = new ChildScheduler(

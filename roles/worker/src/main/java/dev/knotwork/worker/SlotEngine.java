@@ -77,7 +77,8 @@ final class SlotEngine implements Engine, RunLane.Owner {
         inbox = new Inbox(config.slots() + Slots.RESERVES, this::wakeScheduler);
         IsolatedFunctions functions = new IsolatedFunctions(config.slots(), loop.now());
         isolation = new IsolatedCalls(config.childCommand(), config.slots(), functions, programs, inbox);
-        slots = new Slots(config.slots(), Slots.RESERVES, new HeldMemory(heap::allowance), functions, this::wakeScheduler);
+        slots = new Slots(
+                config.slots(), Slots.RESERVES, new HeldMemory(heap::allowance), functions, this::wakeScheduler);
         unwanted = new UnwantedCalls(slots);
         gcLoad = new GcLoad(loop.now());
         StopCheck.onCheck(Stopped::ifUnwanted);

@@ -53,6 +53,7 @@ public final class ClassCache implements LauncherSessionListener {
                         .map(word -> word.replace(READ, "-XX:AOTCacheOutput="))
                         .toList();
                 Path data = Files.createTempDirectory(cache.getParent(), "training");
+                Credentials.create(data);
                 Map<String, String> environment = Map.of(Credentials.VARIABLE, data.toString());
                 Command.start(environment, java, "-XX:TieredStopAtLevel=1", "-cp", entries.get(true), TRAINING, data)
                         .await()
