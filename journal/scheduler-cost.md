@@ -59,11 +59,11 @@ They run once for a frame. [Earlier](cold-runs.md) we had dropped the idea of ne
 | --- | --- | --- | --- |
 | As usual | 1.5 s | 18.3 to 21.9 s | 8.3 s |
 | Never optimized | Under 0.1 s | 11.3 to 14.2 s | 10.6 and 11.3 s |
-| Optimized without inlining, as kept | 0.2 s | Not measured | Not measured |
+| Optimized without inlining, as kept | 0.2 s | Not measured, but see `tree` below | 9.0 to 11.2 s, against 8.1 to 11.0 as usual in the same sitting |
 
 Seven CPU-seconds are about one point of efficiency, which is less than two runs differ by.
 
-## On 32 cores, no gain shows
+## On 32 cores, little gain shows
 
 `e2565952` and `00a29b50` took turns for three rounds of `bin/knotwork stress` and `SECONDS_EACH=8 bin/bench 0 10 100`. The newer commit has other work in it too.
 Every digest was right, and executions equalled distinct calls. The older commit's first round paid for the machine's untouched memory and met a busy host.
@@ -76,7 +76,15 @@ Every digest was right, and executions equalled distinct calls. The older commit
 | COST 10, million calls a second | 0.78, 0.88, 0.91 | 0.89, 0.90, 0.90 |
 | COST 100 | 81.5, 86.5, 84.4% | 83.7, 84.0, 84.9% |
 
-The medians from cold and at COST 0 are higher, but the ranges overlap.
+The medians from cold and at COST 0 are higher, but the ranges overlap. So it is with `Unseen.java`, where each round ran `tree` on a new cluster and then `hot`, with a bound of 10 s and right answers.
+Only the compilers' saving lies outside the noise.
+
+| | Before | After |
+| --- | --- | --- |
+| `tree` | 59.8, 60.5, 63.0% | 61.4, 66.8, 64.7% |
+| Workers' optimizers in `tree` | 17.8, 17.5, 15.4 s | 14.2, 12.9, 13.2 s |
+| `hot` | 50.1, 59.1, 65.0% | 59.0, 66.5, 65.0% |
+| Workers' optimizers in `hot` | 21.6, 20.0, 17.5 s | 15.6, 13.8, 14.3 s |
 
 ## Tried and dropped
 
