@@ -4,6 +4,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.code.ahead.ProgramCode;
 import dev.knotwork.code.branch.Branching;
 import dev.knotwork.code.classfile.CodeAnnotations;
+import dev.knotwork.code.deadlock.Suspects;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.hooks.Routine;
@@ -30,7 +31,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Weaves one bundle's classes as they load, and is their way to the program that they belong to. */
-final class ProgramLoader extends BundleLoader implements Hooks.Host, GuardedLoader, Machine.Owner, ProgramCode {
+final class ProgramLoader extends BundleLoader implements Hooks.Host, GuardedLoader, Machine.Owner, Suspects.Owner, ProgramCode {
     static {
         registerAsParallelCapable();
     }
@@ -43,6 +44,7 @@ final class ProgramLoader extends BundleLoader implements Hooks.Host, GuardedLoa
     private final Dispatcher dispatcher;
     private final Function<String, Routine> routines;
     private final StaticState staticState;
+    private final Suspects suspects;
     private final @Nullable Machine machine;
     private final MethodHandles.Lookup lookup;
 
@@ -76,6 +78,7 @@ final class ProgramLoader extends BundleLoader implements Hooks.Host, GuardedLoa
         Predicate<String> isOwn = name -> classes.authored().contains(name.replace('.', '/'));
         this.machine = place == StaticState.Place.WORKER ? new Machine(bundle.environment(), isOwn, dispatcher) : null;
         this.staticState = new StaticState(place, isOwn, Set.copyOf(classes.listedIn(StaticChecks.VOUCHED)));
+        this.suspects = new Suspects(this, bundle.key(), place);
         this.branching = new Branching(dispatcher, staticState, () -> catalog);
         try (InputStream in = Objects.requireNonNull(Hooks.class.getResourceAsStream("Hooks.class"))) {
             byte[] hooks = in.readAllBytes();
@@ -98,6 +101,11 @@ final class ProgramLoader extends BundleLoader implements Hooks.Host, GuardedLoa
     @Override
     public StaticState staticState() {
         return staticState;
+    }
+
+    @Override
+    public Suspects suspects() {
+        return suspects;
     }
 
     @Override

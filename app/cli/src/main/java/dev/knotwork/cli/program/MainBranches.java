@@ -75,6 +75,9 @@ final class MainBranches {
         boolean more = !helped;
         while (more && !isReady(outcomes.get(index))) {
             more = runNext();
+            // What kept helpers away may have passed.
+            helped = more && !batch.isOrdered() && addHelper();
+            more &= !helped;
         }
         return index < end.get() || outcomes.get(index) != null;
     }
@@ -136,7 +139,8 @@ final class MainBranches {
     }
 
     private boolean addHelper() {
-        if (next.get() >= end.get() || !threads.tryAcquire()) {
+        if (next.get() >= end.get()
+ || !MainDispatcher.unchecked(dispatcher.deadlocks::allowHelper) || !threads.tryAcquire()) {
             return false;
         }
         spare.incrementAndGet();

@@ -46,6 +46,8 @@ sealed class MainDispatcher implements Dispatcher permits Children {
     private final ThreadLocal<MainLookahead> lookahead =
             ThreadLocal.withInitial(() -> new MainLookahead(this, recent, forecast));
 
+    final MainDeadlocks deadlocks;
+
     private final Runnable beforeCall;
     private volatile Consumer<String> notices = _ -> {};
 
@@ -81,6 +83,7 @@ sealed class MainDispatcher implements Dispatcher permits Children {
         this.verifier = verifier;
         this.beforeCall = beforeCall;
         this.exit = exit;
+        this.deadlocks = new MainDeadlocks(() -> exit.accept(1, true));
     }
 
     @Override

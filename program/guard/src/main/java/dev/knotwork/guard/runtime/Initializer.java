@@ -20,10 +20,12 @@ final class Initializer extends Scope {
 
     static void begin(Class<?> type) {
         new Initializer(type).enter();
+        Initializers.begin(type);
     }
 
     /** If this throws, it is called again as for an initializer that failed. */
     static void end(Class<?> type, boolean succeeded) {
+        Initializers.end(type);
         if (!(current() instanceof Initializer running) || running.layout.type != type) {
             return;
         }

@@ -2,6 +2,7 @@ package dev.knotwork.worker.call;
 
 import dev.knotwork.code.BundleLoader;
 import dev.knotwork.code.Program;
+import dev.knotwork.code.deadlock.Suspects;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
 import dev.knotwork.values.content.ChunkStore;
@@ -88,6 +89,8 @@ final class LoadedProgram {
             if (known == null) {
                 known = Program.load(bundle, chunks, dispatcher);
                 dispatcher.loader = known.loader();
+                // Every call passes this lock first, so none of the program's code runs meanwhile.
+                ((BundleLoader) known.loader()).asContext(((Suspects.Owner) known.loader()).suspects()::initialize);
                 program = known;
             }
             return known;

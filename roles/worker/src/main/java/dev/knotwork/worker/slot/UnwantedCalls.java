@@ -21,10 +21,12 @@ public final class UnwantedCalls {
     private static final int LOOKS_TO_RESTART = 40;
 
     private final Slots slots;
+    private final DeadlockedCalls deadlocked;
     private Map<Attempt, Integer> looks = Map.of();
 
     public UnwantedCalls(Slots slots) {
         this.slots = slots;
+        deadlocked = new DeadlockedCalls(slots);
     }
 
     /** Call it ten times a second, on the scheduler's thread.  */
@@ -48,5 +50,6 @@ public final class UnwantedCalls {
         }
         looks = seen;
         StopCheck.enable(stopping);
+        deadlocked.look();
     }
 }
