@@ -44,7 +44,6 @@ public final class Slots {
 
     private final Slot[] slots;
     private final int regular;
-    private final InitializerDeadlock deadlock;
     private final Witness witness;
     private final Runnable onIdle;
     private final AtomicInteger idle = new AtomicInteger();
@@ -75,7 +74,6 @@ public final class Slots {
         regular = count;
         slots = new Slot[count + reserves];
         Arrays.setAll(slots, Slot::new);
-        deadlock = new InitializerDeadlock(slots);
         Stream.of(slots).forEach(slot -> slot.thread.start());
     }
 
@@ -126,7 +124,6 @@ public final class Slots {
     /** The watchdog: notes whether the slots are stuck, and calls on a reserve if so. */
     public void watch() {
         long now = System.nanoTime();
-        deadlock.look(now).ifPresent(Restart::after);
         moving = 0;
         for (Slot slot : slots) {
             long inStep = slot.nanosInStep(now);
@@ -254,14 +251,6 @@ public final class Slots {
             if (strand != null) {
                 to.accept(strand);
             }
-        }
-
-        /** The virtual thread that was on it a moment ago. */
-        @Nullable
-        Thread carriedThread() {
-            Strand strand = since.get() == 0 ? null : carried;
-            StrandThread own = strand == null ? null : strand.thread;
-            return own == null ? null : own.thread;
         }
 
         long nanosInStep(long now) {

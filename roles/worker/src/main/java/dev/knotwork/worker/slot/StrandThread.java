@@ -28,7 +28,7 @@ final class StrandThread implements Executor, Runnable {
     /** The slot that carries it, or last did. */
     Slots.Slot slot;
 
-    final Thread thread = VirtualThreads.create(this, this);
+    private final Thread thread = VirtualThreads.create(this, this);
     private Strand strand;
     private volatile int state;
     private @Nullable Runnable continuation;
