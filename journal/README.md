@@ -69,7 +69,8 @@ Many figures are single runs on a busy machine, and each entry says so. Trust th
 | [sharing](sharing.md) | Reserve slots keep small runs moving. | Yes, but small calls now [wait a little](coordinator-cost.md) to share a Raft entry. |
 | [stopping-calls](stopping-calls.md) | A mutable call site in each loop stops an unwanted call. | Yes |
 | [cold-runs](cold-runs.md) | The stop check is cheap before it is optimized, and the worker's own methods are inlined less. | Yes |
-| [real-models](real-models.md) | Checks stay out of profiling code, recurring values are not walked again, and deadlocked initializers restart the worker. | Yes |
+| [real-models](real-models.md) | Checks stay out of profiling code, recurring values are not walked again, and deadlocked initializers restart the worker. | Yes, but [initializer-deadlocks](initializer-deadlocks.md) replaced the last. |
+| [initializer-deadlocks](initializer-deadlocks.md) | A worker whose initializers deadlock replaces its JVM, and the next repeats their order on one thread. | Yes |
 | [few-cores](few-cores.md) | Small machines get fewer shards and less optimizing. | Yes |
 | [starting-nodes](starting-nodes.md) | Each build has a folder of its own, and small machines compile later. | Yes. The cache of loaded classes that it rejected was adopted later. |
 

@@ -31,7 +31,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Weaves one bundle's classes as they load, and is their way to the program that they belong to. */
-final class ProgramLoader extends BundleLoader implements Hooks.Host, GuardedLoader, Machine.Owner, Suspects.Owner, ProgramCode {
+final class ProgramLoader extends BundleLoader
+        implements Hooks.Host, GuardedLoader, Machine.Owner, Suspects.Owner, ProgramCode {
     static {
         registerAsParallelCapable();
     }
@@ -78,7 +79,7 @@ final class ProgramLoader extends BundleLoader implements Hooks.Host, GuardedLoa
         Predicate<String> isOwn = name -> classes.authored().contains(name.replace('.', '/'));
         this.machine = place == StaticState.Place.WORKER ? new Machine(bundle.environment(), isOwn, dispatcher) : null;
         this.staticState = new StaticState(place, isOwn, Set.copyOf(classes.listedIn(StaticChecks.VOUCHED)));
-        this.suspects = new Suspects(this, bundle.key(), place);
+        this.suspects = new Suspects(this, bundle.key(), staticState, place);
         this.branching = new Branching(dispatcher, staticState, () -> catalog);
         try (InputStream in = Objects.requireNonNull(Hooks.class.getResourceAsStream("Hooks.class"))) {
             byte[] hooks = in.readAllBytes();

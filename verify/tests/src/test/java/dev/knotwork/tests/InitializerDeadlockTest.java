@@ -41,6 +41,15 @@ class InitializerDeadlockTest {
             static int use(int i) { return i == 0 ? A.V : holding(); }
             """;
 
+    /** The classes in the cycle count on an initializer that ended before theirs began. */
+    private static final String PREPARED = """
+            @Cache static final ConcurrentMap<String, Integer> REGISTRY = new ConcurrentHashMap<>();
+            static class Setup { static { REGISTRY.put("rate", 7); } static void run() {} }
+            static class A { static final int S = meet() + REGISTRY.getOrDefault("rate", 0), V = B.S + 1; }
+            static class B { static final int S = meet() + REGISTRY.getOrDefault("rate", 0), V = A.S + 2; }
+            static int use(int i) { Setup.run(); return i == 0 ? A.V : B.V; }
+            """;
+
     private static TestCluster cluster;
 
     @BeforeAll
@@ -54,7 +63,7 @@ class InitializerDeadlockTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {CYCLE, SUBCLASS, REFLECTION, LOCK})
+    @ValueSource(strings = {PREPARED, SUBCLASS, REFLECTION, LOCK})
     void callsGiveWhatPlainJavaGives(String classes) throws Exception {
         UserProgram program = programOf(classes, "Knotwork.map(List.of(0, 1), i -> remote(i))");
 

@@ -140,7 +140,8 @@ final class MainBranches {
 
     private boolean addHelper() {
         if (next.get() >= end.get()
- || !MainDispatcher.unchecked(dispatcher.deadlocks::allowHelper) || !threads.tryAcquire()) {
+                || !MainDispatcher.unchecked(dispatcher.deadlocks::allowHelper)
+                || !threads.tryAcquire()) {
             return false;
         }
         spare.incrementAndGet();

@@ -8,7 +8,6 @@ import java.lang.invoke.VarHandle;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +37,7 @@ public final class InitializerWatch {
     /**
      * The initializers of one program that have stalled.
      *
-     * @param classes their names, in the order in which they began
+     * @param classes their names, sorted
      * @param waitsForLock whether any waits for a lock, whose holder might yet let go
      */
     public record Stall(Suspects suspects, List<String> classes, boolean waitsForLock) {
@@ -95,7 +94,6 @@ public final class InitializerWatch {
         List<Stall> stalls = new ArrayList<>();
         running.stream()
                 .filter(each -> each.type().getClassLoader() instanceof Suspects.Owner)
-                .sorted(Comparator.comparingLong(Running::order))
                 .collect(Collectors.groupingBy(
                         each -> (Suspects.Owner) each.type().getClassLoader()))
                 .forEach((program, group) -> {
@@ -105,6 +103,7 @@ public final class InitializerWatch {
                                 program.suspects(),
                                 group.stream()
                                         .map(each -> each.type().getName())
+                                        .sorted()
                                         .toList(),
                                 threads.stream().anyMatch(InitializerWatch::waitsForLock)));
                     }
@@ -115,7 +114,8 @@ public final class InitializerWatch {
     private Idleness measure(Thread thread) {
         // A virtual thread stays on its carrier for as long as it is in an initializer.
         Thread carrier = thread.isVirtual() ? (Thread) Carriers.CARRIER.getVolatile(thread) : thread;
-        long cpuNanos = carrier == null ? 0 : ManagementFactory.getThreadMXBean().getThreadCpuTime(carrier.threadId());
+        long cpuNanos =
+                carrier == null ? 0 : ManagementFactory.getThreadMXBean().getThreadCpuTime(carrier.threadId());
         Idleness before = idleness.get(thread);
         if (before == null || cpuNanos - before.cpuNanos >= QUIET_NANOS) {
             return new Idleness(cpuNanos, 0, 0);
@@ -143,6 +143,7 @@ public final class InitializerWatch {
                 thread.getState() == Thread.State.RUNNABLE ? thread.getStackTrace() : new StackTraceElement[0];
         return stack.length > 0
                 && (!stack[0].isNativeMethod()
-                        || stack[0].getClassName().matches("java\\.lang\\.(Class|invoke).*|jdk\\.internal\\.(misc|reflect)\\..*"));
+                        || stack[0].getClassName()
+                                .matches("java\\.lang\\.(Class|invoke).*|jdk\\.internal\\.(misc|reflect)\\..*"));
     }
 }

@@ -17,7 +17,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The classes of one program whose initializers have deadlocked on this machine. Their names are lines of a file in the
+ * The classes of one program that had a part in a deadlock of initializers on this machine. Their names are lines of a file in the
  * {@link CodeCache}, which most programs never have.
  */
 public final class Suspects {
@@ -29,13 +29,17 @@ public final class Suspects {
     private static final String FILE = "classes";
 
     private final ClassLoader loader;
+    private final StaticState state;
+    private final StaticState.Place place;
     private final Key entry;
 
     /** The names that the file had when this copy of the program first asked. */
     private volatile @Nullable List<String> known;
 
     /** Workers and {@code main} keep separate lists, since each may never use the other's classes. */
-    public Suspects(ClassLoader loader, Key bundle, StaticState.Place place) {
+    public Suspects(ClassLoader loader, Key bundle, StaticState state, StaticState.Place place) {
+        this.state = state;
+        this.place = place;
         this.loader = loader;
         this.entry = new Digest().add("deadlocked", bundle, place).finish();
     }
@@ -66,15 +70,22 @@ public final class Suspects {
         return true;
     }
 
-    /** Records more classes. Returns false if this copy knew them all, so that a new JVM would do no better. */
-    boolean add(List<String> names) throws IOException {
-        List<String> added =
-                names.stream().filter(name -> !known().contains(name)).toList();
-        if (!added.isEmpty()) {
-            Path folder = Files.createDirectories(CodeCache.shared().hold(entry, this));
-            Files.write(folder.resolve(FILE), added, CREATE, APPEND);
+    /**
+     * Records classes that have stalled. Returns false if this copy knew them all, so that a new JVM would do no better. A
+     * worker records all that came before them too, since an initializer may count on a registry that another has filled.
+     */
+    boolean add(List<String> stalled) throws IOException {
+        if (known().containsAll(stalled)) {
+            return false;
         }
-        return !added.isEmpty();
+        List<String> names = place == StaticState.Place.WORKER ? Initializers.history(state) : stalled;
+        Path folder = Files.createDirectories(CodeCache.shared().hold(entry, this));
+        Files.write(
+                folder.resolve(FILE),
+                names.stream().filter(name -> !known().contains(name)).toList(),
+                CREATE,
+                APPEND);
+        return true;
     }
 
     private List<String> known() {

@@ -3,21 +3,22 @@ package dev.knotwork.guard.runtime;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Which threads are in the initializers of programs' classes. */
 public final class Initializers {
-    /** A thread, the outermost class that it is initializing, and a number that is lower if it began earlier. */
-    public record Running(Thread thread, Class<?> type, long order) {}
+    /** A thread, and the outermost class that it is initializing. */
+    public record Running(Thread thread, Class<?> type) {}
 
     private static final Map<Thread, Running> RUNNING = new ConcurrentHashMap<>();
-    private static final AtomicLong BEGUN = new AtomicLong();
 
     private Initializers() {}
 
     static void begin(Class<?> type) {
         Thread thread = Thread.currentThread();
-        RUNNING.putIfAbsent(thread, new Running(thread, type, BEGUN.incrementAndGet()));
+        if (RUNNING.putIfAbsent(thread, new Running(thread, type)) == null
+                && type.getClassLoader() instanceof GuardedLoader program) {
+            program.staticState().begun.add(type.getName());
+        }
     }
 
     static void end(Class<?> type) {
@@ -29,6 +30,11 @@ public final class Initializers {
 
     public static List<Running> running() {
         return List.copyOf(RUNNING.values());
+    }
+
+    /** Using these classes in this order repeats all of a program's initialization so far. */
+    public static List<String> history(StaticState program) {
+        return List.copyOf(program.begun);
     }
 
     /** Whether a class's initializer has returned. */

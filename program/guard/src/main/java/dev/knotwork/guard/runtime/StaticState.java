@@ -8,9 +8,11 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,9 @@ public final class StaticState {
     volatile @Nullable Refusal lastStray;
 
     final Map<String, Refusal> refusedClasses = new ConcurrentHashMap<>();
+
+    /** The classes whose initializers have begun, in order, but for those that another's initializer set off. */
+    final Queue<String> begun = new ConcurrentLinkedQueue<>();
 
     private final Set<Layout> classes = new LinkedHashSet<>();
     private final ArrayDeque<Map.Entry<Object, Object>> threadCopies = new ArrayDeque<>();
