@@ -31,10 +31,19 @@ final class LoadCommand implements Callable<Integer> {
                     + " for another. Kill the worker that it names. The load lasts at least until those have ended.")
     boolean scale;
 
+    @Option(
+            names = "--content",
+            description = "Adds parents that pass new Refs to children on many workers, about 5 MB a second, so that"
+                    + " workers serve content to each other.")
+    boolean content;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         try (Load load = Load.start(options.target(), options.dir, seed)) {
             System.out.println("The load has begun, with seed " + seed + ".");
+            if (content) {
+                load.addSharedContent();
+            }
             Duration needed = scale ? load.addScale() : Duration.ZERO;
             Thread.sleep(Duration.ofSeconds(Math.max(seconds, needed.toSeconds())));
         }

@@ -43,6 +43,7 @@ public final class Load implements AutoCloseable {
     private static final int PROBES = 4;
     private static final int SLOTS_PER_PROBE = 8;
     private static final int SLOTS_PER_DEEP_TREE = 100;
+    private static final int SHARERS = 2;
     private static final int STREAM = 64;
     private static final int FLOODERS = 1024;
     private static final int FLOODERS_PER_SLOT = 8;
@@ -137,6 +138,14 @@ public final class Load implements AutoCloseable {
         addDeepTrees(() -> false);
         once(new Crowds(target, addClient())::gather);
         return Crowds.TIME;
+    }
+
+    /** Adds calls whose new content every worker reads, about 5 MB of it a second. */
+    public void addSharedContent() {
+        Client client = addClient();
+        for (int i = 0; i < SHARERS; i++) {
+            repeat(Duration.ofMillis(500), () -> call(client, new Call(Kind.SHARE, singles.incrementAndGet())));
+        }
     }
 
     /** Asks for a call that runs until it is released, through a crowd of callers. Deep trees fill every slot meanwhile. */

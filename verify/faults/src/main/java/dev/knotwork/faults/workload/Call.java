@@ -22,6 +22,8 @@ public record Call(Kind kind, long id) {
         TREE,
         /** A pure function of a {@code Ref} that its caller made. */
         INPUT,
+        /** A pure function that makes {@code Ref}s, and has children on several workers read them. */
+        SHARE,
         /** A pure function whose result is 4 MB. */
         HUGE,
         /** Holds its slot for a while, so that a lost worker is likely to be in one. */
@@ -107,7 +109,7 @@ public record Call(Kind kind, long id) {
     /** Whether it takes about a second at most on a sound cluster. A flood queues behind itself, and so do huge results. */
     public boolean isShort() {
         return switch (kind) {
-            case DRAW, THROW, BLOB, REF, ECHO, PARENT, TREE, INPUT, HOLD, RELAY, FLAKY, GUARD -> true;
+            case DRAW, THROW, BLOB, REF, ECHO, PARENT, TREE, INPUT, SHARE, HOLD, RELAY, FLAKY, GUARD -> true;
             case HUGE, FLOOD, CYCLE, HALT, DEEP, HOT, CROWD, QUARRY -> false;
         };
     }

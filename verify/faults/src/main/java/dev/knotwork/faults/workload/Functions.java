@@ -26,7 +26,7 @@ public final class Functions {
 
     private static final int HOLD_MILLIS = 300;
     private static final int FLOOD_MILLIS = 40;
-    private static final int LARGE_LONGS = 80_000;
+    static final int LARGE_LONGS = 80_000;
     private static final int BALLAST_LONGS = 1 << 19;
     private static final int TREE_DEPTH = 6;
 
@@ -48,6 +48,7 @@ public final class Functions {
         return switch (call.kind()) {
             case TREE -> tree(world.salt(), TREE_DEPTH, call.id());
             case INPUT -> checksum(input(world, call));
+            case SHARE -> SharedContent.share(world.salt() + call.id(), true);
             case HUGE -> describe(ballast(world.salt() + call.id()));
             case HALT -> halt(world, call);
             case DEEP -> Multitudes.deep(world, true, call.id());
@@ -68,6 +69,7 @@ public final class Functions {
     public static Optional<String> expected(World world, Call call) {
         return switch (call.kind()) {
             case TREE, INPUT, HUGE -> Optional.of(outcome(world, call));
+            case SHARE -> Optional.of(describe(SharedContent.share(world.salt() + call.id(), false)));
             case DEEP -> Optional.of(describe(Multitudes.deep(world, false, call.id())));
             default -> Optional.empty();
         };
@@ -184,7 +186,7 @@ public final class Functions {
         return outcome;
     }
 
-    private static long[] longs(long seed, int count) {
+    static long[] longs(long seed, int count) {
         return new SplittableRandom(seed).longs(count).toArray();
     }
 
