@@ -1,5 +1,11 @@
 package sample.values;
 
+import java.util.stream.Stream;
+import java.text.DecimalFormat;
+import java.text.DecimalFormatSymbols;
+import java.text.NumberFormat;
+import java.math.RoundingMode;
+import java.util.Locale;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -69,6 +75,25 @@ class ChangeTest {
                 new HashMap<>(Map.of("a", 1)).entrySet().iterator().next();
         assertChanges(entry, copy -> copy.setValue(2));
         assertChanges(new DoubleSummaryStatistics(), copy -> copy.accept(0));
+    }
+
+    @Test
+    void aDecimalFormatIsChangedByASettingAndNotByUse() {
+        for (Locale locale : Stream.of("und", "en-US", "de-CH", "de-AT", "ar-EG", "he-IL", "hi-IN", "ja-JP").map(Locale::forLanguageTag).toList()) {
+            for (NumberFormat format : List.of(
+                    NumberFormat.getCurrencyInstance(locale),
+                    NumberFormat.getPercentInstance(locale),
+                    new DecimalFormat("##0.#E00;(#)", DecimalFormatSymbols.getInstance(locale)))) {
+                format.setRoundingMode(RoundingMode.UP);
+                Received received = trip.there.receive(trip.encode(format));
+                NumberFormat copy = (NumberFormat) received.values()[0];
+
+                assertThat(copy).isEqualTo(format);
+                assertThat(copy.format(-12345.6701)).isEqualTo(format.format(-12345.6701));
+                assertThatCode(received::checkUnchanged).doesNotThrowAnyException();
+            }
+        }
+        assertChanges(new DecimalFormat("0.0"), copy -> copy.setMultiplier(100));
     }
 
     @SuppressWarnings("unchecked")

@@ -1,5 +1,7 @@
 package com.acme;
 
+import java.nio.ByteBuffer;
+import org.library.Catalog;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.google.common.cache.CacheBuilder;
@@ -54,5 +56,20 @@ public final class Mains {
 
     public static void writesToItsThreadsCopy() throws Throwable {
         LOCAL.get()[0]++;
+    }
+
+    public static void buildsAndRegisters() {
+        Catalog.buildUnit("BTC");
+    }
+
+    private static final ByteBuffer PRICES = ByteBuffer.allocateDirect(64);
+    private static final ByteBuffer RATES = ByteBuffer.allocateDirect(512);
+
+    public static void fillsADirectBuffer() {
+        PRICES.putDouble(0, 1.5);
+    }
+
+    public static void fillsAView() {
+        RATES.asDoubleBuffer().put(new double[64]);
     }
 }

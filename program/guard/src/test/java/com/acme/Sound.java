@@ -293,4 +293,12 @@ public final class Sound {
     public static Object libraryFillsItsMapOften() {
         return IntStream.range(0, 100).mapToObj(i -> Tables.alias(" " + i)).toList();
     }
+
+    public static Object librarysOwnLock() {
+        return org.library.Catalog.underLock();
+    }
+
+    public static Object ownDirectBuffer() {
+        return java.nio.ByteBuffer.allocateDirect(8).asDoubleBuffer().put(0, 2).get(0);
+    }
 }

@@ -324,4 +324,20 @@ public final class Unsound {
     public static Object cachedCounter() throws Throwable {
         return COUNTERS.get("a").incrementAndGet();
     }
+
+    static final java.nio.DoubleBuffer OFF_HEAP = java.nio.ByteBuffer.allocateDirect(8).asDoubleBuffer();
+
+    public static Object directBuffer() throws Throwable {
+        return OFF_HEAP.put(0, 1).get(0);
+    }
+
+    public static Object sizeOfACache() throws Throwable {
+        return CURVES.asMap().size();
+    }
+
+    public static Object orderOfACache() throws Throwable {
+        StringBuilder keys = new StringBuilder();
+        CURVES.asMap().forEach((key, _) -> keys.append(key));
+        return keys;
+    }
 }

@@ -1,5 +1,6 @@
 package dev.knotwork.code;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -127,6 +128,26 @@ class LibraryFingerprintTest {
                 static Object test() { %s; return 0; }""".formatted(statement));
 
         assertThat(changesFingerprint(sample)).isEqualTo(changes);
+    }
+
+    @Test
+    void aRegistryBehindAServiceCountsThoughTheResultIsUsed() throws Throwable {
+        Sample library = Sample.compile("""
+                package org.other;
+                public class Model {
+                    public interface Units { String find(String name); }
+                    public static final class Registry implements Units {
+                        private static final Map<String, String> ALL = new HashMap<>();
+                        public static boolean register(String name) { return ALL.put(name, name) == null; }
+                        public String find(String name) { return ALL.get(name); }
+                    }
+                    public static String build(String name) { return Registry.register(name) ? name : null; }
+                    public static String unit(String name) { return ServiceLoader.load(Units.class).findFirst().get().find(name); }
+                }""").with("META-INF/services/org.other.Model$Units", "org.other.Model$Registry");
+
+        assertThat(changesFingerprint(library.linkedTo("""
+                @Knot static Object read() { return org.other.Model.unit("BTC"); }
+                static Object test() { return org.other.Model.build("BTC").length(); }"""))).isEqualTo(true);
     }
 
     private static Object changesFingerprint(Sample sample) throws Throwable {

@@ -41,6 +41,11 @@ class LibraryObjectsTest {
                     private void writeObject(java.io.ObjectOutputStream out) {}
                 }
                 public static final class Node {}
+                public static final class Kind {
+                    private static Kind only;
+                    private Kind() {}
+                    public static Kind instance() { if (only == null) { only = new Kind(); } return only; }
+                }
                 public static final class Tree {
                     private final List<Node> nodes = List.of(new Node(), new Node());
                     public Node node(int i) { return nodes.get(i); }
@@ -92,6 +97,7 @@ class LibraryObjectsTest {
             Lib.Scale.of(Lib.TWICE)            | Lib.Scale  | x.step == Lib.TWICE
             new Lib.Row().and("a").and("b")    | Lib.Row    | x.added == 2 && x.equals(List.of("a", "b"))
             new Lib.Json().with("b").with("a") | Lib.Json   | x.keySet().toString().equals("[a, b]")
+            Lib.Kind.instance()                | Lib.Kind   | x == Lib.Kind.instance()
             new Lib.Bag()                      | Lib.Bag    | x.keys() == x.keys()
             TREE.node(1)                       | Lib.Node   | x == TREE.node(1) && x != TREE.node(0)
             new Lib.Option()                   | Lib.Option | x.value(3) == 2

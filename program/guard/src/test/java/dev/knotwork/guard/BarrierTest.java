@@ -1,5 +1,6 @@
 package dev.knotwork.guard;
 
+import com.acme.Loads;
 import static dev.knotwork.guard.runtime.StaticState.Place.MAIN;
 import static dev.knotwork.guard.runtime.StaticState.Place.WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -66,6 +67,9 @@ class BarrierTest {
     void whatMainChangesIsTracedToEveryFieldThatReachesIt() throws IOException {
         assertThat(Probes.run(MAIN, Mains.class.getName()))
                 .isEqualTo(Map.of(
+                        "buildsAndRegisters", "[org.library.Catalog.UNITS]",
+                        "fillsADirectBuffer", "[com.acme.Mains.PRICES]",
+                        "fillsAView", "[com.acme.Mains.RATES]",
                         "assigns",
                         "[com.acme.Mains$Settings.scale]",
                         "changesAnAlias",
@@ -80,5 +84,14 @@ class BarrierTest {
                         "[org.library.Tables.ENTRIES]",
                         "writesToItsThreadsCopy",
                         "[com.acme.Mains.LOCAL]"));
+    }
+
+    @Test
+    void aLibraryMayNotKeepWhatItReadsOnFirstUse() throws IOException {
+        Map<String, String> outcomes = Probes.run(WORKER, Loads.class.getName());
+
+        assertThat(outcomes.get("intoAField")).startsWith(Probes.REFUSED).contains("org.library.Catalog.holidays");
+        assertThat(outcomes.get("intoAMap")).startsWith(Probes.REFUSED).contains("org.library.Catalog.LOADED");
+        assertThat(outcomes).containsEntry("withoutKeeping", "true");
     }
 }

@@ -128,6 +128,41 @@ class InputsTest {
     }
 
     @Test
+    void aLibrarysInitializerMayScanTheClassPathAndKeepTheYearButNotTheDay() throws Exception {
+        UserProgram library = UserProgram.ofSource("org.other.Setup", """
+                package org.other;
+                import java.io.*;
+                import java.util.*;
+                public class Setup {
+                    public static class Day { public static final int NOW = Calendar.getInstance().get(Calendar.DATE); }
+                    public static class Year { public static final int NOW = Calendar.getInstance().get(Calendar.YEAR); }
+                    public static class Plugins {
+                        public static int jars;
+                        static {
+                            for (String jar : System.getProperty("java.class.path").split(":")) {
+                                try (var _ = new RandomAccessFile(jar, "r")) { jars++; } catch (IOException _) {}
+                            }
+                        }
+                    }
+                }""");
+        program = UserProgram.using(library, "Uses", """
+                import dev.knotwork.*;
+                import org.other.Setup;
+                public class Uses {
+                    @Knot static boolean scans() { return Setup.Plugins.jars > 0 && Setup.Year.NOW > 0; }
+                    @Knot static int day() { return Setup.Day.NOW; }
+                    public static void main(String[] args) {
+                        System.out.println(scans());
+                        try { day(); } catch (KnotworkException e) { System.out.println(e.getMessage()); }
+                    }
+                }""");
+
+        List<String> lines = run(HERE, "");
+        assertThat(lines.getFirst()).isEqualTo("true");
+        assertThat(lines.getLast()).contains("today's date");
+    }
+
+    @Test
     void aDeclaredFunctionKeepsItsFirstAnswer() throws Exception {
         assertThat(run(HERE, "declared")).containsExactly("[4.5 true, 4.5 true]");
         Files.writeString(dir.resolve("rate"), "9");

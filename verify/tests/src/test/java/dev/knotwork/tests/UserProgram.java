@@ -33,6 +33,15 @@ public record UserProgram(Path jar, String mainClass) {
         return compile(mainClass, source, System.getProperty("java.class.path"));
     }
 
+    /** The same for a program whose manifest names another's jar as its library. */
+    public static UserProgram using(UserProgram library, String mainClass, String source) throws IOException {
+        UserProgram program = compile(mainClass, source, API + File.pathSeparator + library.jar);
+        Files.copy(library.jar, program.jar.resolveSibling("library.jar"));
+        Path manifest = Files.writeString(program.jar.resolveSibling("manifest"), "Class-Path: library.jar\n");
+        run("jar", "--update", "--file", program.jar.toString(), "--manifest", manifest.toString());
+        return program;
+    }
+
     private static UserProgram compile(String mainClass, String source, String classPath) throws IOException {
         Path dir = Files.createTempDirectory(Files.createDirectories(Path.of("target/programs")), mainClass)
                 .toAbsolutePath();

@@ -1,5 +1,6 @@
 package dev.knotwork.values.form;
 
+import java.lang.reflect.Method;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.form.ProgramClasses.StaticField;
@@ -105,6 +106,7 @@ final class Constants {
         Set<Class<?>> types = new HashSet<>();
         addSupertypes(form.type, types);
         types.removeIf(Member::isJdk);
+        addSingletons(found);
         List<StaticField> candidates = new ArrayList<>(values.program.libraryConstants(types));
         candidates.addAll(sentinels());
         for (StaticField name : candidates) {
@@ -132,6 +134,33 @@ final class Constants {
             }
         }
         return found;
+    }
+
+    /**
+     * A library's class that only it can make may keep its one object in a field that is not final, and may fill that on
+     * first use. It is named before any constant that is copied from it, which the order of initializers can leave behind.
+     */
+    private void addSingletons(Table found) {
+        try {
+            if (!form.isLibrary() || !Arrays.stream(form.type.getDeclaredConstructors()).allMatch(maker -> Modifier.isPrivate(maker.getModifiers()))) {
+                return;
+            }
+            List<Field> fields = Arrays.stream(form.type.getDeclaredFields())
+                    .filter(field -> field.getType() == form.type && (field.getModifiers() & (Modifier.STATIC | Modifier.FINAL)) == Modifier.STATIC)
+                    .toList();
+            List<Method> getters = Arrays.stream(form.type.getDeclaredMethods())
+                    .filter(method -> method.getReturnType() == form.type && method.getParameterCount() == 0 && Modifier.isStatic(method.getModifiers()) && Modifier.isPublic(method.getModifiers()))
+                    .toList();
+            if (fields.size() == 1 && getters.size() == 1) {
+                Object held = RawObjects.call(getters.getFirst(), form.type);
+                Key content = held != null && held == read(fields.getFirst(), found) ? digest(held) : null;
+                if (held != null && content != null) {
+                    add(found, new StaticField(form.type.getName(), fields.getFirst().getName()), held, content);
+                }
+            }
+        } catch (LinkageError _) {
+            // It needs a class that the program lacks, so no code can have asked for it.
+        }
     }
 
     /** A library's marker for an empty or a special place is often a nested class's one object, declared as Object. */

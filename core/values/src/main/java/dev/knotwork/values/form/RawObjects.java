@@ -1,5 +1,6 @@
 package dev.knotwork.values.form;
 
+import java.util.List;
 import dev.knotwork.values.content.Refusal;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -142,5 +143,20 @@ public final class RawObjects {
     private static String suffix(Class<?> type) {
         String name = type.isPrimitive() ? type.getName() : "object";
         return Character.toUpperCase(name.charAt(0)) + name.substring(1);
+    }
+
+    /** Writes some fields of one of the JDK's objects. */
+    static void write(Encoder out, List<Field> fields, Object owner) {
+        for (Field field : fields) {
+            out.write(get(field, owner), Slot.of(field.getType()));
+        }
+    }
+
+    /** Reads them into another, and returns that. */
+    static <T> T read(Decoder in, List<Field> fields, T owner) {
+        for (Field field : fields) {
+            set(field, owner, in.read(Slot.of(field.getType())));
+        }
+        return owner;
     }
 }

@@ -1,5 +1,6 @@
 package dev.knotwork.values.form;
 
+import java.text.DecimalFormat;
 import static dev.knotwork.values.form.SimpleForm.leaf;
 
 import dev.knotwork.Ref;
@@ -126,6 +127,9 @@ public final class ScalarForms {
                     Form.Nature.MUTABLE,
                     (out, date) -> out.writeNumber(date.getTime()),
                     in -> new Date(in.readNumber()));
+        }
+        if (type == DecimalFormat.class) {
+            return DecimalFormatForm.create();
         }
         if (type == Class.class) {
             return leaf(Class.class, ScalarForms::write, in -> in.values.forms.load(in.readString()));

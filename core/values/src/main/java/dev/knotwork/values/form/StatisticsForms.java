@@ -40,20 +40,6 @@ final class StatisticsForms {
                         in -> new LongSummaryStatistics(
                                 in.readNumber(), in.readNumber(), in.readNumber(), in.readNumber())),
                 new SimpleForm<>(
-                        DoubleSummaryStatistics.class, MUTABLE, StatisticsForms::write, StatisticsForms::read));
-    }
-
-    private static void write(Encoder out, DoubleSummaryStatistics statistics) {
-        for (Field field : OF_DOUBLES) {
-            out.write(RawObjects.get(field, statistics), Slot.of(field.getType()));
-        }
-    }
-
-    private static DoubleSummaryStatistics read(Decoder in) {
-        DoubleSummaryStatistics statistics = new DoubleSummaryStatistics();
-        for (Field field : OF_DOUBLES) {
-            RawObjects.set(field, statistics, in.read(Slot.of(field.getType())));
-        }
-        return statistics;
+                        DoubleSummaryStatistics.class, MUTABLE, (out, all) -> RawObjects.write(out, OF_DOUBLES, all), in -> RawObjects.read(in, OF_DOUBLES, new DoubleSummaryStatistics())));
     }
 }

@@ -1,5 +1,8 @@
 package dev.knotwork.code.inputs;
 
+import java.util.Calendar;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
 import dev.knotwork.guard.inputs.Source;
@@ -14,7 +17,11 @@ final class Clocks {
 
     private Clocks() {}
 
-    static Object check(Asker asker, Source source) {
+    /** @param field the one field of a {@code Calendar} that is asked for, if that is known */
+    static Object check(Asker asker, Source source, @Nullable Object field) {
+        if (source == Source.TODAY && Objects.equals(field, Calendar.YEAR) && !asker.own() && asker.inInitializer()) {
+            return checkYear(asker);
+        }
         // A library that notes when it was loaded, or when an object or a stopwatch began, derives no date from that.
         boolean timestamp = !asker.own()
                 && (asker.inInitializer()
@@ -25,5 +32,14 @@ final class Clocks {
         return timestamp || (source == Source.CLOCK && !asker.isDirect(DATES.asMatchPredicate()))
                 ? PROCEED
                 : asker.machine().outside(asker, "reads today's date");
+    }
+
+    /** A library may keep this year, as for dates that are written without one. Its results then hold for that year only. */
+    private static Object checkYear(Asker asker) {
+        Machine machine = asker.machine();
+        machine.note(Environment.YEAR);
+        return EnvironmentProbe.yearsNow().equals(machine.environment.entries().get(Environment.YEAR))
+                ? PROCEED
+                : machine.differing(asker, "the year");
     }
 }

@@ -26,6 +26,7 @@ public record Environment(SortedMap<String, String> entries) {
     static final String LINE_SEPARATOR = "line separator";
     static final String CORES = "cores";
     static final String PARALLELISM = "parallelism";
+    static final String YEAR = "year";
     static final String PROVIDERS = "security providers";
 
     /** These three begin the names of a family of entries. */

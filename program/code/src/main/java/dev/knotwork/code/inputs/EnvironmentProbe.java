@@ -1,5 +1,9 @@
 package dev.knotwork.code.inputs;
 
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.concurrent.TimeUnit;
 import dev.knotwork.code.classfile.Digest;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.constantpool.PoolEntry;
@@ -58,6 +62,7 @@ public final class EnvironmentProbe {
                 Locale.getDefault(Locale.Category.FORMAT),
                 Locale.getDefault(Locale.Category.DISPLAY),
                 Arrays.asList(Security.getProviders()).size(),
+                TimeUnit.MILLISECONDS.toMinutes(System.currentTimeMillis()),
                 fingerprintOfProperties());
         Reading known = last;
         if (known == null || !known.summary.equals(summary)) {
@@ -88,6 +93,7 @@ public final class EnvironmentProbe {
         entries.put(
                 Environment.DISPLAY_LOCALE,
                 Locale.getDefault(Locale.Category.DISPLAY).toLanguageTag());
+        entries.put(Environment.YEAR, yearsNow());
         entries.put(Environment.CHARSET, Charset.defaultCharset().name());
         entries.put(Environment.LINE_SEPARATOR, System.lineSeparator());
         int cores = Runtime.getRuntime().availableProcessors();
@@ -135,6 +141,13 @@ public final class EnvironmentProbe {
     static String nameOf(TimeZone zone) {
         TimeZone named = TimeZone.getTimeZone(zone.getID());
         return named.getID().equals(zone.getID()) && named.hasSameRules(zone) ? zone.getID() : UNNAMED_ZONE;
+    }
+
+    /** The year in every zone. Around New Year that depends on the zone, so it is then the hour. */
+    static String yearsNow() {
+        Instant now = Instant.now();
+        int year = now.atOffset(ZoneOffset.MIN).getYear();
+        return year == now.atOffset(ZoneOffset.MAX).getYear() ? Integer.toString(year) : now.truncatedTo(ChronoUnit.HOURS).toString();
     }
 
     static String zoneRulesHere() {

@@ -1,5 +1,6 @@
 package dev.knotwork.code.inputs;
 
+import java.util.stream.Collectors;
 import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -55,6 +56,12 @@ final class FileAccess {
             "/etc/os-release",
             "/etc/ssl",
             "/etc/mime.types");
+
+    /** A library that scans the class path for its plug-ins also goes through Knotwork's own jars, as it does in main. */
+    private static final Set<Path> CLASS_PATH = Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+            .filter(entry -> !entry.isEmpty())
+            .map(entry -> Path.of(entry).toAbsolutePath().normalize())
+            .collect(Collectors.toUnmodifiableSet());
 
     private final Machine machine;
 
@@ -119,7 +126,7 @@ final class FileAccess {
         return !ownCall
                 && (SYSTEM.stream().anyMatch(path::startsWith)
                         || (!asker.own()
-                                && (path.equals(TEMPORARY) || (asker.inInitializer() && !Files.exists(path)))));
+                                && (path.equals(TEMPORARY) || CLASS_PATH.contains(path) || (asker.inInitializer() && !Files.exists(path)))));
     }
 
     private boolean isJustMade(Path path) {

@@ -83,7 +83,7 @@ public final class Machine {
             case HOST_NAME -> asker.inInitializer() && !asker.own() ? PROCEED : outside(asker, "reads the host's name");
             case PROCESS -> outside(asker, "starts a process");
             case STANDARD_INPUT -> outside(asker, "reads standard input");
-            case CLOCK, TODAY -> Clocks.check(asker, source);
+            case CLOCK, TODAY -> Clocks.check(asker, source, first);
             case PROVIDERS -> registries.checkProviders(asker);
             case PROVIDER_ORDER -> registries.checkProviderOrder(asker);
             case PROVIDER_LIST, DRIVERS, DRIVERS_LOADED -> registries.field(source, first, second != null);

@@ -64,6 +64,7 @@ public final class Reach {
 
     private final Set<String> touched = new HashSet<>();
     private final Set<String> initialized = new HashSet<>();
+    private final Set<String> services = new HashSet<>();
     private final Set<String> live = new HashSet<>();
     private final Set<Symbol> followed = new HashSet<>();
     private final Map<String, List<String>> liveUnder = new HashMap<>();
@@ -218,6 +219,9 @@ public final class Reach {
         doubts.read(Symbol.of(method), facts);
         facts.types.forEach(this::touch);
         facts.literals.forEach(exposure::offerWithSubtypes);
+        if (!catalog.stopsAtLibraries) {
+            facts.literals.forEach(this::makeProviders);
+        }
         facts.made.forEach(this::instantiate);
         facts.fields.forEach(this::access);
         facts.direct.stream().filter(call -> !getsLogger(call)).forEach(this::callDirectly);
@@ -396,6 +400,13 @@ public final class Reach {
             callDirectly(constructor);
         }
         return news;
+    }
+
+    /** Code that names a service's class may load its providers, which no code refers to. */
+    private void makeProviders(String service) {
+        if (catalog.isRead(service) && services.add(service)) {
+            classes.listedIn("META-INF/services/" + service.replace('/', '.')).forEach(provider -> makeByName(provider.replace('.', '/')));
+        }
     }
 
     /** Its encode and decode override the API's, so they are reached once it has objects. */

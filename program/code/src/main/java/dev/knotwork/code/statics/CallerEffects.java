@@ -30,9 +30,13 @@ import java.util.stream.Stream;
  * a worker agree on it.
  *
  * <p>A call is made for its effect if it returns nothing or its result is dropped, whatever its name. Such calls are
- * followed through the libraries to any depth, along with those whose result is handed straight back.
+ * followed through the libraries to any depth, along with those whose result is handed straight back. So is a public
+ * static method that is named as a change, even if its result is used.
  */
 final class CallerEffects {
+    /** A command that is further than this from the caller's code is more likely to be the library setting itself up. */
+    private static final int COMMAND_DEPTH = 3;
+
     private final Catalog catalog;
     private final Classes classes;
     private final LibraryCalls library;
@@ -74,7 +78,7 @@ final class CallerEffects {
             }
             touched.addAll(named);
         }
-        follow();
+        follow(globalCommands(own));
         own.stream()
                 .flatMap(method -> catalog.facts(method).direct.stream())
                 .distinct()
@@ -104,9 +108,24 @@ final class CallerEffects {
                                 && classes.ancestors(name).contains(call.owner()));
     }
 
-    private void follow() {
+    /** The public static methods that are named as changes, and that the code calls itself or through a few others. */
+    private List<Symbol> globalCommands(Collection<MethodModel> own) {
+        Set<MethodModel> reached = new HashSet<>();
+        Collection<MethodModel> callers = own;
+        for (int step = 0; step < COMMAND_DEPTH; step++) {
+            callers = callers.stream().flatMap(library::callsIn).distinct().flatMap(library::implementations).filter(reached::add).toList();
+        }
+        return reached.stream()
+                .filter(method -> method.flags().has(AccessFlag.PUBLIC) && method.flags().has(AccessFlag.STATIC))
+                .map(Symbol::of)
+                .filter(DelegatedChanges::isNamedAsChange)
+                .toList();
+    }
+
+    private void follow(List<Symbol> globalCommands) {
         Set<Symbol> seen = new HashSet<>();
         Queue<Symbol> open = new ArrayDeque<>(commands);
+        open.addAll(globalCommands);
         while (!open.isEmpty()) {
             Symbol call = open.remove();
             if (!seen.add(call)) {
@@ -116,7 +135,7 @@ final class CallerEffects {
                 List<Instruction> steps = stepsOf(method);
                 List<Symbol> effects = effects(steps, true);
                 open.addAll(effects);
-                addStatics(method, steps, effects);
+                addStatics(method, steps, Stream.concat(effects.stream(), library.callsIn(method).filter(DelegatedChanges::isNamedAsChange)).toList());
                 Stream.concat(
                                 Stream.of(method),
                                 library.callsIn(method)

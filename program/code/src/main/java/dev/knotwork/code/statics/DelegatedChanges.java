@@ -29,7 +29,7 @@ final class DelegatedChanges {
         List<Symbol> calls = catalog.authored.stream()
                 .flatMap(type -> catalog.classes.methods(type).stream())
                 .flatMap(library::callsIn)
-                .filter(call -> CHANGE.matcher(call.name()).matches())
+                .filter(DelegatedChanges::isNamedAsChange)
                 .toList();
         Set<Symbol> seen = new HashSet<>();
         for (int step = 0; step < MOST_STEPS; step++) {
@@ -42,6 +42,10 @@ final class DelegatedChanges {
             reached.forEach(method -> fields.addAll(library.fieldsIn(method)));
             calls = reached.stream().flatMap(library::callsIn).toList();
         }
+    }
+
+    static boolean isNamedAsChange(Symbol call) {
+        return CHANGE.matcher(call.name()).matches();
     }
 
     boolean uses(Field field) {

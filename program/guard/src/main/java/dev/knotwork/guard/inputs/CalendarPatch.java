@@ -1,5 +1,8 @@
 package dev.knotwork.guard.inputs;
 
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.InvokeInstruction;
 import static java.lang.classfile.ClassFile.ACC_SYNTHETIC;
 import static java.lang.classfile.ClassFile.ACC_TRANSIENT;
 import static java.lang.constant.ConstantDescs.CD_int;
@@ -62,12 +65,29 @@ public final class CalendarPatch implements JdkPatch {
                         .iload(1)
                         .invokestatic(Emit.INPUTS, "partsAfterSetting", MethodTypeDesc.of(CD_int, CD_int, CD_int))
                         .putfield(CALENDAR, PARTS, CD_int));
+            case "get(I)I" -> CalendarPatch::reportField;
             case "complete()V", "getTimeInMillis()J", "getMillisOf(Ljava/util/Calendar;)J" ->
                 Emit.onEntry(code -> code.aload(0)
                         .getfield(CALENDAR, PARTS, CD_int)
                         .ifThen(then -> Emit.report(then, Source.TODAY)));
             default -> null;
         };
+    }
+
+    /** Says which field is asked for, in place of the report that {@code complete} would make. */
+    private static void reportField(CodeBuilder code, CodeElement element) {
+        if (element instanceof InvokeInstruction call && call.name().equalsString("complete")) {
+            int parts = code.allocateLocal(TypeKind.INT);
+            code.getfield(CALENDAR, PARTS, CD_int).dup().istore(parts).ifThen(then -> Emit.report(then, Source.TODAY, () -> {
+                        Emit.box(then.iload(1), CD_int);
+                        then.aconst_null();
+                    })
+                    .pop());
+            setParts(code.aload(0), 0);
+            code.aload(0).with(element).aload(0).iload(parts).putfield(CALENDAR, PARTS, CD_int);
+        } else {
+            code.with(element);
+        }
     }
 
     private static void setParts(CodeBuilder withCalendar, int parts) {

@@ -1,5 +1,6 @@
 package dev.knotwork.guard.jdk;
 
+import java.util.regex.Pattern;
 import static dev.knotwork.guard.jdk.Hooks.atReturn;
 import static dev.knotwork.guard.jdk.Hooks.atStart;
 import static java.lang.constant.ConstantDescs.CD_Class;
@@ -19,12 +20,14 @@ import java.text.Format;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Hooks the ways of writing that are not store instructions: thread-locals, and method handles that set. It also spares shared generators and formats a needless refusal. */
+/** Hooks the ways of writing that are not store instructions: thread-locals, direct buffers, and method handles that set. It also spares shared generators and formats a needless refusal. */
 final class RoutesPatch implements JdkPatch {
     private static final ClassDesc BARRIER = ClassDesc.of(Barrier.class.getName());
     private static final ClassDesc SETTERS = ClassDesc.of(Setters.class.getName());
     private static final ClassDesc LOCAL = ClassDesc.of(ThreadLocal.class.getName());
     private static final ClassDesc FORMAT = ClassDesc.of(Format.class.getName());
+    private static final ClassDesc DIRECT = ClassDesc.of("sun.nio.ch.DirectBuffer");
+    private static final Pattern BUFFERS = Pattern.compile("java/nio/(Direct)?(Byte|Char|Short|Int|Long|Float|Double)Buffer[SU]?");
     private static final ClassDesc MEMBER = ClassDesc.of("java.lang.invoke.MemberName");
 
     @Override
@@ -75,7 +78,18 @@ final class RoutesPatch implements JdkPatch {
                         .astore(0);
                 yield atStart("format(", copy).andThen(atStart("parse(", copy));
             }
-            default -> null;
+            default -> BUFFERS.matcher(className).matches() ? atStart("put", RoutesPatch::checkBuffer) : null;
         };
+    }
+
+    /** A direct buffer's content has no header to mark, so the buffer stands for it, and so does the one that it is a view of. */
+    private static void checkBuffer(CodeBuilder code) {
+        MethodTypeDesc check = MethodTypeDesc.of(CD_void, CD_Object);
+        code.aload(0).instanceOf(DIRECT).ifThen(direct -> direct.aload(0)
+                .invokestatic(BARRIER, "array", check)
+                .aload(0)
+                .checkcast(DIRECT)
+                .invokeinterface(DIRECT, "attachment", MethodTypeDesc.of(CD_Object))
+                .invokestatic(BARRIER, "array", check));
     }
 }

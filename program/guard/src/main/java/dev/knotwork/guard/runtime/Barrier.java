@@ -108,6 +108,14 @@ public final class Barrier {
         }
     }
 
+    /** A call that tells how many entries a map has, or which. */
+    @ForceInline
+    public static void cacheLook(Object map, Class<?> caller) {
+        if (Marks.state(map) > Marks.SHARED) {
+            Rules.cacheLook(map, caller);
+        }
+    }
+
     public static void threadLocalSet(ThreadLocal<?> local) {
         element(local, null, Store.REFERENCE | Store.ATOMIC);
     }

@@ -32,7 +32,7 @@ final class Rules {
         Author author = Layout.of(writerClass).author;
         boolean inCache = state == Marks.CACHED && author == Author.LIBRARY && (kind & Store.SETTER) == 0;
         if (state == Marks.CACHE_PART || (inCache && ((kind & FILLS) != 0 || Layout.of(writerClass).isCache))) {
-            admit(value, Marks.CACHED);
+            admit(target, value, Marks.CACHED);
             return;
         }
         Slot field = Layout.of(target.getClass()).fieldNamed(name);
@@ -51,11 +51,11 @@ final class Rules {
             if (writer != null && writer.isAskedForEffect()) {
                 change(target, field, writer);
             } else {
-                admit(value, Marks.CACHED);
+                admit(target, value, Marks.CACHED);
             }
         } else if ((kind & Store.CONSTANT) != 0 || (author != Author.PROGRAM && (kind & Store.GETTER) != 0)) {
             if (state != 0) {
-                admit(value, author == Author.PROGRAM ? Marks.SHARED : Marks.CACHED);
+                admit(target, value, author == Author.PROGRAM ? Marks.SHARED : Marks.CACHED);
             } else if (author != Author.JDK && Marks.isMarkable(value, false)) {
                 Guard.beforeWrite(target); // Lambdas would share the new object, and it has no mark.
             }
@@ -64,7 +64,7 @@ final class Rules {
         } else if (author == Author.LIBRARY
                 && ((kind & Store.LAZY) != 0
                         || (field != null && (field.isCache() || notesKind(field, target, value, kind))))) {
-            admit(value, Marks.CACHED);
+            admit(target, value, Marks.CACHED);
         } else {
             judge(target, value, field, author == Author.JDK ? kind & Store.REFERENCE : kind);
         }
@@ -75,7 +75,7 @@ final class Rules {
     static void unnamed(Object target, @Nullable Object value, int kind) {
         int state = Marks.state(target);
         if (state == Marks.CACHE_PART) {
-            admit(value, Marks.CACHED);
+            admit(target, value, Marks.CACHED);
         } else if (Layout.of(target.getClass()).author == Author.KNOTWORK) {
             return; // A Ref notes where it was stored.
         } else if (state != 0) {
@@ -112,7 +112,7 @@ final class Rules {
                     || (Marks.state(target) == Marks.CACHED && field == null)) {
                 Marks.setState(target, Marks.CACHE_PART);
             }
-            admit(value, Marks.CACHED);
+            admit(target, value, Marks.CACHED);
             return;
         }
         change(target, field, writer);
@@ -139,6 +139,7 @@ final class Rules {
             if (scope != null && scope.hasReadOutside && field.owner().author == Author.PROGRAM) {
                 throw refuse(program, Wording.ofKeptInput(field, Writer.find()));
             }
+            checkNotKeepingInput(program, field);
             program.register(field.owner());
             Marks.markAll(value, field.owner().author == Author.PROGRAM ? Marks.SHARED : Marks.CACHED);
             return;
@@ -164,6 +165,7 @@ final class Rules {
                         && ((fills && !writer.isCommanded())
                                 || writer.isFillingCache(
                                         kind | (field.isReference() ? Store.REFERENCE : 0), isVolatile(field))))) {
+            checkNotKeepingInput(program, field);
             program.register(field.owner());
             Marks.markAll(value, Marks.CACHED);
         } else if (isMain) {
@@ -205,6 +207,33 @@ final class Rules {
         }
     }
 
+    /** A cache's size and order depend on which calls this worker has run. */
+    @DontInline
+    static void cacheLook(Object cache, Class<?> caller) {
+        Layout user = Layout.of(caller);
+        StaticState program = user.program;
+        if (program != null && user.author == Author.PROGRAM && Layout.of(cache.getClass()).isCache && !program.isMainWriting()) {
+            throw refuse(program, Wording.ofCacheLook(program.pathTo(cache), Writer.find()));
+        }
+    }
+
+    private static void checkNotKeepingInput(StaticState program, Slot field) {
+        Writer keeper = keeperOfInput();
+        if (keeper != null) {
+            throw refuse(program, Wording.ofKeptInput(field, keeper));
+        }
+    }
+
+    /** The writer, if it is a library that has read an input for a declared function and now keeps something. */
+    private static @Nullable Writer keeperOfInput() {
+        Scope scope = Scope.current();
+        if (scope == null || scope.readers == null) {
+            return null;
+        }
+        Writer writer = Writer.find();
+        return writer.isStoringFor(scope.readers) ? writer : null;
+    }
+
     private static Refusal refuse(@Nullable StaticState program, String message) {
         Refusal refusal = Scope.refuse(message);
         if (program != null && Scope.current() == null) {
@@ -213,7 +242,11 @@ final class Rules {
         return refusal;
     }
 
-    private static void admit(@Nullable Object value, int state) {
+    private static void admit(Object target, @Nullable Object value, int state) {
+        Writer keeper = value == null ? null : keeperOfInput();
+        if (keeper != null) {
+            throw refuse(keeper.program(), Wording.ofKeptInput(target, keeper));
+        }
         if (value != null && Marks.isMarkable(value, true) && !Initializer.allowsAnything(value)) {
             Marks.markAll(value, state);
         }

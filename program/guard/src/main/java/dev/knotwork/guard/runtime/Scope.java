@@ -1,5 +1,7 @@
 package dev.knotwork.guard.runtime;
 
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,9 @@ public class Scope {
 
     /** Whether it has read a file, the network or the date, as a function that accepts its first answer may. */
     boolean hasReadOutside;
+
+    /** The libraries' methods that were running at such a read. What they store afterwards may come from it. */
+    @Nullable Set<String> readers;
 
     /** Whether it has kept or passed on a reading of {@code System.currentTimeMillis}, and not just subtracted two. */
     private boolean holdsClock;
@@ -71,6 +76,10 @@ public class Scope {
         }
         if (scope != null) {
             scope.hasReadOutside = true;
+            for (String method : Writer.find().libraryMethods()) {
+                scope.readers = scope.readers == null ? new HashSet<>() : scope.readers;
+                scope.readers.add(method);
+            }
         }
         return true;
     }

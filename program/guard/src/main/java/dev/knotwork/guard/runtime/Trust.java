@@ -120,11 +120,15 @@ final class Trust {
     private static final Set<String> LOGGING_PACKAGES =
             Set.of("slf4j", "log4j", "logback", "logging", "tinylog", "flogger");
 
-    /** Counters that number a library's objects for its own use. */
+    /** Counters that number a library's objects for its own use, and notes that it leaves on constants and never reads. */
     private static final Set<String> KNOWN_FIELDS = Set.of(
             "com.fasterxml.jackson.databind.module.SimpleModule.MODULE_ID_SEQ",
+            "org.apache.poi.ss.formula.ptg.Ptg.ptgClass",
             "net.finmath.montecarlo.automaticdifferentiation.backward.RandomVariableDifferentiableAAD.indexOfNextRandomVariable",
             "net.finmath.montecarlo.automaticdifferentiation.forward.RandomVariableDifferentiableAD.indexOfNextRandomVariable");
+
+    /** The lock and the spare cursors of a document of XMLBeans, on which POI is built. Its nodes are still checked. */
+    private static final String XML_BEANS_LOCK = "org.apache.xmlbeans.impl.store.Locale";
 
     private static final Set<String> CACHE_WORDS = Set.of(
             "cache",
@@ -197,7 +201,9 @@ final class Trust {
         }
         if (author == Layout.Author.LIBRARY
                 && (hasWord(type.getPackageName().split("\\."), LOGGING_PACKAGES)
-                        || hasWord(words(simple(name)), POOL_WORDS))) {
+                        || hasWord(words(simple(name)), POOL_WORDS)
+                        || name.endsWith("Mutex")
+                        || name.equals(XML_BEANS_LOCK))) {
             return true;
         }
         if (author != Layout.Author.JDK && Throwable.class.isAssignableFrom(type)) {

@@ -57,6 +57,18 @@ final class Wording {
                 + exception(field);
     }
 
+    static String ofKeptInput(Object target, Writer writer) {
+        StaticState program = writer.program();
+        List<Slot> path = program == null ? List.of() : program.pathTo(target);
+        return path.isEmpty() ? ofObject(target, null, writer) : ofKeptInput(path.getFirst(), writer);
+    }
+
+    static String ofCacheLook(List<Slot> path, Writer writer) {
+        return who() + " looks at the size or the entries of the shared cache"
+                + (path.isEmpty() ? "" : " " + path.getFirst().fullName()) + " at " + writer.place()
+                + ". They depend on the calls that its worker has run. Only look values up by key, or use a plain map for a fixed table.";
+    }
+
     private static String exception(Slot field) {
         return "If " + field.name() + " is a thread-safe cache that never changes an answer, "
                 + (field.owner().author == Author.PROGRAM

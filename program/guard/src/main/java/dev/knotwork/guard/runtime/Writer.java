@@ -131,8 +131,14 @@ final class Writer {
             return false;
         }
         StackFrame asked = library.getLast();
-        return (library.size() <= COMMAND_DEPTH && Trust.isCommand(asked.getMethodName()))
+        return (library.size() <= COMMAND_DEPTH
+                        && (Trust.isCommand(asked.getMethodName()) || library.stream().anyMatch(Writer::isGlobalCommand)))
                 || Trust.storesInCollection(asked.getDeclaringClass(), asked.getMethodName());
+    }
+
+    /** A library offers such a method for changing its static state, and a builder may call it on the program's behalf. */
+    private static boolean isGlobalCommand(StackFrame frame) {
+        return Trust.isCommand(frame.getMethodName()) && hasModifiers(frame, Modifier.PUBLIC | Modifier.STATIC);
     }
 
     /** Whether the program has handed a library something, and gets back nothing or the object that it called. */
@@ -149,12 +155,14 @@ final class Writer {
 
     /** A static method that returns its own class is a factory. */
     private static boolean isFluent(StackFrame frame) {
-        Class<?> type = frame.getDeclaringClass();
+        return frame.getDescriptor().endsWith(")" + frame.getDeclaringClass().descriptorString())
+                && !hasModifiers(frame, Modifier.STATIC);
+    }
+
+    private static boolean hasModifiers(StackFrame frame, int modifiers) {
         try {
-            return frame.getDescriptor().endsWith(")" + type.descriptorString())
-                    && !Modifier.isStatic(type.getDeclaredMethod(
-                                    frame.getMethodName(), frame.getMethodType().parameterArray())
-                            .getModifiers());
+            Method method = frame.getDeclaringClass().getDeclaredMethod(frame.getMethodName(), frame.getMethodType().parameterArray());
+            return (method.getModifiers() & modifiers) == modifiers;
         } catch (NoSuchMethodException | LinkageError _) {
             return false;
         }
@@ -227,6 +235,21 @@ final class Writer {
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException(e);
         }
+    }
+
+    /** The libraries' methods on the stack. */
+    List<String> libraryMethods() {
+        return library.stream().map(Writer::nameOf).toList();
+    }
+
+    /** Whether one of these methods makes the write itself, or is part of a cache that does. */
+    boolean isStoringFor(Set<String> methods) {
+        return (isLibrary() && methods.contains(nameOf(library.getFirst())))
+                || library.stream().anyMatch(frame -> Layout.of(frame.getDeclaringClass()).isCache && methods.contains(nameOf(frame)));
+    }
+
+    private static String nameOf(StackFrame frame) {
+        return frame.getClassName() + "." + frame.getMethodName();
     }
 
     /** The program whose code this is, if any is on the stack. */

@@ -49,6 +49,8 @@ final class MethodChecks {
     /** More hoisted checks than this would cost more in registers and stack maps than they save. */
     private static final int MOST_HOISTED = 24;
 
+    private static final Set<String> CACHE_LOOKS = Set.of("size", "estimatedSize", "isEmpty", "isFull", "keySet", "values", "entrySet", "firstKey", "lastKey", "mapIterator");
+
     private static final Set<String> CACHE_STORES =
             Set.of("get", "put", "putIfAbsent", "computeIfAbsent", "compute", "merge");
 
@@ -89,7 +91,7 @@ final class MethodChecks {
                     || (opcode == PUTSTATIC && owner.watchesStatics())
                     || Flow.isArrayStore(opcode)
                     || (instruction instanceof MethodInsnNode call
-                            && (owner.calls.writtenBy(call) != 0 || storesInCache(owner, call)))) {
+                            && (owner.calls.writtenBy(call) != 0 || storesInCache(owner, call) || looksIntoMap(owner, call)))) {
                 return new MethodChecks(owner, method).weave();
             }
         }
@@ -115,6 +117,8 @@ final class MethodChecks {
                 checkElement(check, at);
             } else if (instruction instanceof MethodInsnNode call && storesInCache(owner, call)) {
                 checkCacheStore(check, at, call);
+            } else if (instruction instanceof MethodInsnNode call && looksIntoMap(owner, call)) {
+                checkCacheLook(check, call);
             } else if (instruction instanceof MethodInsnNode call) {
                 checkCall(check, at, call);
             }
@@ -256,6 +260,26 @@ final class MethodChecks {
                 && (call.owner.endsWith("Cache") || call.owner.endsWith("/ConcurrentMap"))
                 && Type.getArgumentCount(call.desc) >= 2
                 && Type.getArgumentsAndReturnSizes(call.desc) >> 2 == Type.getArgumentCount(call.desc) + 1;
+    }
+
+    private static boolean looksIntoMap(WriteChecks owner, MethodInsnNode call) {
+        return owner.watchesStatics()
+                && (call.getOpcode() == Opcodes.INVOKEINTERFACE || call.getOpcode() == Opcodes.INVOKEVIRTUAL)
+                && (call.owner.endsWith("Map") || call.owner.endsWith("Cache"))
+                && (call.desc.startsWith("()")
+                        ? CACHE_LOOKS.contains(call.name)
+                        : call.name.equals("forEach") && call.desc.equals("(Ljava/util/function/BiConsumer;)V"));
+    }
+
+    private void checkCacheLook(InsnList check, MethodInsnNode call) {
+        if (call.desc.startsWith("()")) {
+            add(check, DUP);
+        } else {
+            add(check, Opcodes.DUP2);
+            add(check, Opcodes.POP);
+        }
+        owner.loadOwnClass(check);
+        check.add(barrier("cacheLook", "(" + OBJECT + "Ljava/lang/Class;)V"));
     }
 
     /** A value that is computed from a parameter which its key leaves out would be served for the wrong question. */
