@@ -47,6 +47,8 @@ An error for a changed argument now names all the fields. One from the write bar
 
 ## Still open
 
+[The third batch](independent-batch-3.md) has since narrowed the first four of these.
+
 - A direct buffer that `main` fills is missed under `run`.
 - A function that looks at the size or the order of a library's cache, such as a `LazyMap` or an `LRUMap`, gets the worker's.
 - A library that reads a file on first use, outside an initializer and under a declared function, keeps it for other functions.
