@@ -1,11 +1,5 @@
 package sample.values;
 
-import java.util.stream.Stream;
-import java.text.DecimalFormat;
-import java.text.DecimalFormatSymbols;
-import java.text.NumberFormat;
-import java.math.RoundingMode;
-import java.util.Locale;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,13 +11,19 @@ import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Received;
 import dev.knotwork.values.call.Signature;
 import dev.knotwork.values.form.Values;
+import java.math.RoundingMode;
+import java.text.DecimalFormat;
+import java.text.DecimalFormatSymbols;
+import java.text.NumberFormat;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -79,7 +79,9 @@ class ChangeTest {
 
     @Test
     void aDecimalFormatIsChangedByASettingAndNotByUse() {
-        for (Locale locale : Stream.of("und", "en-US", "de-CH", "de-AT", "ar-EG", "he-IL", "hi-IN", "ja-JP").map(Locale::forLanguageTag).toList()) {
+        for (Locale locale : Stream.of("und", "en-US", "de-CH", "de-AT", "ar-EG", "he-IL", "hi-IN", "ja-JP")
+                .map(Locale::forLanguageTag)
+                .toList()) {
             for (NumberFormat format : List.of(
                     NumberFormat.getCurrencyInstance(locale),
                     NumberFormat.getPercentInstance(locale),

@@ -1,13 +1,13 @@
 package com.acme;
 
-import java.nio.ByteBuffer;
-import org.library.Catalog;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.google.common.cache.CacheBuilder;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.library.Catalog;
 import org.library.Tables;
 
 /** Things that a main does, some of which change static state. */

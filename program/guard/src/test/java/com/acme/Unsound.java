@@ -325,7 +325,8 @@ public final class Unsound {
         return COUNTERS.get("a").incrementAndGet();
     }
 
-    static final java.nio.DoubleBuffer OFF_HEAP = java.nio.ByteBuffer.allocateDirect(8).asDoubleBuffer();
+    static final java.nio.DoubleBuffer OFF_HEAP =
+            java.nio.ByteBuffer.allocateDirect(8).asDoubleBuffer();
 
     public static Object directBuffer() throws Throwable {
         return OFF_HEAP.put(0, 1).get(0);

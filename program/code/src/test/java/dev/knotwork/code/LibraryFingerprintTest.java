@@ -1,6 +1,5 @@
 package dev.knotwork.code;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -10,6 +9,7 @@ import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.statics.StaticChecks;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.ClassUtils;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -132,7 +132,8 @@ class LibraryFingerprintTest {
 
     @Test
     void aRegistryBehindAServiceCountsThoughTheResultIsUsed() throws Throwable {
-        Sample library = Sample.compile("""
+        Sample library =
+                Sample.compile("""
                 package org.other;
                 public class Model {
                     public interface Units { String find(String name); }

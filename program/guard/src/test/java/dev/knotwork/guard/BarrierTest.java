@@ -1,11 +1,11 @@
 package dev.knotwork.guard;
 
-import com.acme.Loads;
 import static dev.knotwork.guard.runtime.StaticState.Place.MAIN;
 import static dev.knotwork.guard.runtime.StaticState.Place.WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.acme.Declared;
+import com.acme.Loads;
 import com.acme.Mains;
 import com.acme.Routes;
 import com.acme.Sound;
@@ -67,9 +67,12 @@ class BarrierTest {
     void whatMainChangesIsTracedToEveryFieldThatReachesIt() throws IOException {
         assertThat(Probes.run(MAIN, Mains.class.getName()))
                 .isEqualTo(Map.of(
-                        "buildsAndRegisters", "[org.library.Catalog.UNITS]",
-                        "fillsADirectBuffer", "[com.acme.Mains.PRICES]",
-                        "fillsAView", "[com.acme.Mains.RATES]",
+                        "buildsAndRegisters",
+                        "[org.library.Catalog.UNITS]",
+                        "fillsADirectBuffer",
+                        "[com.acme.Mains.PRICES]",
+                        "fillsAView",
+                        "[com.acme.Mains.RATES]",
                         "assigns",
                         "[com.acme.Mains$Settings.scale]",
                         "changesAnAlias",

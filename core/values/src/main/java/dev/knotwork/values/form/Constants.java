@@ -1,10 +1,10 @@
 package dev.knotwork.values.form;
 
-import java.lang.reflect.Method;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.form.ProgramClasses.StaticField;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
@@ -142,20 +142,31 @@ final class Constants {
      */
     private void addSingletons(Table found) {
         try {
-            if (!form.isLibrary() || !Arrays.stream(form.type.getDeclaredConstructors()).allMatch(maker -> Modifier.isPrivate(maker.getModifiers()))) {
+            if (!form.isLibrary()
+                    || !Arrays.stream(form.type.getDeclaredConstructors())
+                            .allMatch(maker -> Modifier.isPrivate(maker.getModifiers()))) {
                 return;
             }
             List<Field> fields = Arrays.stream(form.type.getDeclaredFields())
-                    .filter(field -> field.getType() == form.type && (field.getModifiers() & (Modifier.STATIC | Modifier.FINAL)) == Modifier.STATIC)
+                    .filter(field -> field.getType() == form.type
+                            && (field.getModifiers() & (Modifier.STATIC | Modifier.FINAL)) == Modifier.STATIC)
                     .toList();
             List<Method> getters = Arrays.stream(form.type.getDeclaredMethods())
-                    .filter(method -> method.getReturnType() == form.type && method.getParameterCount() == 0 && Modifier.isStatic(method.getModifiers()) && Modifier.isPublic(method.getModifiers()))
+                    .filter(method -> method.getReturnType() == form.type
+                            && method.getParameterCount() == 0
+                            && Modifier.isStatic(method.getModifiers())
+                            && Modifier.isPublic(method.getModifiers()))
                     .toList();
             if (fields.size() == 1 && getters.size() == 1) {
                 Object held = RawObjects.call(getters.getFirst(), form.type);
                 Key content = held != null && held == read(fields.getFirst(), found) ? digest(held) : null;
                 if (held != null && content != null) {
-                    add(found, new StaticField(form.type.getName(), fields.getFirst().getName()), held, content);
+                    add(
+                            found,
+                            new StaticField(
+                                    form.type.getName(), fields.getFirst().getName()),
+                            held,
+                            content);
                 }
             }
         } catch (LinkageError _) {

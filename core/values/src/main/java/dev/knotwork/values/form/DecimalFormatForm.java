@@ -1,7 +1,7 @@
 package dev.knotwork.values.form;
 
-import java.math.RoundingMode;
 import java.lang.reflect.Field;
+import java.math.RoundingMode;
 import java.text.DecimalFormat;
 import java.text.DecimalFormatSymbols;
 import java.text.NumberFormat;
@@ -16,25 +16,32 @@ import java.util.stream.Stream;
  */
 final class DecimalFormatForm {
     private static final List<Field> SETTINGS = Stream.concat(
-                    fields(NumberFormat.class, "groupingUsed parseIntegerOnly maximumIntegerDigits minimumIntegerDigits"
-                            + " maximumFractionDigits minimumFractionDigits"),
-                    fields(DecimalFormat.class, "positivePrefix positiveSuffix negativePrefix negativeSuffix"
-                            + " posPrefixPattern posSuffixPattern negPrefixPattern negSuffixPattern multiplier groupingSize"
-                            + " decimalSeparatorAlwaysShown parseBigDecimal parseStrict isCurrencyFormat"
-                            + " useExponentialNotation minExponentDigits maximumIntegerDigits minimumIntegerDigits"
-                            + " maximumFractionDigits minimumFractionDigits"))
+                    fields(
+                            NumberFormat.class,
+                            "groupingUsed parseIntegerOnly maximumIntegerDigits minimumIntegerDigits"
+                                    + " maximumFractionDigits minimumFractionDigits"),
+                    fields(
+                            DecimalFormat.class,
+                            "positivePrefix positiveSuffix negativePrefix negativeSuffix"
+                                    + " posPrefixPattern posSuffixPattern negPrefixPattern negSuffixPattern multiplier groupingSize"
+                                    + " decimalSeparatorAlwaysShown parseBigDecimal parseStrict isCurrencyFormat"
+                                    + " useExponentialNotation minExponentDigits maximumIntegerDigits minimumIntegerDigits"
+                                    + " maximumFractionDigits minimumFractionDigits"))
             .toList();
 
-    private static final List<Field> SYMBOLS = fields(DecimalFormatSymbols.class, "zeroDigit groupingSeparator"
-                    + " decimalSeparator perMill percent digit patternSeparator infinity NaN minusSign currencySymbol"
-                    + " intlCurrencySymbol monetarySeparator exponential exponentialSeparator locale perMillText"
-                    + " percentText minusSignText monetaryGroupingSeparator currency currencyInitialized")
+    private static final List<Field> SYMBOLS = fields(
+                    DecimalFormatSymbols.class,
+                    "zeroDigit groupingSeparator"
+                            + " decimalSeparator perMill percent digit patternSeparator infinity NaN minusSign currencySymbol"
+                            + " intlCurrencySymbol monetarySeparator exponential exponentialSeparator locale perMillText"
+                            + " percentText minusSignText monetaryGroupingSeparator currency currencyInitialized")
             .toList();
 
     private DecimalFormatForm() {}
 
     static Form create() {
-        return new SimpleForm<>(DecimalFormat.class, Form.Nature.MUTABLE, DecimalFormatForm::write, DecimalFormatForm::read);
+        return new SimpleForm<>(
+                DecimalFormat.class, Form.Nature.MUTABLE, DecimalFormatForm::write, DecimalFormatForm::read);
     }
 
     private static void write(Encoder out, DecimalFormat format) {
@@ -47,7 +54,8 @@ final class DecimalFormatForm {
 
     private static DecimalFormat read(Decoder in) {
         RoundingMode rounding = RoundingMode.valueOf(in.readString());
-        DecimalFormat format = new DecimalFormat("0", RawObjects.read(in, SYMBOLS, new DecimalFormatSymbols(Locale.ROOT)));
+        DecimalFormat format =
+                new DecimalFormat("0", RawObjects.read(in, SYMBOLS, new DecimalFormatSymbols(Locale.ROOT)));
         format.setRoundingMode(rounding);
         return RawObjects.read(in, SETTINGS, format);
     }

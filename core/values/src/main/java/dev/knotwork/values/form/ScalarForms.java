@@ -1,6 +1,5 @@
 package dev.knotwork.values.form;
 
-import java.text.DecimalFormat;
 import static dev.knotwork.values.form.SimpleForm.leaf;
 
 import dev.knotwork.Ref;
@@ -9,6 +8,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.nio.charset.Charset;
+import java.text.DecimalFormat;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;

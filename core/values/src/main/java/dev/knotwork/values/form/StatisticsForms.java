@@ -40,6 +40,9 @@ final class StatisticsForms {
                         in -> new LongSummaryStatistics(
                                 in.readNumber(), in.readNumber(), in.readNumber(), in.readNumber())),
                 new SimpleForm<>(
-                        DoubleSummaryStatistics.class, MUTABLE, (out, all) -> RawObjects.write(out, OF_DOUBLES, all), in -> RawObjects.read(in, OF_DOUBLES, new DoubleSummaryStatistics())));
+                        DoubleSummaryStatistics.class,
+                        MUTABLE,
+                        (out, all) -> RawObjects.write(out, OF_DOUBLES, all),
+                        in -> RawObjects.read(in, OF_DOUBLES, new DoubleSummaryStatistics())));
     }
 }

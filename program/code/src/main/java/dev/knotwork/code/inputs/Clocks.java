@@ -1,12 +1,12 @@
 package dev.knotwork.code.inputs;
 
-import java.util.Calendar;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
 import dev.knotwork.guard.inputs.Source;
+import java.util.Calendar;
+import java.util.Objects;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Tells a read of today's date, which is refused, from the clocks that the JDK and libraries read for themselves. */
 final class Clocks {

@@ -1,9 +1,5 @@
 package dev.knotwork.code.inputs;
 
-import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.temporal.ChronoUnit;
-import java.util.concurrent.TimeUnit;
 import dev.knotwork.code.classfile.Digest;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.constantpool.PoolEntry;
@@ -11,6 +7,9 @@ import java.lang.classfile.constantpool.StringEntry;
 import java.nio.charset.Charset;
 import java.security.Provider;
 import java.security.Security;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneRulesProvider;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -20,6 +19,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TimeZone;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -147,7 +147,9 @@ public final class EnvironmentProbe {
     static String yearsNow() {
         Instant now = Instant.now();
         int year = now.atOffset(ZoneOffset.MIN).getYear();
-        return year == now.atOffset(ZoneOffset.MAX).getYear() ? Integer.toString(year) : now.truncatedTo(ChronoUnit.HOURS).toString();
+        return year == now.atOffset(ZoneOffset.MAX).getYear()
+                ? Integer.toString(year)
+                : now.truncatedTo(ChronoUnit.HOURS).toString();
     }
 
     static String zoneRulesHere() {

@@ -1,6 +1,5 @@
 package dev.knotwork.code.inputs;
 
-import java.util.stream.Collectors;
 import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -15,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +58,8 @@ final class FileAccess {
             "/etc/mime.types");
 
     /** A library that scans the class path for its plug-ins also goes through Knotwork's own jars, as it does in main. */
-    private static final Set<Path> CLASS_PATH = Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+    private static final Set<Path> CLASS_PATH = Stream.of(
+                    System.getProperty("java.class.path").split(File.pathSeparator))
             .filter(entry -> !entry.isEmpty())
             .map(entry -> Path.of(entry).toAbsolutePath().normalize())
             .collect(Collectors.toUnmodifiableSet());
@@ -126,7 +127,9 @@ final class FileAccess {
         return !ownCall
                 && (SYSTEM.stream().anyMatch(path::startsWith)
                         || (!asker.own()
-                                && (path.equals(TEMPORARY) || CLASS_PATH.contains(path) || (asker.inInitializer() && !Files.exists(path)))));
+                                && (path.equals(TEMPORARY)
+                                        || CLASS_PATH.contains(path)
+                                        || (asker.inInitializer() && !Files.exists(path)))));
     }
 
     private boolean isJustMade(Path path) {

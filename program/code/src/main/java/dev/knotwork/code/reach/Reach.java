@@ -405,7 +405,8 @@ public final class Reach {
     /** Code that names a service's class may load its providers, which no code refers to. */
     private void makeProviders(String service) {
         if (catalog.isRead(service) && services.add(service)) {
-            classes.listedIn("META-INF/services/" + service.replace('/', '.')).forEach(provider -> makeByName(provider.replace('.', '/')));
+            classes.listedIn("META-INF/services/" + service.replace('/', '.'))
+                    .forEach(provider -> makeByName(provider.replace('.', '/')));
         }
     }
 

@@ -113,10 +113,16 @@ final class CallerEffects {
         Set<MethodModel> reached = new HashSet<>();
         Collection<MethodModel> callers = own;
         for (int step = 0; step < COMMAND_DEPTH; step++) {
-            callers = callers.stream().flatMap(library::callsIn).distinct().flatMap(library::implementations).filter(reached::add).toList();
+            callers = callers.stream()
+                    .flatMap(library::callsIn)
+                    .distinct()
+                    .flatMap(library::implementations)
+                    .filter(reached::add)
+                    .toList();
         }
         return reached.stream()
-                .filter(method -> method.flags().has(AccessFlag.PUBLIC) && method.flags().has(AccessFlag.STATIC))
+                .filter(method ->
+                        method.flags().has(AccessFlag.PUBLIC) && method.flags().has(AccessFlag.STATIC))
                 .map(Symbol::of)
                 .filter(DelegatedChanges::isNamedAsChange)
                 .toList();
@@ -135,7 +141,13 @@ final class CallerEffects {
                 List<Instruction> steps = stepsOf(method);
                 List<Symbol> effects = effects(steps, true);
                 open.addAll(effects);
-                addStatics(method, steps, Stream.concat(effects.stream(), library.callsIn(method).filter(DelegatedChanges::isNamedAsChange)).toList());
+                addStatics(
+                        method,
+                        steps,
+                        Stream.concat(
+                                        effects.stream(),
+                                        library.callsIn(method).filter(DelegatedChanges::isNamedAsChange))
+                                .toList());
                 Stream.concat(
                                 Stream.of(method),
                                 library.callsIn(method)

@@ -43,7 +43,8 @@ public final class StaticReads {
         boolean hidden = fields.stream()
                 .filter(field -> !known.contains(field))
                 .map(field -> field.substring(0, field.lastIndexOf('.')).replace('.', '/'))
-                .anyMatch(owner -> catalog.isOpaque(owner) && catalog.classes.ancestors(owner).stream().anyMatch(reach::enters));
+                .anyMatch(owner -> catalog.isOpaque(owner)
+                        && catalog.classes.ancestors(owner).stream().anyMatch(reach::enters));
         return hidden
                 ? Stream.concat(named.stream(), of(catalog.readingLibraries(), function).stream())
                         .distinct()

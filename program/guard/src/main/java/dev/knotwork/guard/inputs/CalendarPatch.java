@@ -1,8 +1,5 @@
 package dev.knotwork.guard.inputs;
 
-import java.lang.classfile.CodeElement;
-import java.lang.classfile.TypeKind;
-import java.lang.classfile.instruction.InvokeInstruction;
 import static java.lang.classfile.ClassFile.ACC_SYNTHETIC;
 import static java.lang.classfile.ClassFile.ACC_TRANSIENT;
 import static java.lang.constant.ConstantDescs.CD_int;
@@ -11,9 +8,12 @@ import dev.knotwork.guard.jdk.JdkPatch;
 import dev.knotwork.guard.runtime.Inputs;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.MethodTransform;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
@@ -78,11 +78,14 @@ public final class CalendarPatch implements JdkPatch {
     private static void reportField(CodeBuilder code, CodeElement element) {
         if (element instanceof InvokeInstruction call && call.name().equalsString("complete")) {
             int parts = code.allocateLocal(TypeKind.INT);
-            code.getfield(CALENDAR, PARTS, CD_int).dup().istore(parts).ifThen(then -> Emit.report(then, Source.TODAY, () -> {
-                        Emit.box(then.iload(1), CD_int);
-                        then.aconst_null();
-                    })
-                    .pop());
+            code.getfield(CALENDAR, PARTS, CD_int)
+                    .dup()
+                    .istore(parts)
+                    .ifThen(then -> Emit.report(then, Source.TODAY, () -> {
+                                Emit.box(then.iload(1), CD_int);
+                                then.aconst_null();
+                            })
+                            .pop());
             setParts(code.aload(0), 0);
             code.aload(0).with(element).aload(0).iload(parts).putfield(CALENDAR, PARTS, CD_int);
         } else {

@@ -1,6 +1,5 @@
 package dev.knotwork.guard.jdk;
 
-import java.util.regex.Pattern;
 import static dev.knotwork.guard.jdk.Hooks.atReturn;
 import static dev.knotwork.guard.jdk.Hooks.atStart;
 import static java.lang.constant.ConstantDescs.CD_Class;
@@ -18,6 +17,7 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.text.Format;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Hooks the ways of writing that are not store instructions: thread-locals, direct buffers, and method handles that set. It also spares shared generators and formats a needless refusal. */
@@ -27,7 +27,8 @@ final class RoutesPatch implements JdkPatch {
     private static final ClassDesc LOCAL = ClassDesc.of(ThreadLocal.class.getName());
     private static final ClassDesc FORMAT = ClassDesc.of(Format.class.getName());
     private static final ClassDesc DIRECT = ClassDesc.of("sun.nio.ch.DirectBuffer");
-    private static final Pattern BUFFERS = Pattern.compile("java/nio/(Direct)?(Byte|Char|Short|Int|Long|Float|Double)Buffer[SU]?");
+    private static final Pattern BUFFERS =
+            Pattern.compile("java/nio/(Direct)?(Byte|Char|Short|Int|Long|Float|Double)Buffer[SU]?");
     private static final ClassDesc MEMBER = ClassDesc.of("java.lang.invoke.MemberName");
 
     @Override
@@ -85,11 +86,13 @@ final class RoutesPatch implements JdkPatch {
     /** A direct buffer's content has no header to mark, so the buffer stands for it, and so does the one that it is a view of. */
     private static void checkBuffer(CodeBuilder code) {
         MethodTypeDesc check = MethodTypeDesc.of(CD_void, CD_Object);
-        code.aload(0).instanceOf(DIRECT).ifThen(direct -> direct.aload(0)
-                .invokestatic(BARRIER, "array", check)
-                .aload(0)
-                .checkcast(DIRECT)
-                .invokeinterface(DIRECT, "attachment", MethodTypeDesc.of(CD_Object))
-                .invokestatic(BARRIER, "array", check));
+        code.aload(0)
+                .instanceOf(DIRECT)
+                .ifThen(direct -> direct.aload(0)
+                        .invokestatic(BARRIER, "array", check)
+                        .aload(0)
+                        .checkcast(DIRECT)
+                        .invokeinterface(DIRECT, "attachment", MethodTypeDesc.of(CD_Object))
+                        .invokestatic(BARRIER, "array", check));
     }
 }

@@ -212,7 +212,10 @@ final class Rules {
     static void cacheLook(Object cache, Class<?> caller) {
         Layout user = Layout.of(caller);
         StaticState program = user.program;
-        if (program != null && user.author == Author.PROGRAM && Layout.of(cache.getClass()).isCache && !program.isMainWriting()) {
+        if (program != null
+                && user.author == Author.PROGRAM
+                && Layout.of(cache.getClass()).isCache
+                && !program.isMainWriting()) {
             throw refuse(program, Wording.ofCacheLook(program.pathTo(cache), Writer.find()));
         }
     }

@@ -30,7 +30,8 @@ public class Scope {
     boolean hasReadOutside;
 
     /** The libraries' methods that were running at such a read. What they store afterwards may come from it. */
-    @Nullable Set<String> readers;
+    @Nullable
+    Set<String> readers;
 
     /** Whether it has kept or passed on a reading of {@code System.currentTimeMillis}, and not just subtracted two. */
     private boolean holdsClock;

@@ -132,7 +132,8 @@ final class Writer {
         }
         StackFrame asked = library.getLast();
         return (library.size() <= COMMAND_DEPTH
-                        && (Trust.isCommand(asked.getMethodName()) || library.stream().anyMatch(Writer::isGlobalCommand)))
+                        && (Trust.isCommand(asked.getMethodName())
+                                || library.stream().anyMatch(Writer::isGlobalCommand)))
                 || Trust.storesInCollection(asked.getDeclaringClass(), asked.getMethodName());
     }
 
@@ -161,7 +162,9 @@ final class Writer {
 
     private static boolean hasModifiers(StackFrame frame, int modifiers) {
         try {
-            Method method = frame.getDeclaringClass().getDeclaredMethod(frame.getMethodName(), frame.getMethodType().parameterArray());
+            Method method = frame.getDeclaringClass()
+                    .getDeclaredMethod(
+                            frame.getMethodName(), frame.getMethodType().parameterArray());
             return (method.getModifiers() & modifiers) == modifiers;
         } catch (NoSuchMethodException | LinkageError _) {
             return false;
@@ -245,7 +248,9 @@ final class Writer {
     /** Whether one of these methods makes the write itself, or is part of a cache that does. */
     boolean isStoringFor(Set<String> methods) {
         return (isLibrary() && methods.contains(nameOf(library.getFirst())))
-                || library.stream().anyMatch(frame -> Layout.of(frame.getDeclaringClass()).isCache && methods.contains(nameOf(frame)));
+                || library.stream()
+                        .anyMatch(frame ->
+                                Layout.of(frame.getDeclaringClass()).isCache && methods.contains(nameOf(frame)));
     }
 
     private static String nameOf(StackFrame frame) {

@@ -49,7 +49,17 @@ final class MethodChecks {
     /** More hoisted checks than this would cost more in registers and stack maps than they save. */
     private static final int MOST_HOISTED = 24;
 
-    private static final Set<String> CACHE_LOOKS = Set.of("size", "estimatedSize", "isEmpty", "isFull", "keySet", "values", "entrySet", "firstKey", "lastKey", "mapIterator");
+    private static final Set<String> CACHE_LOOKS = Set.of(
+            "size",
+            "estimatedSize",
+            "isEmpty",
+            "isFull",
+            "keySet",
+            "values",
+            "entrySet",
+            "firstKey",
+            "lastKey",
+            "mapIterator");
 
     private static final Set<String> CACHE_STORES =
             Set.of("get", "put", "putIfAbsent", "computeIfAbsent", "compute", "merge");
@@ -91,7 +101,9 @@ final class MethodChecks {
                     || (opcode == PUTSTATIC && owner.watchesStatics())
                     || Flow.isArrayStore(opcode)
                     || (instruction instanceof MethodInsnNode call
-                            && (owner.calls.writtenBy(call) != 0 || storesInCache(owner, call) || looksIntoMap(owner, call)))) {
+                            && (owner.calls.writtenBy(call) != 0
+                                    || storesInCache(owner, call)
+                                    || looksIntoMap(owner, call)))) {
                 return new MethodChecks(owner, method).weave();
             }
         }
