@@ -69,6 +69,7 @@ final class ChildSession {
     private final Map<List<?>, Usage> counted = new HashMap<>();
 
     private long busyAt;
+private boolean hasAnswered;
 
     ChildSession(ChildProcess child, Programs programs, Inbox inbox, Owner owner, long now) {
         this.child = child;
@@ -108,6 +109,11 @@ final class ChildSession {
     void abandon(IsolatedAttempt isolated) {
         attempts.remove(isolated.id);
         child.pipe.send(new Abandon(isolated.id));
+    }
+
+    /** Whether no attempt has ended or made a call in it yet, so it may still be loading their program. */
+    boolean isCold() {
+        return !hasAnswered;
     }
 
     boolean hasActiveAttempt() {
@@ -150,7 +156,8 @@ final class ChildSession {
         if (caller == null) {
             return;
         }
-        caller.countNestedCalls(1);
+        hasAnswered = true;
+caller.countNestedCalls(1);
         Request request = new NestedRequest(caller, callee, nested);
         if (nested.queued()) {
             scheduler.offer(caller.items, List.of(request));
@@ -162,7 +169,8 @@ final class ChildSession {
     private void finish(Finished finished) {
         IsolatedAttempt isolated = attempts.remove(finished.attempt());
         if (isolated != null) {
-            HeldNames.holdNamesIn(finished.outcome());
+            hasAnswered = true;
+HeldNames.holdNamesIn(finished.outcome());
             owner.finished(isolated, finished.outcome());
         }
     }

@@ -25,9 +25,12 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Nearly all such attempts are sound, and were only on a worker that died. So they start side by side, in the
  * <em>shared</em> child. If that dies, the few that were on its slots move to the <em>solo</em> child, which is given
- * one at a time. An attempt fails only if the solo child dies in it. That also explains the earlier crash, so the
- * attempts of other functions that saw it go back to the worker's own JVM, and wait for no third process. Should one of
- * them crash too, the worker is restarted, and the call's count sends it here again.
+ * one at a time. An attempt fails only if the solo child dies in it.
+ *
+ * <p>Each crash narrows the suspects, and the attempts that it clears go back to the worker's own JVM, so that they wait
+ * for no further process. The shared child's crash clears the functions that were on none of its slots, and the solo
+ * child's clears all but the culprit's. Should a cleared attempt crash too, the worker is restarted, and both the call's
+ * count and {@link IsolatedFunctions} keep it here from then on.
  *
  * <p>It belongs to the scheduler's thread, and changes nothing in the scheduler but through the inbox.
  */
@@ -179,6 +182,11 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
             takeWaiting(_ -> true).forEach(isolated -> finished(isolated, failure));
         } else if (wasSolo && !running.isEmpty()) {
             blame(running.getFirst(), ending.status());
+        } else if (!running.isEmpty() && ending.status() != Restart.EXHAUSTED && !KILLED.contains(ending.status())) {
+            // A lack of memory is left out, since an attempt that waits may be the one that holds it.
+            clear(other -> other.crash == crashes
+                    && !functions.isListed(other.function)
+                    && running.stream().noneMatch(suspect -> suspect.function == other.function));
         }
     }
 
@@ -211,8 +219,28 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
                         + ", even when it was run alone in a process of its own."));
         functions.crashed(culprit.function, now);
         forSolo.addAll(takeWaiting(other -> other.function == culprit.function));
-        for (IsolatedAttempt cleared : takeWaiting(
-                other -> culprit.crash != 0 && other.crash == culprit.crash && !functions.hasCrashed(other.function))) {
+        Predicate<IsolatedAttempt> explained =
+                other -> culprit.crash != 0 && other.crash == culprit.crash && !functions.hasCrashed(other.function);
+        if (shared != null && shared.isCold()) {
+            recall(shared, explained);
+        }
+        clear(explained);
+    }
+
+    /** Takes attempts back from a child, to wait again. */
+    private void recall(ChildSession session, Predicate<IsolatedAttempt> which) {
+        for (IsolatedAttempt isolated : List.copyOf(session.attempts.values())) {
+            if (which.test(isolated)) {
+                session.abandon(isolated);
+                isolated.session = null;
+                forShared.add(isolated);
+            }
+        }
+    }
+
+    /** Sends waiting attempts back to the worker's own JVM. */
+    private void clear(Predicate<IsolatedAttempt> which) {
+        for (IsolatedAttempt cleared : takeWaiting(which)) {
             cleared.end();
             cleared.attempt.allowInWorker();
             cleared.attempt.lane().start(cleared.attempt, true);

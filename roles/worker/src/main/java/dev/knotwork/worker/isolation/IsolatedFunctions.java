@@ -70,7 +70,11 @@ public final class IsolatedFunctions implements Slots.Witness {
     }
 
     boolean covers(Callee callee) {
-        return !listed.isEmpty() && listed.containsKey(hashOf(callee.bundle(), callee.name()));
+        return !listed.isEmpty() && isListed(hashOf(callee.bundle(), callee.name()));
+    }
+
+    boolean isListed(long function) {
+        return listed.containsKey(function);
     }
 
     boolean hasCrashed(long function) {
