@@ -52,7 +52,7 @@ public final class Control extends MemberEndpoint<ControlLeader> {
     }
 
     /**
-     * Sets that, where zero is no limit. It is empty unless this member leads, and never completes if the lead is lost.
+     * Sets that, where zero is no limit. It is empty unless this member leads, and fails if the lead is lost.
      * Call it on the loop's thread.
      */
     public Optional<CompletableFuture<Boolean>> retain(Duration age) {
@@ -80,7 +80,7 @@ public final class Control extends MemberEndpoint<ControlLeader> {
 
     @Override
     public void follow() {
-        Optional.ofNullable(leader()).ifPresent(leader -> leader.census().abandon());
+        Optional.ofNullable(leader()).ifPresent(ControlLeader::abandon);
         coordinators.watch(false);
         super.follow();
     }

@@ -1,5 +1,8 @@
 package dev.knotwork.coordinator.control;
 
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
 import dev.knotwork.coordinator.member.Appends;
 import dev.knotwork.coordinator.member.ReclaimGracePeriod;
 import dev.knotwork.protocol.Endpoint;
@@ -47,6 +50,7 @@ final class ControlLeader implements Endpoint {
     private final Ledger ledger;
     private final CensusTaker census;
     private final Roster roster = new Roster();
+private final Set<CompletableFuture<Boolean>> undecided = new HashSet<>();
 
     /** When this turn of the loop began, or -1 between turns. It saves reading the clock for every answer. */
     private long turn = -1;
@@ -87,11 +91,21 @@ final class ControlLeader implements Endpoint {
         return ledger.stripesInUse();
     }
 
-    /** Completes once the change is durable, and never if the lead is lost first. */
+    /** Completes once the change is durable, and fails if the lead is lost first. */
     CompletableFuture<Boolean> write(Change change) {
         CompletableFuture<Boolean> durable = new CompletableFuture<>();
-        writer.write(List.of(change), () -> durable.complete(true));
+        undecided.add(durable);
+        writer.write(List.of(change), () -> {
+            undecided.remove(durable);
+            durable.complete(true);
+        });
         return durable;
+    }
+
+    /** The lead is lost, so whoever waits for this leader should ask the next. */
+    void abandon() {
+        census.abandon();
+        undecided.forEach(write -> write.completeExceptionally(new IOException("the control leader has changed")));
     }
 
     @Override
