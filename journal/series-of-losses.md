@@ -76,12 +76,26 @@ That was not enough. A run with three halting calls then broke P4, at 11.8 s. Th
 
 With the same seed, the slowest calls beside the three halting calls went from 11.8, 3.2 and 10.9 s to 5.7, 2.3 and 8.3 s. The rest of the machine was at a load of 50 to 70 in both runs, and slowed the first more.
 
+## Clearing sound calls sooner
+
+At f59f2e49, `bin/faults --seed 874228 --faults halting-call,kill-all,kill-worker,freeze-chain,pause-hub` made a halting call 4 s into a new cluster's first run, and one sound call of 7,362 took 12.9 s.
+No spare was ready. The shared child crashed after 4.6 s and the solo one after 4.7 s more, and the call had by then been sent to a third, which was still loading.
+
+Three changes followed. The shared child's crash now clears every function that was on none of its slots. The solo child's crash also takes attempts back from a third child that has not yet answered anything.
+And a cleared call is no longer lent, since its count would send it to a new child on any other worker.
+
+| Build, on eight cores of a machine with a load of 80 to 160 | Slowest short call | The first child reached the halting call after |
+| --- | --- | --- |
+| The first two changes | 12.6 s, in a new child of a restarted worker | 4.5 s |
+| All three, with a crashing call held to one of three workers again | 11.4 s | 8.9 s |
+| **All three** | 6.8 s | 2.3 s |
+
+These are single runs, and the last column shows that the machine differed more than the builds. So they prove no gain. We kept two of three, because kills are far more common than halting calls.
+
 ## What is left
 
-- **A halting call in a cluster's first seconds still breaks P4.** At f59f2e49, `bin/faults --seed 874228 --faults halting-call,kill-all,kill-worker,freeze-chain,pause-hub` made one 4 s into the first run,
-  and one sound call of 7,362 took 12.9 s. No spare was ready. The shared child crashed after 4.6 s and the solo one after 4.7 s more, and the call had by then been sent to a third, which was still loading.
-  Two restarted workers and their spares were starting on the same eight cores, so letting a call take two of three workers has probably made this case worse. We have no run of the old build for it.
-  Two remedies are untried: hold calls back from a child until it has loaded their function, and start a restarted worker's second spare later.
+- **A halting call in a cluster's first seconds can still break P4 on starved cores.** A child must load the program, while restarted workers and their spares start beside it.
+  Holding calls back from a child until it has loaded their function is untried.
 - `hubs-from-leader` took 8.3 s, where earlier builds took 5.8 to 8.1 s. Most calls went on at 5 s, when the hubs send their workers away. We infer that one worker was referred straight back,
   since a hub reports that it is stranded only once a second, and then had to stay for 3 s.
 - In 20 seeds of the simulator's `spread`, every call was saved within 5.9 s of its acceptance, but one took 11.6 s from the call to its answer. The worst of 308 had been 10.9 s. It was not traced.

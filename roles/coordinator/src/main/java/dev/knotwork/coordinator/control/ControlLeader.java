@@ -1,8 +1,5 @@
 package dev.knotwork.coordinator.control;
 
-import java.io.IOException;
-import java.util.HashSet;
-import java.util.Set;
 import dev.knotwork.coordinator.member.Appends;
 import dev.knotwork.coordinator.member.ReclaimGracePeriod;
 import dev.knotwork.protocol.Endpoint;
@@ -30,7 +27,10 @@ import dev.knotwork.protocol.WorkMessage.Tasks;
 import dev.knotwork.protocol.peer.Roster;
 import dev.knotwork.protocol.relay.Polls;
 import dev.knotwork.replication.Group;
+import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -50,7 +50,7 @@ final class ControlLeader implements Endpoint {
     private final Ledger ledger;
     private final CensusTaker census;
     private final Roster roster = new Roster();
-private final Set<CompletableFuture<Boolean>> undecided = new HashSet<>();
+    private final Set<CompletableFuture<Boolean>> undecided = new HashSet<>();
 
     /** When this turn of the loop began, or -1 between turns. It saves reading the clock for every answer. */
     private long turn = -1;

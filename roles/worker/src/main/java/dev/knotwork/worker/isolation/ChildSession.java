@@ -69,7 +69,7 @@ final class ChildSession {
     private final Map<List<?>, Usage> counted = new HashMap<>();
 
     private long busyAt;
-private boolean hasAnswered;
+    private boolean hasAnswered;
 
     ChildSession(ChildProcess child, Programs programs, Inbox inbox, Owner owner, long now) {
         this.child = child;
@@ -157,7 +157,7 @@ private boolean hasAnswered;
             return;
         }
         hasAnswered = true;
-caller.countNestedCalls(1);
+        caller.countNestedCalls(1);
         Request request = new NestedRequest(caller, callee, nested);
         if (nested.queued()) {
             scheduler.offer(caller.items, List.of(request));
@@ -170,7 +170,7 @@ caller.countNestedCalls(1);
         IsolatedAttempt isolated = attempts.remove(finished.attempt());
         if (isolated != null) {
             hasAnswered = true;
-HeldNames.holdNamesIn(finished.outcome());
+            HeldNames.holdNamesIn(finished.outcome());
             owner.finished(isolated, finished.outcome());
         }
     }

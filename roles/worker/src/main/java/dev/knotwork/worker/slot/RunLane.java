@@ -73,7 +73,8 @@ public final class RunLane implements Lane, FairShare.Contender {
 
     @Override
     public void start(Attempt frame, boolean isAwaited) {
-        // A call that is cleared of a crash must not be lent, since any other worker would run it in a new child process.
+        // A call that is cleared of a crash must not be lent, since any other worker would run it in a new child
+        // process.
         if (frame.task() != null || frame.isAllowedInWorker()) {
             queue(frame.isLost() ? lostTasks : started, owner.strandFor(this, frame));
         } else {
