@@ -28,9 +28,8 @@ import dev.knotwork.protocol.peer.Roster;
 import dev.knotwork.protocol.relay.Polls;
 import dev.knotwork.replication.Group;
 import java.io.IOException;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -50,7 +49,7 @@ final class ControlLeader implements Endpoint {
     private final Ledger ledger;
     private final CensusTaker census;
     private final Roster roster = new Roster();
-    private final Set<CompletableFuture<Boolean>> undecided = new HashSet<>();
+    private final List<CompletableFuture<Boolean>> undecided = new ArrayList<>();
 
     /** When this turn of the loop began, or -1 between turns. It saves reading the clock for every answer. */
     private long turn = -1;
@@ -96,8 +95,8 @@ final class ControlLeader implements Endpoint {
         CompletableFuture<Boolean> durable = new CompletableFuture<>();
         undecided.add(durable);
         writer.write(List.of(change), () -> {
-            undecided.remove(durable);
             durable.complete(true);
+            undecided.removeIf(CompletableFuture::isDone);
         });
         return durable;
     }
