@@ -69,6 +69,7 @@ Many figures are single runs on a busy machine, and each entry says so. Trust th
 | [held-memory](held-memory.md) | Parents are admitted by the memory that they hold. | Yes |
 | [sharing](sharing.md) | Reserve slots keep small runs moving. | Yes, but small calls now [wait a little](coordinator-cost.md) to share a Raft entry. |
 | [stopping-calls](stopping-calls.md) | A mutable call site in each loop stops an unwanted call. | Yes |
+| [deep-chains](deep-chains.md) | Deep chains of plain calls take turns, and those that are certainly needed go first. | Yes |
 | [cold-runs](cold-runs.md) | The stop check is cheap before it is optimized, and the worker's own methods are inlined less. | Yes |
 | [real-models](real-models.md) | Checks stay out of profiling code, recurring values are not walked again, and deadlocked initializers restart the worker. | Yes, but [initializer-deadlocks](initializer-deadlocks.md) replaced the last. |
 | [initializer-deadlocks](initializer-deadlocks.md) | A worker whose initializers deadlock replaces its JVM, and the next repeats their order on one thread. | Yes |
@@ -150,6 +151,7 @@ These entries record past runs. [Performance](../docs/performance.md) has the cu
 | [the-night-on-800-cores](the-night-on-800-cores.md) | Stripes, three writes and flat tables across machines, with the limit at each step |
 | [one-machine-after-stripes](one-machine-after-stripes.md) | The redesign on 32 cores, beside release 0.1.0 and the Hazelcast port |
 | [a-week-in-small](a-week-in-small.md) | Thirty minutes of large runs and 60 analysts, and the leak that it found |
+| [the-tail-of-small-calls](the-tail-of-small-calls.md) | What set the p99 of that week, a second week, and the start of a short run |
 | [baseline](baseline.md) | The first commit that ran the stress model |
 | [figures-one-machine](figures-one-machine.md) | Release 0.1.0 on 32 cores, beside the Hazelcast port |
 | [figures-many-machines](figures-many-machines.md) | Release 0.1.0 on up to 986 machines, and in simulation |
