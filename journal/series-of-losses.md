@@ -92,6 +92,21 @@ And a cleared call is no longer lent, since its count would send it to a new chi
 
 These are single runs, and the last column shows that the machine differed more than the builds. So they prove no gain. We kept two of three, because kills are far more common than halting calls.
 
+## Calls that are lost with the control leader
+
+At 98822a44 the independent check broke P4 in `hard-cases lost`, with cores to spare. A worker was killed together with its hub and the control leader, and its eight running calls of 1.5 s began again after 6.4 to 10.9 s.
+The new leader did not know that they were lost, and dealt every unanswered call in order as new work. One worker asked for the first 50 or so, and ran them eight at a time while three others started 170 newer calls.
+Why it asked for so many was not proven. A new window assumes steps of 1 ms, and calls that are running elsewhere look free.
+
+| Option | Verdict |
+| --- | --- |
+| Cap what a worker holds at a second of work | It needs the estimate that was wrong. |
+| Hubs list their calls to the new leader, or the log records how far dealing has got | Exact, but a new message of up to 500,000 tickets, or a new record. Not built. |
+| Treat every unanswered call as lost | A later, real loss would queue behind all of them. |
+| **Treat the oldest four for each slot as lost** | Chosen. Lost calls are spread by slots and go first, so these all begin within four calls' lengths. |
+
+It is a bound on the common case only. A lost call that is not among those oldest waits its turn, and with calls of several seconds four lengths exceed P4's 10 s.
+
 ## What is left
 
 - **A halting call in a cluster's first seconds can still break P4 on starved cores.** A child must load the program, while restarted workers and their spares start beside it.

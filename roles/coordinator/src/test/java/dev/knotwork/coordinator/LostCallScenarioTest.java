@@ -60,6 +60,23 @@ class LostCallScenarioTest extends Scenario {
         assertThat(indexes(survivor.takeTasks())).containsAll(victims);
     }
 
+    @Test
+    void aNewLeaderSpreadsTheOldestCallsOverWorkersThatWantNothing() {
+        List<Probe> others = List.of(survivor, worker(0), worker(1));
+        others.subList(1, 3).forEach(worker -> say(worker, new Demand(RUN, 0, 0, false, 0)));
+        elect(-1);
+        network.run(15);
+        victim.link.close();
+        network.run(15);
+        elect(1);
+        network.run(1000);
+
+        List<Task> tasks =
+                others.stream().flatMap(worker -> worker.takeTasks().stream()).toList();
+        assertThat(indexes(tasks)).containsAll(victims);
+        assertThat(tasks).allMatch(Task::lost);
+    }
+
     private static List<Integer> indexes(List<Task> tasks) {
         return tasks.stream().map(task -> task.ticket().index()).toList();
     }

@@ -164,11 +164,16 @@ public final class Market {
         return spread(tasks, trader -> eligible.test(trader.link) ? tasks.size() : 0);
     }
 
+    /** The sum of the children's weights. */
+    public int weigh(ToIntFunction<Link> weight) {
+        return clamp(select(trader -> weight.applyAsInt(trader.link)).stream()
+                .mapToLong(trader -> weight.applyAsInt(trader.link))
+                .sum());
+    }
+
     /** Deals beyond what is wanted, in proportion to the children's weights. Returns the tasks if all weigh nothing. */
     public List<Task> forceByWeight(List<Task> tasks, ToIntFunction<Link> weight) {
-        long total = select(trader -> weight.applyAsInt(trader.link)).stream()
-                .mapToLong(trader -> weight.applyAsInt(trader.link))
-                .sum();
+        long total = weigh(weight);
         return total == 0
                 ? tasks
                 : spread(

@@ -9,9 +9,11 @@ import dev.knotwork.protocol.relay.Market;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deals one run's top-level calls to hubs in order, and steals between hubs when it has none left.
@@ -19,6 +21,10 @@ import java.util.stream.Collectors;
  * <p>New calls wait here until a hub wants them. Lost calls do not: a worker whose slots are all in long calls wants
  * nothing, yet has new calls queued for the next free slot. So lost calls go out at once, to take the front of those
  * queues.
+ *
+ * <p>A new control leader cannot know which calls were lost along with the old one. They are among the oldest, but a
+ * worker that asks for many could take them all and queue them for long. So it treats the oldest few for each slot as
+ * lost, which spreads them over every worker.
  */
 final class Dealer {
     /** A queue counts as a backlog once it has lasted this long, since every worker is told of each change. */
@@ -30,6 +36,12 @@ final class Dealer {
     /** How long a hub that has handed lost calls back is given none that it does not ask for. */
     private static final long DECLINED_NANOS = 200_000_000;
 
+    /** The longest that a new leader waits for every hub to say what it wants, before it deals a run that it has inherited. */
+    private static final long GATHER_NANOS = 100_000_000;
+
+    /** How many of such a run's oldest calls count as lost, for each slot. Those that are still running cost little. */
+    private static final int PRESUMED_LOST = 4;
+
     private final Market market;
     private final ToIntFunction<Link> slots;
     private final Map<Link, Long> declinedUntil = new HashMap<>();
@@ -38,11 +50,21 @@ final class Dealer {
     private long regroupAt;
     private long due;
 
+    /** Gives the slots of all hubs, for as long as an inherited run has not been dealt. */
+    private @Nullable IntSupplier allSlots;
+
+    private long gatheredAt = Long.MAX_VALUE;
+
     /** @param slots how many a hub has */
     Dealer(long run, Predicate<Task> unanswered, Predicate<Link> isLate, ToIntFunction<Link> slots) {
         this.slots = slots;
         this.market = new Market(run, isLate);
         this.queue = new Undealt(unanswered);
+    }
+
+    /** The calls that it has been given may have been dealt by an earlier leader. */
+    void inherit(IntSupplier allSlots) {
+        this.allSlots = allSlots;
     }
 
     boolean hasBacklog(long now) {
@@ -113,6 +135,17 @@ final class Dealer {
 
     /** Returns when to call it again. */
     long tick(long now) {
+        if (allSlots != null) {
+            gatheredAt = Math.min(gatheredAt, now + GATHER_NANOS);
+            int heard = market.weigh(slots);
+            if (now < gatheredAt && heard < allSlots.getAsInt()) {
+                return gatheredAt;
+            }
+            allSlots = null;
+            putBack(queue.take(PRESUMED_LOST * heard).stream()
+                    .map(task -> task.after(Loss.NO_DEATH))
+                    .toList());
+        }
         if (now >= due) {
             market.tick(now);
             queue.tick(now);

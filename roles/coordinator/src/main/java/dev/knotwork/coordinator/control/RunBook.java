@@ -71,6 +71,8 @@ final class RunBook {
                 run.start(job);
             }
         }
+        eachDealer(dealer -> dealer.inherit(
+                () -> fleet.links().stream().mapToInt(fleet::slotsOf).sum()));
     }
 
     @Nullable

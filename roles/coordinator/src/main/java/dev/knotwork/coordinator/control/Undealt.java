@@ -16,9 +16,8 @@ import java.util.function.Predicate;
  * <p>Neighbouring calls tend to share what they call. So while the queue is long, each hub is dealt from a stretch of
  * it that is set aside for that hub, and finds more of what it needs in its own caches.
  *
- * <p>The stretches together hold no more than was dealt in a second or two. A new control leader cannot know which
- * calls were lost along with the old one, and simply deals all unanswered calls in order. With short stretches, every
- * call that had been dealt is near the front of that order.
+ * <p>The stretches together hold no more than was dealt in a second or two. A new control leader deals all
+ * unanswered calls in order, and with short stretches every call that had been dealt is near the front of that order.
  */
 final class Undealt {
     private static final long PERIOD_NANOS = 1_000_000_000;
