@@ -72,4 +72,10 @@ public final class Mains {
     public static void fillsAView() {
         RATES.asDoubleBuffer().put(new double[64]);
     }
+
+    static final org.library.Ledger LEDGER = new org.library.Ledger();
+
+    public static void editsADocument() {
+        LEDGER.set("rate", "2");
+    }
 }

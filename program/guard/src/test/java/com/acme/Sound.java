@@ -301,4 +301,10 @@ public final class Sound {
     public static Object ownDirectBuffer() {
         return java.nio.ByteBuffer.allocateDirect(8).asDoubleBuffer().put(0, 2).get(0);
     }
+
+    static final org.library.Ledger LEDGER = new org.library.Ledger();
+
+    public static Object questionsFillAnObjectThatTheProgramKeeps() throws Throwable {
+        return LEDGER.heading("a") + LEDGER.upperCase("b");
+    }
 }

@@ -341,4 +341,26 @@ public final class Unsound {
         CURVES.asMap().forEach((key, _) -> keys.append(key));
         return keys;
     }
+
+    static final org.library.Ledger LEDGER = new org.library.Ledger();
+
+    public static Object deepCommand() throws Throwable {
+        return LEDGER.set("a", "b");
+    }
+
+    public static Object deepChainedCall() throws Throwable {
+        return LEDGER.with("c", "d");
+    }
+
+    public static Object entryReplacedByAQuestion() throws Throwable {
+        return LEDGER.bump("rate");
+    }
+
+    public static Object fieldFilledByTheFirstCaller() throws Throwable {
+        return LEDGER.open("a");
+    }
+
+    public static Object elementFilledByTheFirstCaller() throws Throwable {
+        return LEDGER.seat("a");
+    }
 }

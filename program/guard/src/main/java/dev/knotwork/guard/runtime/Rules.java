@@ -4,6 +4,7 @@ import dev.knotwork.guard.runtime.Jit.DontInline;
 import dev.knotwork.guard.runtime.Layout.Author;
 import dev.knotwork.guard.runtime.Layout.Slot;
 import java.lang.reflect.Modifier;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +63,7 @@ final class Rules {
         } else if (state == 0) {
             Guard.beforeWrite(target);
         } else if (author == Author.LIBRARY
-                && ((kind & Store.LAZY) != 0
+                && ((kind & (Store.LAZY | Store.GIVEN)) == Store.LAZY
                         || (field != null && (field.isCache() || notesKind(field, target, value, kind))))) {
             admit(target, value, Marks.CACHED);
         } else {
@@ -96,7 +97,7 @@ final class Rules {
         boolean isAllowed = Marks.state(target) == Marks.SHARED
                 ? ((kind & Store.LAZY) != 0 && writer.isLibrary()) || writer.isFillingCache(kind, isVolatile(field))
                 : writer.isLibrary() && !writer.isCommanded();
-        isAllowed &= !writer.isAskedToStoreIn(target);
+        isAllowed = isAllowed && !writer.isAskedToStoreIn(target) && !isData(target, value, field, kind, writer);
         isAllowed |= (kind & Store.SETTER) != 0 && writer.isWithinLibrary() && Trust.schedulesWork(target);
         if (isAllowed || writer.isHousekeeping()) {
             Class<?> type = target.getClass();
@@ -116,6 +117,28 @@ final class Rules {
             return;
         }
         change(target, field, writer);
+    }
+
+    /**
+     * Whether a write that has the shape of filling a cache is a change to data after all. No cache replaces an entry
+     * that an initializer made. And an object that the program keeps, such as a document or a portfolio, is trusted less
+     * than the library's own: it may not keep what one caller gave it, or take entries from a command, however deep.
+     */
+    private static boolean isData(Object target, @Nullable Object value, @Nullable Slot field, int kind, Writer writer) {
+        if (Marks.state(target) != Marks.SHARED || writer.isInCache()) {
+            return false;
+        }
+        if (target instanceof Map.Entry<?, ?> entry && field != null && field.owner().author == Author.JDK) {
+            Object old = field.valueIn(target);
+            if (old != null && old != value && old == entry.getValue()) {
+                return true;
+            }
+        }
+        boolean isSuspect = (kind & Store.LAZY) != 0
+                ? (kind & Store.GIVEN) != 0 && writer.isNearArguments()
+                : writer.isAskedForChange(kind, isVolatile(field));
+        StaticState program = isSuspect ? writer.program() : null;
+        return program != null && !program.belongsToLibrary(target);
     }
 
     private static void change(Object target, @Nullable Slot field, Writer writer) {

@@ -51,6 +51,7 @@ public final class StaticState {
     private final ArrayDeque<Map.Entry<Object, Object>> threadCopies = new ArrayDeque<>();
     private final Map<String, Slot> assigned = new ConcurrentHashMap<>();
     private final IdentityHashMap<Object, String> untraced = new IdentityHashMap<>();
+    private final Set<Object> libraryObjects = Initializer.identitySet();
     private final List<Object> changedObjects = new ArrayList<>();
     private final Map<String, String> changed = new TreeMap<>();
     private volatile @Nullable Map<String, String> published = Map.of();
@@ -121,6 +122,18 @@ public final class StaticState {
             at = edge.holder;
         }
         return path;
+    }
+
+    /** Whether only a library's static fields lead to an object. The search is slow, so a yes is remembered. */
+    synchronized boolean belongsToLibrary(Object target) {
+        if (!libraryObjects.contains(target)) {
+            List<Slot> path = pathTo(target);
+            if (path.isEmpty() || path.getFirst().owner().author == Layout.Author.PROGRAM) {
+                return false;
+            }
+            libraryObjects.add(target);
+        }
+        return true;
     }
 
     /** The references to each object that static fields reach, breadth first and with the program's own fields first. */

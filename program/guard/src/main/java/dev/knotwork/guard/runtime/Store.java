@@ -20,5 +20,8 @@ public final class Store {
     /** It goes through a {@code VarHandle}, an atomic class or {@code Unsafe}. */
     public static final int ATOMIC = 1 << 5;
 
+    /** It is lazy, but the value comes from the method's parameters, so the first caller would decide it for all. */
+    public static final int GIVEN = 1 << 6;
+
     private Store() {}
 }

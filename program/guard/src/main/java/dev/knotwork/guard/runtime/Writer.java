@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,10 +145,10 @@ final class Writer {
 
     /** Whether the program has handed a library something, and gets back nothing or the object that it called. */
     boolean isAskedForEffect() {
-        if (programLine == null || inCache || library.isEmpty() || library.size() > EFFECT_DEPTH) {
-            return false;
-        }
-        StackFrame asked = library.getLast();
+        return !inCache && isNearArguments() && givesNoAnswer(library.getLast());
+    }
+
+    private static boolean givesNoAnswer(StackFrame asked) {
         String descriptor = asked.getDescriptor();
         return !descriptor.startsWith("()")
                 && !asked.getMethodName().startsWith("<")
@@ -156,7 +157,10 @@ final class Writer {
 
     /** A static method that returns its own class is a factory. */
     private static boolean isFluent(StackFrame frame) {
-        return frame.getDescriptor().endsWith(")" + frame.getDeclaringClass().descriptorString())
+        String descriptor = frame.getDescriptor();
+        Class<?> type = frame.getDeclaringClass();
+        return Stream.concat(Stream.of(type), Stream.of(type.getInterfaces()))
+                        .anyMatch(own -> descriptor.endsWith(")" + own.descriptorString()))
                 && !hasModifiers(frame, Modifier.STATIC);
     }
 
@@ -203,8 +207,33 @@ final class Writer {
                 : (kind & Store.REFERENCE) == 0) {
             return false;
         }
+        return (entry != null && Map.class.isAssignableFrom(used) && FILLS.contains(entry.getMethodName()))
+                || isThreadSafe(kind, isVolatile);
+    }
+
+    /** Whether the program has passed a library something, a few calls above this write. */
+    boolean isNearArguments() {
+        return programLine != null
+                && isLibrary()
+                && library.size() <= EFFECT_DEPTH
+                && !library.getLast().getDescriptor().startsWith("()");
+    }
+
+    /**
+     * Whether the program's call, however far above, is named as a command. One that merely gives no answer, as when it
+     * prints, counts unless the write was built for many threads.
+     */
+    boolean isAskedForChange(int kind, boolean isVolatile) {
+        if (programLine == null || !isLibrary()) {
+            return false;
+        }
+        StackFrame asked = library.getLast();
+        return Trust.isCommand(asked.getMethodName()) || (givesNoAnswer(asked) && !isThreadSafe(kind, isVolatile));
+    }
+
+    private boolean isThreadSafe(int kind, boolean isVolatile) {
+        Class<?> used = jdk.isEmpty() ? Object.class : jdk.getLast().getDeclaringClass();
         return isVolatile
-                || (entry != null && Map.class.isAssignableFrom(used) && FILLS.contains(entry.getMethodName()))
                 || (kind & Store.ATOMIC) != 0
                 || used.getName().startsWith("java.util.concurrent.")
                 || used == Hashtable.class

@@ -102,7 +102,9 @@ final class Idioms {
         int ofElement(int at) {
             long bit = bitOf(Flow.ELEMENTS);
             boolean fills = (tested & bit) != 0 && (flow.operand(at, 0).fields() & bit) == 0;
-            return Store.REFERENCE | (fills && !steps && !returnsNothing && !storesNull(at) ? Store.LAZY : 0);
+            // A table's entry may depend on what chose its place. Only a place that no parameter chose is in doubt.
+            long given = flow.operand(at, 1).parameters() == 0 ? flow.operand(at, 0).parameters() : 0;
+            return Store.REFERENCE | (fills && !steps && !returnsNothing && !storesNull(at) ? lazy(given) : 0);
         }
 
         int ofField(int at) {
@@ -137,7 +139,11 @@ final class Idioms {
             boolean fills = (tested & bit) != 0 || (value.parameters() == 0 && testedForNull.contains(field.name));
             boolean notesDone =
                     field.desc.equals("Z") && flow.code[at - 1].getOpcode() == ICONST_1 && (tested & bit) != 0;
-            return kind | (((isReference && fills) || notesDone) && !steps ? Store.LAZY : 0);
+            return kind | (((isReference && fills) || notesDone) && !steps ? lazy(value.parameters()) : 0);
+        }
+
+        private static int lazy(long parameters) {
+            return Store.LAZY | (parameters == 0 ? 0 : Store.GIVEN);
         }
 
         private boolean storesNull(int at) {
