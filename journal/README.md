@@ -28,6 +28,7 @@ Many figures are single runs on a busy machine, and each entry says so. Trust th
 | [independent-batch-2](independent-batch-2.md) | Forty more found three wrong answers, of which two were fixed, and a race in reading class files. | Yes. It lists the gaps that remain. |
 | [closing-gaps](closing-gaps.md) | The gaps that two batches left, and their siblings on ten more libraries. A test for a file stays allowed, and is announced. | Yes. It lists the gaps that remain. |
 | [independent-batch-3](independent-batch-3.md) | A third forty found one wrong outcome, five hangs and four needless refusals. All but one refusal were fixed, and four known gaps narrowed. | Yes. It lists the gaps that remain. |
+| [independent-batch-4](independent-batch-4.md) | A fourth forty found two wrong answers, which were fixed, and four needless refusals, which stand. | Yes. It lists the gaps that remain. |
 | [static-state](static-state.md) | A data-flow analysis predicted what `main` changes. | No. [changed-statics](changed-statics.md) replaced it. |
 | [following-objects](following-objects.md) | A points-to analysis found scratch state. | No. [write-barrier](write-barrier.md) replaced it. |
 | [shared-objects](shared-objects.md) | A changed argument is an error, and lambdas that share state took turns. | Only for arguments and results. [lambdas-on-trial](lambdas-on-trial.md) replaced the rest. |

@@ -66,7 +66,18 @@ class BarrierTest {
     @Test
     void whatMainChangesIsTracedToEveryFieldThatReachesIt() throws IOException {
         assertThat(Probes.run(MAIN, Mains.class.getName()))
-                .isEqualTo(Map.ofEntries(Map.entry("buildsAndRegisters", "[org.library.Catalog.UNITS]"), Map.entry("fillsADirectBuffer", "[com.acme.Mains.PRICES]"), Map.entry("fillsAView", "[com.acme.Mains.RATES]"), Map.entry("assigns", "[com.acme.Mains$Settings.scale]"), Map.entry("changesAnAlias", "[com.acme.Mains$Settings.CURVES, com.acme.Mains$Settings.USD]"), Map.entry("configuresALibrary", "[com.acme.Mains.MAPPER]"), Map.entry("fillsACache", "[]"), Map.entry("preloadsACache", "[com.acme.Mains.PRELOADED]"), Map.entry("registers", "[org.library.Tables.ENTRIES]"), Map.entry("editsADocument", "[com.acme.Mains.LEDGER]"), Map.entry("writesToItsThreadsCopy", "[com.acme.Mains.LOCAL]")));
+                .isEqualTo(Map.ofEntries(
+                        Map.entry("buildsAndRegisters", "[org.library.Catalog.UNITS]"),
+                        Map.entry("fillsADirectBuffer", "[com.acme.Mains.PRICES]"),
+                        Map.entry("fillsAView", "[com.acme.Mains.RATES]"),
+                        Map.entry("assigns", "[com.acme.Mains$Settings.scale]"),
+                        Map.entry("changesAnAlias", "[com.acme.Mains$Settings.CURVES, com.acme.Mains$Settings.USD]"),
+                        Map.entry("configuresALibrary", "[com.acme.Mains.MAPPER]"),
+                        Map.entry("fillsACache", "[]"),
+                        Map.entry("preloadsACache", "[com.acme.Mains.PRELOADED]"),
+                        Map.entry("registers", "[org.library.Tables.ENTRIES]"),
+                        Map.entry("editsADocument", "[com.acme.Mains.LEDGER]"),
+                        Map.entry("writesToItsThreadsCopy", "[com.acme.Mains.LOCAL]")));
     }
 
     @Test

@@ -124,7 +124,8 @@ final class Rules {
      * that an initializer made. And an object that the program keeps, such as a document or a portfolio, is trusted less
      * than the library's own: it may not keep what one caller gave it, or take entries from a command, however deep.
      */
-    private static boolean isData(Object target, @Nullable Object value, @Nullable Slot field, int kind, Writer writer) {
+    private static boolean isData(
+            Object target, @Nullable Object value, @Nullable Slot field, int kind, Writer writer) {
         if (Marks.state(target) != Marks.SHARED || writer.isInCache()) {
             return false;
         }

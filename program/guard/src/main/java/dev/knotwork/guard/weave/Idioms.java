@@ -103,7 +103,8 @@ final class Idioms {
             long bit = bitOf(Flow.ELEMENTS);
             boolean fills = (tested & bit) != 0 && (flow.operand(at, 0).fields() & bit) == 0;
             // A table's entry may depend on what chose its place. Only a place that no parameter chose is in doubt.
-            long given = flow.operand(at, 1).parameters() == 0 ? flow.operand(at, 0).parameters() : 0;
+            long given =
+                    flow.operand(at, 1).parameters() == 0 ? flow.operand(at, 0).parameters() : 0;
             return Store.REFERENCE | (fills && !steps && !returnsNothing && !storesNull(at) ? lazy(given) : 0);
         }
 
