@@ -25,6 +25,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -37,6 +38,9 @@ final class Liveness {
 
     /** In an outage of this length, callers must have been told. */
     private static final long TELL_MILLIS = 15_000;
+
+    /** A client gives other notices too, some of them at every connection. */
+    private static final Pattern NEWS_OF_OUTAGE = Pattern.compile("no leader|majority|when it is back");
 
     /** Enough for an election on slow disks, and for the pause between two looks. */
     private static final long LEADERLESS_MILLIS = 15_000;
@@ -68,6 +72,7 @@ final class Liveness {
         addOverdue(answers, REASSIGN_MILLIS, "was answered after", violations);
         addOverdue(waits.rereads(), REREAD_MILLIS, "held up a re-read for", violations);
         List<Event> told = Stream.concat(history.of(TOLD).stream(), history.of(FAILED).stream())
+                .filter(event -> NEWS_OF_OUTAGE.matcher(event.text()).find())
                 .toList();
         for (Timeline.Spell outage : timeline.outages()) {
             if (outage.to() - outage.from() >= TELL_MILLIS

@@ -110,7 +110,10 @@ class LivenessTest extends SoundRecord {
         add(22_000, HEALED, "", "");
         assertThat(broken()).containsExactly("P4");
 
-        add(6000, TOLD, "", "unavailable");
+        add(5000, TOLD, "", "Functions.halt(World, Call) asks whether a file exists.");
+        assertThat(broken()).containsExactly("P4");
+
+        add(6000, TOLD, "", "The cluster has no leader.");
         assertThat(broken()).isEmpty();
     }
 
