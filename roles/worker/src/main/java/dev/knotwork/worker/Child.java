@@ -77,7 +77,16 @@ public final class Child implements RunLane.Owner {
         Child child = new Child();
         LastCallFile lastCalls = new LastCallFile(folder.resolve(ChildProcess.LAST_CALLS), slots);
         if (child.connect(folder)) {
-            child.serve(slots, lastCalls);
+            try {
+                child.serve(slots, lastCalls);
+        }catch (Error exhausted) {
+                // A call that fills the heap may have this thread get the error. Were it to end, the JVM would exit
+                // with a status that says nothing of memory.
+                Restart.after(exhausted);
+                while (true) {
+                    LockSupport.park();
+                }
+            }
         }
     }
 
