@@ -107,6 +107,14 @@ Why it asked for so many was not proven. A new window assumes steps of 1 ms, and
 
 It is a bound on the common case only. A lost call that is not among those oldest waits its turn, and with calls of several seconds four lengths exceed P4's 10 s.
 
+## One run's lost work held up every other run
+
+At e27a830b, `spread-up` cut off two of three workers while they held a flood's open parents. The last worker then ran 1,353 of the flood's calls of 40 ms, and for 14 s nothing else, since a slot always preferred a run with lost work.
+The same cut had cost 2.2 s when the flood was in another phase.
+
+Taking turns step by step would put each lost call behind another run's long one, even after a small loss. So lost work keeps its priority on a slot for 2 s, which covers an ordinary loss, and the runs then share equally until none has any.
+Within a run it still goes first.
+
 ## What is left
 
 - **A halting call in a cluster's first seconds can still break P4 on starved cores.** A child must load the program, while restarted workers and their spares start beside it.

@@ -79,7 +79,7 @@ public final class Child implements RunLane.Owner {
         if (child.connect(folder)) {
             try {
                 child.serve(slots, lastCalls);
-        }catch (Error exhausted) {
+            } catch (Error exhausted) {
                 // A call that fills the heap may have this thread get the error. Were it to end, the JVM would exit
                 // with a status that says nothing of memory.
                 Restart.after(exhausted);

@@ -368,7 +368,7 @@ public final class Slots {
                 RunLane[] listed = lanes;
                 // A lane that is alone is simply tried, since asking whether it has work costs as much.
                 boolean alone = listed.length == 1 && !reserve;
-                RunLane chosen = alone || reserve ? null : fairShare.choose(listed, RunLane::hasLost);
+                RunLane chosen = alone || reserve ? null : fairShare.chooseUrgent(listed, RunLane::hasLost, now);
                 if (chosen == null) {
                     chosen = fairShare.choose(
                             listed,

@@ -2,6 +2,7 @@ package dev.knotwork.worker.slot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 class FairShareTest {
@@ -46,6 +47,22 @@ class FairShareTest {
 
         serve(10_000 * MILLI, nightly, newcomer);
         assertThat(nightly.had).isBetween(4900 * MILLI, 5100 * MILLI);
+    }
+
+    @Test
+    void urgentWorkGoesFirstOnlyForAWhileEachTime() {
+        Run[] runs = {new Run(MILLI), new Run(MILLI)};
+        runs[1].share = 1000 * MILLI;
+        Predicate<Run> second = run -> run.equals(runs[1]);
+        long end = FairShare.URGENT_NANOS;
+
+        assertThat(slot.chooseUrgent(runs, second, 0)).isSameAs(runs[1]);
+        assertThat(slot.chooseUrgent(runs, second, end - 1)).isSameAs(runs[1]);
+        assertThat(slot.chooseUrgent(runs, second, end)).isNull();
+        assertThat(slot.choose(runs, _ -> true)).isSameAs(runs[0]);
+
+        assertThat(slot.chooseUrgent(runs, _ -> false, end + 1)).isNull();
+        assertThat(slot.chooseUrgent(runs, second, end + 2)).isSameAs(runs[1]);
     }
 
     @Test
