@@ -56,7 +56,7 @@ Both were [taken up later](series-of-losses.md).
 
 ## Separate machines
 
-**The recorded check on 800 workers has not been run on this build.** It has to follow the last fix, and work remains. Its [schedule](../verify/faults/README.md#a-schedule-for-a-large-cluster) comes from a trial on
+The recorded check on 800 workers had to follow the last fix, and [was run later](checking-800-workers.md). Its [schedule](../verify/faults/README.md#a-schedule-for-a-large-cluster) comes from a trial on
 one machine with two stripes, where P1 to P5, S1 and S2 held. S3 was untested there, because every node was killed while the crowd waited, so the schedule now cuts the power later.
 
 [On 121 machines](the-night-on-800-cores.md) with two stripes, the stress model gave the right digest twice, for 202 million calls, while five workers, a hub and two whole coordinators with their disks were lost at the peak.
