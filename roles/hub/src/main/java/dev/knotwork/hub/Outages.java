@@ -44,7 +44,9 @@ final class Outages {
                     now,
                     "calls wait until a majority of the coordinators are up, have their data and can reach each other");
         }
-        coordinators.values().forEach(absence -> absence.tick(now));
+        // Until it has the directory a hub dials every machine, and those of later stripes have no control member.
+coordinators.keySet().removeIf(address -> !control.dialer.dials(address));
+coordinators.values().forEach(absence -> absence.tick(now));
         leader.tick(now);
     }
 

@@ -36,7 +36,11 @@ public final class CoordinatorDialer {
         });
     }
 
-    /** Replaces every link with a new one. */
+    public boolean dials(Address address) {
+return coordinators.contains(address);
+}
+
+/** Replaces every link with a new one. */
     public void redial() {
         links.keySet().forEach(Link::close);
     }
