@@ -42,3 +42,18 @@ No server's thread was over 50% busy. Hubs sent as many packets as at the peak, 
 `tree` makes plain recursive calls, and the earlier tree, which used `map`, reached 85%. A worker looks ahead for plain calls only when its own slots are idle, so a busy worker may hold a large subtree that no thief can see.
 We tried one more look in each turn whenever a worker had fewer unopened calls than slots. With 16 workers of 8 slots on one machine and calls that sleep 8 ms, three runs went from 70, 70 and 71% to 73% each.
 That model does not show the long tail, so it cannot tell whether this is the cure. The change came after the fault checks had begun, and was left out. It is the first thing to try at full size.
+
+## Stripes on 256 cores
+
+At e95908fc, 32 workers of 8 cores and 15 hubs ran COST 10, with `--shards 10` and round trips of 4 ms. Each row had new processes and a warm-up of 10 to 15 s. Digests were right, and executions equalled distinct calls.
+
+| Stripes | Seed | Distinct calls | Seconds | Million a second | [Before](the-night-on-800-cores.md) |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 61123855398430 | 28,142,072 | 19.0 | 1.48 | 1.5 |
+| 2 | 189489413244336 | 50,744,100 | 12.2 | 4.15 | 2.9 |
+| 4 | 138375397269888 | 78,828,040 | 16.7 | 4.72 | 3.7 to 4.1 |
+
+The peer was not run again. Against its earlier 1.55 million on such workers, four stripes give 3.05 times, which is too close to the goal of 3 for a single run to settle.
+
+With four stripes no shard's thread was over 35% busy, hubs' peaked at 74% and the workers' schedulers at 88%. So these 32 workers probably cannot fill four stripes, and the step of 1.14 says little about them.
+The step of 2.8 is no better a guide, because one stripe did badly. Its rate halved in the last 8 s, while the control leader's machine spent half a core on garbage. An overloaded stripe seems to lose throughput, which was not traced.

@@ -45,8 +45,8 @@ final class Outages {
                     "calls wait until a majority of the coordinators are up, have their data and can reach each other");
         }
         // Until it has the directory a hub dials every machine, and those of later stripes have no control member.
-coordinators.keySet().removeIf(address -> !control.dialer.dials(address));
-coordinators.values().forEach(absence -> absence.tick(now));
+        coordinators.keySet().removeIf(address -> !control.dialer.dials(address));
+        coordinators.values().forEach(absence -> absence.tick(now));
         leader.tick(now);
     }
 

@@ -37,10 +37,10 @@ public final class CoordinatorDialer {
     }
 
     public boolean dials(Address address) {
-return coordinators.contains(address);
-}
+        return coordinators.contains(address);
+    }
 
-/** Replaces every link with a new one. */
+    /** Replaces every link with a new one. */
     public void redial() {
         links.keySet().forEach(Link::close);
     }
