@@ -134,8 +134,9 @@ Many figures are single runs on a busy machine, and each entry says so. Trust th
 | --- | --- | --- |
 | [simulator](simulator.md) | The real roles run against scripts and a model of Raft. | Yes. The real Raft now has a scenario of its own. |
 | [fault-harness](fault-harness.md) | Impure functions record what callers see, and the record is judged from outside. | Yes |
-| [checking-the-rebuild](checking-the-rebuild.md) | Only a sleep keeps its slot, and a client's threads share one query for the salts. It lists the misses of P4. | Yes |
+| [checking-the-rebuild](checking-the-rebuild.md) | Only a sleep keeps its slot, and a client's threads share one query for the salts. | Yes |
 | [checking-800-workers](checking-800-workers.md) | Every promise held on 804 separate one-core workers, where the stress model reached 59% and 89%. A small rehearsal broke P4. | Yes |
+| [last-check-on-one-machine](last-check-on-one-machine.md) | The harness covers workers that serve content. It lists the latest verdicts, and the misses of P4. | Yes |
 | [harness-at-scale](harness-at-scale.md) | Recorded calls stay few, and pure calls fill a large cluster. | Yes |
 | [power-loss](power-loss.md) | Two nested loop devices imitate a power cut. | Yes |
 | [crawling-drives](crawling-drives.md) | A frozen medium is thawed for an instant, to imitate a slow drive. | Yes |

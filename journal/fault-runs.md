@@ -1,6 +1,6 @@
 # Runs of the fault harness up to release 0.1.0
 
-The latest runs are in [checking the rebuild](checking-the-rebuild.md). Others are in [lost calls](lost-calls.md) and [child processes](child-processes.md), which also say what became of the misses below.
+The latest runs are in [the last check](last-check-on-one-machine.md). Others are in [checking the rebuild](checking-the-rebuild.md), [lost calls](lost-calls.md) and [child processes](child-processes.md), which also say what became of the misses below.
 
 ## Known misses
 
