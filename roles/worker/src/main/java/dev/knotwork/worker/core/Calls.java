@@ -186,7 +186,12 @@ final class Calls {
         if (asked) {
             outbox.answered(call);
             call.callee.sawDuplicate();
-            call.run.window.askedInVain();
+            Request waiter = call.waiters;
+            if (message instanceof KeyMessage.Wait && waiter != null && waiter.frame.task() != null) {
+                call.run.window.taskIsElsewhere();
+            } else {
+                call.run.window.askedInVain();
+            }
         }
         switch (message) {
             case KeyMessage.Saved saved -> saved(call, saved.value());

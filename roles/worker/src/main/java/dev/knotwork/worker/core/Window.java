@@ -73,6 +73,14 @@ final class Window {
         proven++;
     }
 
+    /**
+     * A task's call is running on another worker, so the step that asked for it is left out. A new control leader deals
+     * hundreds of these in a row, and counting them would make long calls look short, so that this worker took too many.
+     */
+    void taskIsElsewhere() {
+        steps = Math.max(1, steps - 1);
+    }
+
     void valueCame(int bytes) {
         valueBytes += (bytes - valueBytes) >> 4;
     }
