@@ -113,6 +113,10 @@ final class Window {
      * have ended set a limit. Otherwise a new run's first workers would take all the tasks that its client has sent.
      */
     int sizeInTasks() {
+        if (proven == 0) {
+            // The calls may take minutes, and a second window's worth would wait behind the first.
+            return slots;
+        }
         double tasksPerStep = Math.min(1, Math.min(tasks, 2 * endedTasks) / steps);
         return (int) Math.max(Math.min(size, LEAST_TASKS * slots), supplied * tasksPerStep);
     }
