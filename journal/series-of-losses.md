@@ -107,6 +107,17 @@ Why it asked for so many was not proven. A new window assumes steps of 1 ms, and
 
 It is a bound on the common case only. A lost call that is not among those oldest waits its turn, and with calls of several seconds four lengths exceed P4's 10 s.
 
+That did not cure it. Three more runs of the check gave 9.9 s, 6.7 s and, after [a worker took about 170 calls](last-check-on-one-machine.md#workers-hold-too-many-long-calls), at least 26 s. Two changes to the window followed.
+A call that a new leader deals a second time no longer counts as a free step. And until its first call has ended, a worker keeps only one waiting task for each slot: a trace showed each restarted worker with 40 tasks waiting behind 40 calls.
+
+| `hard-cases lost`, worst wait in each run | Seconds |
+| --- | --- |
+| With the first change | 12.0 and 6.1, and with tracing 6.4 and 7.4 |
+| With both | 5.6 and 7.5 |
+
+The check had failed about every second time, so two passes prove little. The traces showed no window over 40, but we have none from a run that failed, and the 170 is not explained.
+A new worker still claims five calls for each slot before it knows their length. The figures for speed were all taken before these two changes.
+
 ## One run's lost work held up every other run
 
 At e27a830b, `spread-up` cut off two of three workers while they held a flood's open parents. The last worker then ran 1,353 of the flood's calls of 40 ms, and for 14 s nothing else, since a slot always preferred a run with lost work.
