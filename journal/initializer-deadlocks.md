@@ -15,7 +15,7 @@ in Joda-Convert's `JDKStringConverter` and Strata's `StandardDayCounts` among ot
 | A lock at the top of each initializer | One line. | The JVM has already given the class to the thread, so it adds deadlocks. Not built. |
 | A lock at the first execution of each site that can initialize a class | It prevents the cycles, in `main` too. | Reflection, method references and decoding each need their own gate, every cold run pays, and the deadlock with a program's own lock remains. Not built. |
 | Changing the class's initializing thread in the JVM's memory | It would give one thread's order, with no restart. | It writes to HotSpot's private structures, and a mistake shows a half-made class. Not built. |
-| Notice two stalled initializers, and restart as after a crash (88d687bf) | Small. | It missed the subclass and the lock, which have only one initializer running. The next JVM met the same deadlock, until the calls ran alone in a child process: 17 s for the smallest program. |
+| Notice two stalled initializers, and restart as after a crash (0f9d08fe) | Small. | It missed the subclass and the lock, which have only one initializer running. The next JVM met the same deadlock, until the calls ran alone in a child process: 17 s for the smallest program. |
 | **Notice, record the classes, restart without blame, and initialize them on one thread** | It covers every route. A warm call pays nothing, and an initializer pays for three small writes. | A restart for each cycle that is met, once for each version of a program on each machine. |
 
 With the last, the smallest program takes 9 s on one worker. With 200 calls on four workers it takes 10 s, in which two workers restarted. The shuffled Strata run took 16 s
