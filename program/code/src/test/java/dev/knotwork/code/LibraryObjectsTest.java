@@ -1,5 +1,7 @@
 package dev.knotwork.code;
 
+import static dev.knotwork.code.Sample.encoded;
+import static dev.knotwork.code.Sample.f;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -67,18 +69,6 @@ class LibraryObjectsTest {
                         + "; } @Knot static Object f(Object o) { var x = (" + type + ") o; return " + body + "; }"
                         + more)
                 .replace("Lib.", "org.other.Model."));
-    }
-
-    private static Routine f(Program program) throws ClassNotFoundException {
-        return program.routine(Routine.nameOf(Sample.method(program.loader(), "f")));
-    }
-
-    private static byte[] encoded(Sample sample) throws Throwable {
-        Program sender = sample.load(new Recorder());
-        return f(sender)
-                .signature()
-                .pass(new Object[] {Sample.test(sender.loader())})
-                .bytes();
     }
 
     private static Object call(Sample sample) throws Throwable {

@@ -1,5 +1,7 @@
 package dev.knotwork.code;
 
+import static dev.knotwork.code.Sample.encoded;
+import static dev.knotwork.code.Sample.f;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -97,18 +99,6 @@ class NaturalTypesTest {
                 + "static Object test() { return %s; } @Knot static Object f(Object o) { var x = (%s) o; return %s; }"
                         .formatted(made, type, body)
                         .replace("Lib.", "org.other.Model."));
-    }
-
-    private static Routine f(Program program) throws ClassNotFoundException {
-        return program.routine(Routine.nameOf(Sample.method(program.loader(), "f")));
-    }
-
-    private static byte[] encoded(Sample sample) throws Throwable {
-        Program sender = sample.load(new Recorder());
-        return f(sender)
-                .signature()
-                .pass(new Object[] {Sample.test(sender.loader())})
-                .bytes();
     }
 
     @ParameterizedTest

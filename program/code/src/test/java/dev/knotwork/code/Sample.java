@@ -196,4 +196,15 @@ record Sample(Map<String, byte[]> files) {
         Program program = load(new Recorder());
         return program.routine(Routine.nameOf(method(program.loader(), name)));
     }
+
+    /** The function that the program calls {@code f}. */
+    static Routine f(Program program) throws ClassNotFoundException {
+        return program.routine(Routine.nameOf(method(program.loader(), "f")));
+    }
+
+    /** What its {@code test} returns, encoded as the argument of {@link #f}. */
+    static byte[] encoded(Sample sample) throws Throwable {
+        Program sender = sample.load(new Recorder());
+        return f(sender).signature().pass(new Object[] {test(sender.loader())}).bytes();
+    }
 }
