@@ -140,8 +140,7 @@ final class Window {
         double step = Math.max(100, nanos / steps);
         double ample = outbox.batching * slots * Math.min(AMPLE_NANOS / step, AMPLE_STEPS);
         // A pause at any one shard holds up a share of every worker's claims, so with many shards such pauses are
-        // frequent.
-        // On one machine they idle no core, and a wider window only costs CPU.
+        // frequent. On one machine they idle no core, and a wider window only costs CPU.
         long pause = plenty && !outbox.local ? outbox.worstRoundTrip : 0;
         double hidden = 2.0 * slots * Math.max(outbox.roundTrip, pause) / step;
         long safe = Math.min((long) FIRST_STEPS * slots + 2 * proven, MOST_VALUE_BYTES * slots / (1 + valueBytes));
