@@ -31,6 +31,7 @@ make_build() {
   fi
   echo "knotwork: building..."
   rm -rf app/cli/target/lib "$staging"
+  remove_other_versions
   if ! mvn -q -B -T1C -Dmaven.test.skip -Plib -pl app/cli,knotwork-client -am package >"$log" 2>&1 </dev/null 9>&-; then
     cat "$log"
     echo "knotwork: the build failed."
@@ -41,6 +42,15 @@ make_build() {
   [[ -d $1 ]] || mv "$staging" "$1" || return
   bin/cache-classes "$1" >"$log" 2>&1 9>&- || echo "knotwork: commands will start slowly. See $PWD/$log."
   remove_unused_builds "$1"
+}
+
+# Scripts and the manual name these jars by a pattern, which must not match those from before a change of version.
+remove_other_versions() {
+  local version jar
+  version=$(sed -n 's,^  <version>\(.*\)</version>,\1,p' pom.xml)
+  for jar in {knotwork-*,app/cli,verify/faults}/target/{,dist/}*.jar; do
+    [[ $jar == *-"$version"[.-]* ]] || rm -f "$jar"
+  done
 }
 
 # A build is in use if a process names it. A recent one is spared too, since a process may be about to.

@@ -7,7 +7,7 @@
 
   <dependencySets>
     <dependencySet>
-      <outputDirectory>lib</outputDirectory>
+      <outputDirectory>lib/${project.version}</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
     </dependencySet>
   </dependencySets>
@@ -15,7 +15,7 @@
   <fileSets>
     <fileSet>
       <directory>../app/cli/src/main/resources/jvm</directory>
-      <outputDirectory>lib</outputDirectory>
+      <outputDirectory>lib/${project.version}</outputDirectory>
     </fileSet>
     <fileSet>
       <directory>systemd</directory>
@@ -53,6 +53,11 @@
   </fileSets>
 
   <files>
+    <file>
+      <source>version</source>
+      <outputDirectory>lib</outputDirectory>
+      <filtered>true</filtered>
+    </file>
     <file>
       <source>../bin/knotwork</source>
       <outputDirectory>bin</outputDirectory>

@@ -26,11 +26,22 @@ class DistributionIT {
     @BeforeAll
     static void unpack(@TempDir Path temp) throws Exception {
         Path dir = Files.createDirectory(temp.resolve("with a space"));
+        home = dir.resolve("knotwork-" + VERSION);
+        leaveAnEarlierRelease();
         Command.start(Map.of(), "tar", "-xzf", "../../knotwork-dist/target/knotwork-" + VERSION + ".tar.gz", "-C", dir)
                 .await()
                 .output();
-        home = dir.resolve("knotwork-" + VERSION);
         knotwork = Files.createSymbolicLink(temp.resolve("knotwork"), home.resolve("bin/knotwork"));
+    }
+
+    /** The archive is unpacked over these. There are many, since the file system's order decides which jar wins. */
+    private static void leaveAnEarlierRelease() throws IOException {
+        Path lib = Files.createDirectories(home.resolve("lib"));
+        Path stale = UserProgram.ofSource("dev.knotwork.cli.Main", "package dev.knotwork.cli; class Main {}")
+                .jar();
+        for (int i = 0; i < 100; i++) {
+            Files.copy(stale, lib.resolve("knotwork-" + i + "-0.1.0.jar"));
+        }
     }
 
     @Test
@@ -39,12 +50,12 @@ class DistributionIT {
         Path before = Files.move(home, home.resolveSibling("before"));
         Command.start(Map.of(), before.resolve("bin/cache-classes")).await().output();
         Files.move(before, home);
-        assertThat(home.resolve("lib/jdk").toRealPath()).startsWith(home);
+        assertThat(home.resolve("lib/" + VERSION + "/jdk").toRealPath()).startsWith(home);
         assertThat(home.resolve("python/knotwork.py")).isNotEmptyFile();
 
         // In this mode a JVM fails if it cannot use its cache.
         Map<String, String> strict = Map.of("KNOTWORK_JAVA_OPTS", "-XX:AOTMode=on");
-        assertThat(home.resolve("lib/classes.aot")).isNotEmptyFile();
+        assertThat(home.resolve("lib/" + VERSION + "/classes.aot")).isNotEmptyFile();
         assertThat(Command.start(strict, knotwork, "--version").await().output())
                 .contains(VERSION);
 
