@@ -36,12 +36,12 @@ final class CallServer {
         this.out = out;
     }
 
-    /** Returns when the input has ended and all of it is answered. */
+    /** Returns when the input has ended and all of it is answered, or once an answer could not be written. */
     void serve(BufferedReader in) throws IOException {
         Semaphore room = new Semaphore(MOST_OPEN);
         out.println("{\"ready\":true}");
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (String line = in.readLine(); line != null; line = in.readLine()) {
+            for (String line = in.readLine(); line != null && !out.checkError(); line = in.readLine()) {
                 String request = line;
                 room.acquireUninterruptibly();
                 threads.execute(() -> {

@@ -1,5 +1,6 @@
 package dev.knotwork.cli.program;
 
+import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.util.Arrays;
@@ -7,6 +8,7 @@ import java.util.Arrays;
 /** Holds back what a lambda prints while it runs ahead of its turn, so that a program prints as in plain Java. */
 final class OrderedOutput extends OutputStream {
     private final PrintStream original;
+    private volatile boolean failed;
 
     private OrderedOutput(PrintStream original) {
         this.original = original;
@@ -27,7 +29,16 @@ final class OrderedOutput extends OutputStream {
         byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
         MainDispatcher.output(() -> MainDispatcher.unchecked(() -> {
             original.writeBytes(copy);
-            return original.checkError(); // It flushes.
+            failed = original.checkError(); // It flushes.
+            return failed;
         }));
+    }
+
+    /** {@link PrintStream#checkError} flushes first, and so learns of a write that has failed. */
+    @Override
+    public void flush() throws IOException {
+        if (failed) {
+            throw new IOException("Cannot write to a standard stream");
+        }
     }
 }
