@@ -36,14 +36,14 @@ import org.slf4j.LoggerFactory;
  *   <li>{@code retain SECONDS}, which sets the standing rule.
  * </ul>
  *
- * <p>It also answers the questions of a {@link Growth}, any number at once.
+ * <p>It also takes {@code drop FUNCTION SALT} and the questions of a {@link Growth}, any number at once.
  */
 final class Orders implements Endpoint {
     private static final Logger LOG = LoggerFactory.getLogger(Orders.class);
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final int NAMES_PER_PAGE = 8192;
 
-    private static final Set<String> OF_GROWTH = Set.of(Growth.IN_USE, Growth.PROGRESS, Growth.FETCH);
+    private static final Set<String> CONCURRENT = Set.of("drop", Growth.IN_USE, Growth.PROGRESS, Growth.FETCH);
 
     private final Loop loop;
     private final Stripes stripes;
@@ -74,8 +74,8 @@ final class Orders implements Endpoint {
     public void received(Link link, Message message) {
         if (!(message instanceof Query query)) {
             link.close();
-        } else if (OF_GROWTH.contains(query.verb())) {
-            Thread.ofPlatform().daemon().name("growth").start(() -> {
+        } else if (CONCURRENT.contains(query.verb())) {
+            Thread.ofPlatform().daemon().name("order").start(() -> {
                 Reply reply = reply(query);
                 loop.execute(() -> link.send(reply, 0));
             });
@@ -111,6 +111,9 @@ final class Orders implements Endpoint {
         } else if (verb.equals("retain")) {
             Duration age = Duration.ofSeconds(Long.parseLong(arguments.getFirst()));
             return askControl(control -> control.retain(age));
+        } else if (verb.equals("drop")) {
+            long salt = Long.parseLong(arguments.getLast());
+            return askControl(control -> control.drop(arguments.getFirst(), salt));
         } else if (verb.equals(Growth.IN_USE)) {
             return askControl(control -> control.useStripes(1));
         } else if (verb.equals(Growth.FETCH)) {

@@ -2,6 +2,7 @@ package dev.knotwork.tests;
 
 import static dev.knotwork.tests.StressCase.SLOW;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.knotwork.net.Credentials;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What an operator does to a cluster while it is in use. */
 @Tag("heavy") // On 4 cores or fewer, only bin/test --full runs it.
@@ -97,16 +100,19 @@ class OperationsTest {
         assertThat(run.await().output()).isEqualTo(expected);
     }
 
-    @Test
-    void anAnalystCannotForget() throws Exception {
-        Map<String, String> analyst = new HashMap<>(cluster.environment());
-        analyst.put(Credentials.VARIABLE, cluster.local().dir() + "/credentials/client");
+    @ParameterizedTest
+    @CsvSource({"client, forget --older-than 0s", "client, drop Gated.item"})
+    void onlyAnOperatorDiscardsResults(String kind, String command) throws Exception {
+        Map<String, String> other = new HashMap<>(cluster.environment());
+        other.put(Credentials.VARIABLE, cluster.local().dir() + "/credentials/" + kind);
 
         Command.Result refused =
-                Command.knotwork(analyst, "forget", "--older-than", "0s").await();
+                Command.knotwork(other, (Object[]) command.split(" ")).await();
 
         assertThat(refused.status()).isEqualTo(1);
-        assertThat(refused.err()).contains("a client's credentials");
+        assertThat(refused.err()).contains("a " + kind + "'s credentials");
+        assertThatThrownBy(() -> cluster.query(Boolean.class, "drop", "Gated.item", "0123456789abcdef"))
+                .hasMessageContaining("no such query");
     }
 
     @Test

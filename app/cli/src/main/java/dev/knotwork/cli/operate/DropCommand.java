@@ -1,12 +1,11 @@
 package dev.knotwork.cli.operate;
 
 import dev.knotwork.cli.common.ClusterOptions;
-import dev.knotwork.cli.common.Replies;
 import dev.knotwork.cli.text.Table;
 import dev.knotwork.client.SaltLease;
-import dev.knotwork.client.Session;
+import java.io.IOException;
 import java.security.SecureRandom;
-import java.util.HexFormat;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,7 +17,8 @@ import picocli.CommandLine.Spec;
         name = "drop",
         header = "Drops the saved results of one function, and of every function that can call it.",
         description = "They run again when they are next called, in every version of every program. Other results"
-                + " stay. A `run` that has begun keeps the old ones, and `forget` frees their disk.")
+                + " stay. A `run` that has begun keeps the old ones, and `forget` frees their disk. It needs a"
+                + " node's credentials.")
 @SuppressWarnings("NullAway.Init")
 public final class DropCommand implements Callable<Integer> {
     @Spec
@@ -33,11 +33,9 @@ public final class DropCommand implements Callable<Integer> {
     private String function;
 
     @Override
-    public Integer call() throws InterruptedException {
+    public Integer call() throws IOException, InterruptedException {
         String name = function.replaceFirst("\\(.*\\)$", "");
-        try (Session session = Replies.connect(cluster)) {
-            session.query("drop", name, HexFormat.of().toHexDigits(new SecureRandom().nextLong()));
-        }
+        ForgetCommand.leaders(cluster, Duration.ZERO, _ -> {}).drop(name, new SecureRandom().nextLong());
         Thread.sleep(SaltLease.LAPSES_WITHIN);
         spec.commandLine()
                 .getOut()

@@ -59,6 +59,11 @@ public final class Control extends MemberEndpoint<ControlLeader> {
         return Optional.ofNullable(leader()).map(leader -> leader.write(new Change.Retention(age.toSeconds())));
     }
 
+    /** See {@link ControlLeader#drop}. It is empty unless this member leads. Call it on the loop's thread. */
+    public Optional<CompletableFuture<String>> drop(String function, long salt) {
+        return Optional.ofNullable(leader()).map(leader -> leader.drop(function, salt));
+    }
+
     /** It is empty unless this member believes that it leads. Call it on the loop's thread. */
     public Optional<Integer> stripesInUse() {
         return Optional.ofNullable(leader()).map(ControlLeader::stripesInUse);

@@ -1,5 +1,6 @@
 package dev.knotwork.coordinator.control;
 
+import dev.knotwork.KnotworkException;
 import dev.knotwork.coordinator.member.Appends;
 import dev.knotwork.coordinator.member.ReclaimGracePeriod;
 import dev.knotwork.protocol.Endpoint;
@@ -70,8 +71,7 @@ final class ControlLeader implements Endpoint {
                 () -> Stream.concat(fleet.links().stream(), coordinators.links().stream())
                         .toList(),
                 POLL_NANOS);
-        this.queries = new Queries(
-                config.name(), runs, fleet, coordinators, stalls, new Salts(ledger, writer), polls, ledger, loop);
+        this.queries = new Queries(config.name(), runs, fleet, coordinators, stalls, polls, ledger, loop);
         this.hearing = hearing;
         this.ledger = ledger;
         coordinators.keepNames(ledger.names(), name -> writer.writeLazily(name, loop.now()));
@@ -88,6 +88,16 @@ final class ControlLeader implements Endpoint {
 
     int stripesInUse() {
         return ledger.stripesInUse();
+    }
+
+    /** Gives a function a new salt. It completes with why that cannot be, or with no text once it is durable. */
+    CompletableFuture<String> drop(String function, long salt) {
+        try {
+            Salts.check(ledger, function);
+        } catch (KnotworkException e) {
+            return CompletableFuture.completedFuture(String.valueOf(e.getMessage()));
+        }
+        return write(new Change.Salt(function, salt)).thenApply(_ -> "");
     }
 
     /** Completes once the change is durable, and fails if the lead is lost first. */

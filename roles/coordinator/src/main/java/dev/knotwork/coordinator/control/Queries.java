@@ -33,7 +33,6 @@ final class Queries {
     private final Fleet fleet;
     private final Coordinators coordinators;
     private final Stalls stalls;
-    private final Salts salts;
     private final Polls polls;
     private final Ledger ledger;
     private final Loop loop;
@@ -44,7 +43,6 @@ final class Queries {
             Fleet fleet,
             Coordinators coordinators,
             Stalls stalls,
-            Salts salts,
             Polls polls,
             Ledger ledger,
             Loop loop) {
@@ -54,7 +52,6 @@ final class Queries {
         this.fleet = fleet;
         this.coordinators = coordinators;
         this.stalls = stalls;
-        this.salts = salts;
         this.polls = polls;
         this.loop = loop;
     }
@@ -63,7 +60,7 @@ final class Queries {
         Consumer<Object> reply = answer -> hub.send(new Reply(query.id(), true, json(answer)), 0);
         if (query.verb().equals("salts")) {
             // Calls wait for this one, so it is never refused. It is plain text, since clients have no JSON parser.
-            hub.send(new Reply(query.id(), true, salts.list()), 0);
+            hub.send(new Reply(query.id(), true, Salts.list(ledger)), 0);
             return;
         }
         try {
@@ -81,7 +78,6 @@ final class Queries {
                     Run run = run(query);
                     polls.then(() -> reply.accept(run.tally.log()));
                 }
-                case "drop" -> salts.drop(query.arguments(), () -> reply.accept(true));
                 case "failed" -> {
                     runs.fail(run(query), loop.now());
                     reply.accept(true);

@@ -1,6 +1,7 @@
 package dev.knotwork.coordinator.forget;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.knotwork.KnotworkException;
 import dev.knotwork.coordinator.control.CensusResult;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
@@ -59,6 +60,15 @@ public final class Leaders implements Forgetting.Cluster {
     /** Sets the standing rule, where zero is none, and returns once that is durable. */
     public void retain(Duration age) throws IOException {
         ask(CONTROL, stripes.controlMembers(), "retain", List.of("" + age.toSeconds()));
+    }
+
+    /** Gives a function a salt, and returns once that is durable. The same salt again drops nothing more. */
+    public void drop(String function, long salt) throws IOException {
+        String reply = ask(CONTROL, stripes.controlMembers(), "drop", List.of(function, "" + salt));
+        String refusal = JSON.readValue(reply, String.class);
+        if (!refusal.isEmpty()) {
+            throw new KnotworkException(refusal);
+        }
     }
 
     /** Why the last census that failed did so. */
