@@ -54,15 +54,14 @@ final class Authority {
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)));
     }
 
-    /** Only a node's certificate is good for a server, which is how the two kinds are told apart. */
-    byte[] issue(boolean node, PublicKey key) throws GeneralSecurityException, IOException {
-        String kind = node ? "node" : "client";
+    /** A client's certificate is no good for a server. */
+    byte[] issue(Bearer bearer, PublicKey key) throws GeneralSecurityException, IOException {
         // Knotwork ignores this name, but curl and Prometheus verify no server that lacks one.
-        GeneralNames names = new GeneralNames(new GeneralName(GeneralName.dNSName, "knotwork-" + kind));
-        KeyPurposeId[] purposes = node
+        GeneralNames names = new GeneralNames(new GeneralName(GeneralName.dNSName, "knotwork-" + bearer));
+        KeyPurposeId[] purposes = bearer != Bearer.CLIENT
                 ? new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth}
                 : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth};
-        return sign(begin(kind, key)
+        return sign(begin(bearer.toString(), key)
                 .addExtension(Extension.subjectAlternativeName, false, names)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))

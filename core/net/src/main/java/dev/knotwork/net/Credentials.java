@@ -19,14 +19,12 @@ import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.PrivateKey;
-import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
-import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
-import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -35,18 +33,15 @@ import javax.net.ssl.X509ExtendedTrustManager;
 
 /**
  * What a process shows to prove that it belongs to a cluster, and the authority whose word it takes about others. On
- * disk there is a {@code node} folder and a {@code client} folder, each complete in itself.
+ * disk there is a folder for each {@link Bearer}, complete in itself.
  */
 public final class Credentials {
     /** The environment variable that names a folder of credentials. */
     public static final String VARIABLE = "KNOTWORK_CREDENTIALS";
 
-    private static final String NODE = "node";
-    private static final String CLIENT = "client";
     private static final String AUTHORITY_FILE = "ca.pem";
     private static final String CERTIFICATE_FILE = "cert.pem";
     private static final String KEY_FILE = "key.pem";
-    private static final String SERVER_USAGE = "1.3.6.1.5.5.7.3.1";
 
     /** Marks the per-user default in its certificates, so that the mark survives a copy. */
     private static final String LOOPBACK_UNIT = "loopback";
@@ -67,8 +62,8 @@ public final class Credentials {
 
     /** Makes a new cluster's credentials in {@code dir}, which must hold none yet, and returns the nodes'. */
     public static Credentials create(Path dir) {
-        if (Files.exists(dir.resolve(NODE)) || Files.exists(dir.resolve(CLIENT))) {
-            throw new KnotworkException(dir + " already has a node or client folder. Choose another folder,"
+        if (foldersIn(dir).anyMatch(Files::exists)) {
+            throw new KnotworkException(dir + " already has a node, worker or client folder. Choose another folder,"
                     + " or remove those if no cluster uses them.");
         }
         try {
@@ -79,9 +74,9 @@ public final class Credentials {
         return load(dir);
     }
 
-    /** Reads a node folder, a client folder, or the folder above them, where it takes the node's if that is there. */
+    /** Reads one bearer's folder, or the folder above, where it takes those that allow most. */
     public static Credentials load(Path path) {
-        for (Path folder : List.of(path, path.resolve(NODE), path.resolve(CLIENT))) {
+        for (Path folder : Stream.concat(Stream.of(path), foldersIn(path)).toList()) {
             if (Files.exists(folder.resolve(CERTIFICATE_FILE))) {
                 try {
                     return new Credentials(path, folder);
@@ -129,19 +124,31 @@ public final class Credentials {
         return load(dir);
     }
 
-    /** Whether a certificate is a node's. That means something only once a trust manager has accepted it. */
-    static boolean isNode(Certificate certificate) {
-        try {
-            List<String> usages = certificate instanceof X509Certificate x509 ? x509.getExtendedKeyUsage() : null;
-            return usages != null && usages.contains(SERVER_USAGE);
-        } catch (CertificateParsingException e) {
-            return false;
-        }
+    private static Stream<Path> foldersIn(Path dir) {
+        return Stream.of(Bearer.values()).map(bearer -> dir.resolve(bearer.toString()));
     }
 
-    /** Whether these are a node's credentials, as opposed to a client's. */
+    public Bearer bearer() {
+        return Bearer.of(certificate);
+    }
+
     public boolean isNode() {
-        return isNode(certificate);
+        return bearer() == Bearer.NODE;
+    }
+
+    /** The worker's, if these were loaded from a folder that has those too. */
+    public Credentials forWorker() {
+        Path own = path.resolve(Bearer.WORKER.toString());
+        return Files.exists(own) ? load(own) : this;
+    }
+
+    /** Returns these, or throws unless they allow what that bearer may do. */
+    public Credentials require(Bearer least) {
+        if (!bearer().mayActAs(least)) {
+            throw new KnotworkException(path + " holds a " + bearer() + "'s credentials. Set " + VARIABLE + " to the "
+                    + least + " folder that `knotwork credentials` made.");
+        }
+        return this;
     }
 
     /** Where they were loaded from. */
@@ -155,14 +162,17 @@ public final class Credentials {
 
     /** Accepts this cluster's nodes and nobody else, at either end of a connection. It checks no host name. */
     public X509ExtendedTrustManager nodeTrustManager() {
-        return new Trust(authority, false);
+        return new Trust(authority, Bearer.NODE, Bearer.NODE);
     }
 
-    /** TLS that takes only nodes for servers, and nodes or clients for callers. A server must ask for a certificate. */
+    /** TLS that takes no client for a server, and any bearer for a caller. A server must ask for a certificate. */
     public SSLContext sslContext() {
         try {
             SSLContext context = SSLContext.getInstance("TLSv1.3");
-            context.init(new KeyManager[] {keyManager()}, new TrustManager[] {new Trust(authority, true)}, null);
+            context.init(
+                    new KeyManager[] {keyManager()},
+                    new TrustManager[] {new Trust(authority, Bearer.CLIENT, Bearer.WORKER)},
+                    null);
             return context;
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
@@ -171,16 +181,13 @@ public final class Credentials {
 
     /** Throws unless a server with these credentials may listen at {@code address}. */
     public void checkMayListen(Address address) {
-        if (!isNode()) {
-            throw new KnotworkException(path + " holds a client's credentials. A node needs the node folder"
-                    + " that `knotwork credentials` made.");
-        }
+        require(Bearer.WORKER);
         try {
             if (certificate.getSubjectX500Principal().getName().contains("OU=" + LOOPBACK_UNIT)
                     && !InetAddress.getByName(address.host()).isLoopbackAddress()) {
                 throw new KnotworkException("Listening on " + address + " needs the cluster's own credentials:"
                         + " this user's default ones are for loopback only. Run `knotwork credentials`,"
-                        + " copy the node folder to each machine, and set " + VARIABLE + " to it.");
+                        + " copy its folder for the role to each machine, and set " + VARIABLE + " to it.");
             }
         } catch (UnknownHostException e) {
             throw new KnotworkException("Cannot listen on " + address + ": the host name is unknown.", e);
@@ -190,15 +197,12 @@ public final class Credentials {
     private static void write(Path dir, String unit) throws IOException, GeneralSecurityException {
         Authority authority = new Authority(unit);
         byte[] own = authority.ownCertificate();
-        for (String kind : List.of(NODE, CLIENT)) {
-            Path folder = Files.createDirectory(dir.resolve(kind), permissions("rwx------"));
+        for (Bearer bearer : Bearer.values()) {
+            Path folder = Files.createDirectory(dir.resolve(bearer.toString()), permissions("rwx------"));
             KeyPair keys = Authority.newKeys();
             writePem(folder.resolve(AUTHORITY_FILE), "CERTIFICATE", own);
             writePem(folder.resolve(KEY_FILE), "PRIVATE KEY", keys.getPrivate().getEncoded());
-            writePem(
-                    folder.resolve(CERTIFICATE_FILE),
-                    "CERTIFICATE",
-                    authority.issue(kind.equals(NODE), keys.getPublic()));
+            writePem(folder.resolve(CERTIFICATE_FILE), "CERTIFICATE", authority.issue(bearer, keys.getPublic()));
         }
     }
 

@@ -12,6 +12,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
@@ -40,6 +41,7 @@ final class Dialer implements SocketEvents {
     private final Frames incoming = new Frames(this::answered);
 
     private @Nullable SocketChannel channel;
+    private @Nullable SslHandler tls;
     private @Nullable Handoff handoff;
     private volatile long deadline;
     private boolean connected;
@@ -110,7 +112,8 @@ final class Dialer implements SocketEvents {
         Sockets.configure(socket);
         handoff = new Handoff(loop, socket);
         handoff.passTo(this);
-        socket.pipeline().addLast(Sockets.tls(loop.tls(), true), handoff);
+        tls = Sockets.tls(loop.tls(), true);
+        socket.pipeline().addLast(tls, handoff);
         deadline = loop.attentive() + FailureTimes.CONNECT_NANOS;
         link.dialled();
         socket.connect(resolved).addListener(done -> {
@@ -140,13 +143,23 @@ final class Dialer implements SocketEvents {
     public void tlsEvent(Object event) {
         if (event instanceof SslHandshakeCompletionEvent handshake) {
             if (handshake.isSuccess()) {
-                WireWriter frame = new WireWriter(Frames.HEADER);
-                Wire.writeHello(link.hello(), frame);
-                Frames.send(Objects.requireNonNull(channel), frame, 0);
+                greet();
             } else {
                 failed(handshake.cause());
             }
         }
+    }
+
+    private void greet() {
+        try {
+            Trust.require(Bearer.ofPeer(Objects.requireNonNull(tls)), Bearer.toAnswer(link.hello()));
+        } catch (CertificateException e) {
+            failed(e);
+            return;
+        }
+        WireWriter frame = new WireWriter(Frames.HEADER);
+        Wire.writeHello(link.hello(), frame);
+        Frames.send(Objects.requireNonNull(channel), frame, 0);
     }
 
     /** Takes the answer a byte at a time, so that whatever follows it is left for the link. */

@@ -16,7 +16,6 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import javax.net.ssl.SSLException;
-import javax.net.ssl.SSLPeerUnverifiedException;
 
 /** An accepted socket, until it has passed TLS and said a Hello that its certificate allows. */
 final class Handshake extends ChannelInboundHandlerAdapter {
@@ -117,8 +116,10 @@ final class Handshake extends ChannelInboundHandlerAdapter {
             return;
         }
 
-        if (hello.role() != Hello.Role.CLIENT && !hasNodeCertificate()) {
-            refuse("a client's credentials cannot join as a node. Give this node the node folder");
+        Bearer bearer = Bearer.ofPeer(channel.pipeline().get(SslHandler.class));
+        if (!bearer.mayActAs(Bearer.toSay(hello))) {
+            refuse("a " + bearer + "'s credentials cannot join as a node. Give this node the " + Bearer.toSay(hello)
+                    + " folder");
         } else if (hello.role() == Hello.Role.CLIENT && hello.service() != Hello.HUB) {
             refuse("a client may reach only a hub");
         } else if (hello.name().chars().anyMatch(Character::isISOControl)) {
@@ -128,15 +129,6 @@ final class Handshake extends ChannelInboundHandlerAdapter {
         } else {
             // TLS is still in the middle of this read, and must finish it on this thread.
             loop.execute(() -> admit(hello, lobby.assign(channel, hello)));
-        }
-    }
-
-    private boolean hasNodeCertificate() {
-        try {
-            SslHandler tls = channel.pipeline().get(SslHandler.class);
-            return Credentials.isNode(tls.engine().getSession().getPeerCertificates()[0]);
-        } catch (SSLPeerUnverifiedException e) {
-            return false;
         }
     }
 

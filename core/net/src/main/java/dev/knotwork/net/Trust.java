@@ -9,18 +9,20 @@ import javax.net.ssl.X509ExtendedTrustManager;
 
 /**
  * Trusts what one authority signed itself. Host names play no part, and neither do chains: the authority issues only
- * the nodes' certificate and the clients'.
+ * one certificate for each {@link Bearer}.
  */
 final class Trust extends X509ExtendedTrustManager {
     private final X509Certificate authority;
-    private final boolean admitsClients;
+    private final Bearer leastCaller;
+    private final Bearer leastServer;
 
-    Trust(X509Certificate authority, boolean admitsClients) {
+    Trust(X509Certificate authority, Bearer leastCaller, Bearer leastServer) {
         this.authority = authority;
-        this.admitsClients = admitsClients;
+        this.leastCaller = leastCaller;
+        this.leastServer = leastServer;
     }
 
-    private void check(X509Certificate[] chain, boolean mayBeClient) throws CertificateException {
+    private void check(X509Certificate[] chain, Bearer least) throws CertificateException {
         if (chain.length == 0) {
             throw new CertificateException("it showed no certificate");
         }
@@ -29,39 +31,43 @@ final class Trust extends X509ExtendedTrustManager {
         } catch (GeneralSecurityException e) {
             throw new CertificateException("its certificate is from another cluster", e);
         }
-        if (!mayBeClient && !Credentials.isNode(chain[0])) {
-            throw new CertificateException("its certificate is a client's, and a node's is needed");
+        require(Bearer.of(chain[0]), least);
+    }
+
+    static void require(Bearer shown, Bearer least) throws CertificateException {
+        if (!shown.mayActAs(least)) {
+            throw new CertificateException("its certificate is a " + shown + "'s, and a " + least + "'s is needed");
         }
     }
 
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String type) throws CertificateException {
-        check(chain, admitsClients);
+        check(chain, leastCaller);
     }
 
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String type, Socket socket) throws CertificateException {
-        check(chain, admitsClients);
+        check(chain, leastCaller);
     }
 
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String type, SSLEngine engine) throws CertificateException {
-        check(chain, admitsClients);
+        check(chain, leastCaller);
     }
 
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String type) throws CertificateException {
-        check(chain, false);
+        check(chain, leastServer);
     }
 
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String type, Socket socket) throws CertificateException {
-        check(chain, false);
+        check(chain, leastServer);
     }
 
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String type, SSLEngine engine) throws CertificateException {
-        check(chain, false);
+        check(chain, leastServer);
     }
 
     @Override

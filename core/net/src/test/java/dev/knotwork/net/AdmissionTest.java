@@ -66,6 +66,31 @@ class AdmissionTest {
     }
 
     @Test
+    void aWorkersCertificateJoinsAsAWorkerAndNothingMore() throws Exception {
+        Credentials worker = node.credentials.forWorker();
+        for (Hello hello : List.of(
+                new Hello(Role.HUB, "x", 0),
+                new Hello(Role.WORKER, "x", 0),
+                new Hello(Role.WORKER, "x", Hello.OPERATOR),
+                new Hello(Role.COORDINATOR, "x", Hello.OPERATOR))) {
+            assertThat(reason(worker, node.address, hello)).contains("a worker's credentials cannot join as a node");
+        }
+    }
+
+    @Test
+    void aWorkersCertificateServesOtherWorkersAndCannotPoseAsAHub() throws Exception {
+        Credentials worker = node.credentials.forWorker();
+        try (Probe server = new Probe("server", worker);
+                Probe reader = new Probe("reader", worker);
+                Listener port = Listener.open(
+                        new Address("127.0.0.1", 0), worker, Map.of(Hello.PEER, server.loop, Hello.HUB, server.loop))) {
+            reader.open(port.address(), new Hello(Role.READER, "x", Hello.PEER));
+            assertThat(reason(node.clientCredentials, port.address(), Node.CLIENT))
+                    .contains("its certificate is a worker's");
+        }
+    }
+
+    @Test
     void aClientsCertificateCannotPoseAsAServer() throws Exception {
         SSLContext context = node.clientCredentials.sslContext();
         try (ServerSocket server =

@@ -26,7 +26,7 @@ class CredentialsTest {
         Credentials.create(dir.resolve("new"));
         try (var files = Files.walk(dir.resolve("new"))) {
             assertThat(files.toList())
-                    .hasSize(9)
+                    .hasSize(13)
                     .allSatisfy(file -> assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
                             .endsWith("------"));
         }
@@ -88,7 +88,10 @@ class CredentialsTest {
         var trust = node.nodeTrustManager();
         trust.checkClientTrusted(chain(node), "EC");
         for (X509Certificate[] other : new X509Certificate[][] {
-            chain(Credentials.load(dir.resolve("ours/client"))), chain(Credentials.create(dir.resolve("theirs"))), {}
+            chain(Credentials.load(dir.resolve("ours/client"))),
+            chain(node.forWorker()),
+            chain(Credentials.create(dir.resolve("theirs"))),
+            {}
         }) {
             assertThatThrownBy(() -> trust.checkClientTrusted(other, "EC")).isInstanceOf(CertificateException.class);
             assertThatThrownBy(() -> trust.checkServerTrusted(other, "EC")).isInstanceOf(CertificateException.class);

@@ -1,8 +1,8 @@
 package dev.knotwork.protocol;
 
 /**
- * Who opens a link, and to what. Only a node's credentials may give a role other than {@code CLIENT}, and a client
- * reaches only the {@link #HUB} service.
+ * Who opens a link, and to what. Its credentials must allow the role and the service. A client reaches only the
+ * {@link #HUB} service.
  *
  * @param service {@link #HUB}, {@link #CONTROL}, {@link #OPERATOR}, {@link #PEER}, or the number of a shard
  */

@@ -101,7 +101,12 @@ class OperationsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"client, forget --older-than 0s", "client, drop Gated.item"})
+    @CsvSource({
+        "client, forget --older-than 0s",
+        "client, drop Gated.item",
+        "worker, forget --older-than 0s",
+        "worker, drop Gated.item"
+    })
     void onlyAnOperatorDiscardsResults(String kind, String command) throws Exception {
         Map<String, String> other = new HashMap<>(cluster.environment());
         other.put(Credentials.VARIABLE, cluster.local().dir() + "/credentials/" + kind);
@@ -113,6 +118,15 @@ class OperationsTest {
         assertThat(refused.err()).contains("a " + kind + "'s credentials");
         assertThatThrownBy(() -> cluster.query(Boolean.class, "drop", "Gated.item", "0123456789abcdef"))
                 .hasMessageContaining("no such query");
+    }
+
+    @Test
+    void aWorkerIsGivenOnlyAWorkersCredentials() throws Exception {
+        String variables =
+                Files.readString(Path.of("/proc/" + cluster.node("worker-1").pid() + "/environ"));
+
+        assertThat(variables.split("\0", -1))
+                .contains(Credentials.VARIABLE + "=" + cluster.local().dir() + "/credentials/worker");
     }
 
     @Test

@@ -7,6 +7,7 @@ import dev.knotwork.net.Credentials;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,7 +47,9 @@ final class NodeLauncher {
                 .redirectInput(temporary ? Redirect.PIPE : Redirect.from(new File("/dev/null")))
                 .redirectOutput(Redirect.appendTo(new File(node.log())))
                 .redirectErrorStream(true);
-        builder.environment().put(Credentials.VARIABLE, cluster.credentials());
+        Credentials all = Credentials.load(Path.of(cluster.credentials()));
+        Credentials own = node.role() == Role.WORKER ? all.forWorker() : all;
+        builder.environment().put(Credentials.VARIABLE, own.path().toString());
         Process process = builder.start();
         children.put(node.name(), process);
         return node.withPid(process.pid()).withSupervisor(node.role() == Role.WORKER ? process.pid() : null);

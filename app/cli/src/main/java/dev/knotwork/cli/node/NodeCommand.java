@@ -4,6 +4,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.common.ClusterOptions;
 import dev.knotwork.hub.Hub;
 import dev.knotwork.hub.HubConfig;
+import dev.knotwork.net.Bearer;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.net.SocketLoop;
 import java.io.IOException;
@@ -50,20 +51,19 @@ public abstract class NodeCommand implements Callable<Integer> {
             System.setIn(InputStream.nullInputStream());
             Thread.ofPlatform().name("parent").daemon().start(() -> haltAtEndOf(parent));
         }
-        Credentials credentials = nodeCredentials();
+        Credentials credentials = credentials();
         Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "stop"));
         start(credentials);
         new CountDownLatch(1).await();
         return 0;
     }
 
+    Credentials credentials() {
+        return nodeCredentials();
+    }
+
     public static Credentials nodeCredentials() {
-        Credentials credentials = Credentials.find();
-        if (!credentials.isNode()) {
-            throw new KnotworkException(credentials.path() + " holds a client's credentials. Set "
-                    + Credentials.VARIABLE + " to the node folder that `knotwork credentials` made.");
-        }
-        return credentials;
+        return Credentials.find().require(Bearer.NODE);
     }
 
     final String nameOr(String usual) {

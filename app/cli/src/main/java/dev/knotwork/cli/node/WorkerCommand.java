@@ -4,6 +4,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.common.Span;
 import dev.knotwork.cli.local.ClusterShape;
 import dev.knotwork.cli.local.LocalCluster;
+import dev.knotwork.net.Bearer;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.net.SocketLoop;
 import dev.knotwork.protocol.Address;
@@ -67,6 +68,18 @@ public final class WorkerCommand extends NodeCommand {
         String name = nameOr(host + "-" + ProcessHandle.current().pid());
         return new WorkerConfig(
                 name, addresses, slots, batching, PeerPort.isLocal(addresses), WorkerChild.command(name));
+    }
+
+    @Override
+    Credentials credentials() {
+        Credentials found = Credentials.find();
+        if (found.isNode()) {
+            LOG.warn(
+                    "Any function can read the node's credentials in {}, and so act as an operator. Give this worker"
+                            + " only the worker folder that `knotwork credentials` makes.",
+                    found.path());
+        }
+        return found.forWorker().require(Bearer.WORKER);
     }
 
     @Override
