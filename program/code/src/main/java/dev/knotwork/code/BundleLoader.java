@@ -3,7 +3,9 @@ package dev.knotwork.code;
 import dev.knotwork.code.library.ClassPath;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Library;
+import dev.knotwork.code.library.WorkingFolder;
 import dev.knotwork.guard.runtime.ProgramLoaders;
+import dev.knotwork.guard.runtime.Scope;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URL;
@@ -125,6 +127,11 @@ public abstract class BundleLoader extends URLClassLoader {
 
     /** A disk's fault must not look like an absent resource, which a library would go on without. */
     private static @Nullable URL urlIn(Library library, String name) {
+        if (WorkingFolder.withholds(library, name)) {
+            throw Scope.refuse("The resource \"" + name + "\" was not sent to the cluster. A class path of `.` sends"
+                    + " only the resources that its classes name literally, since it may hold private files. Move the"
+                    + " program's resources to a folder of their own, and put that on the class path.");
+        }
         try {
             return library.url(name);
         } catch (IOException e) {

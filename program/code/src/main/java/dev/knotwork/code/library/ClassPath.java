@@ -186,13 +186,22 @@ public final class ClassPath {
             }
             List<String> names = new ArrayList<>();
             list(path, "", new HashSet<>(), names);
-            return Snapshots.ofFiles(path, OwnFiles.without(names), name -> Files.newInputStream(path.resolve(name)));
+            return isWorkingFolder(path)
+                    ? WorkingFolder.snapshot(path, OwnFiles.without(names))
+                    : Snapshots.ofFiles(
+                            path, OwnFiles.without(names), name -> Files.newInputStream(path.resolve(name)));
         } catch (IOException | UncheckedIOException e) {
             throw unreadable(path, e);
         }
     }
 
-    /** With {@code -cp .} a folder holds much more than a program, so what is plainly private stays out. */
+    /** Whether it is what {@code .} or {@code ..} stands for, on a command line or in a jar's manifest. */
+    private boolean isWorkingFolder(Path folder) throws IOException {
+        return Path.of("").toRealPath().startsWith(folder)
+                || paths.stream().anyMatch(jar -> folder.equals(jar.getParent()) && !Files.isDirectory(jar));
+    }
+
+    /** Hidden folders stay out, and so do a cluster's. */
     private void list(Path folder, String prefix, Set<Path> above, List<String> names) throws IOException {
         Path real = folder.toRealPath();
         if (real.equals(CodeCache.shared().root()) || !above.add(real)) {
