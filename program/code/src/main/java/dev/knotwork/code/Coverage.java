@@ -3,6 +3,7 @@ package dev.knotwork.code;
 import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.code.classfile.IdentityScope;
 import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Library;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.Part;
@@ -19,16 +20,24 @@ import java.util.TreeMap;
 /** Everything that one function's identity covers: what it reaches, and what counts beyond that where there is doubt. */
 final class Coverage {
     /** Changes with the rules, so that no result is trusted that weaker ones let through. */
-    private static final int VERSION = 11;
+    private static final int VERSION = 12;
+
+    /**
+     * A first answer cannot be computed again, so no release may give its function another identity. This never changes,
+     * and nor may the parts that such a function's identity covers.
+     */
+    private static final int FIRST_ANSWER_VERSION = 11;
 
     final Reach reach;
     final SortedMap<Part, String> parts;
 
     private final Symbol function;
+    private final int version;
 
     Coverage(Bundle bundle, Catalog catalog, Symbol function) {
         this.function = function;
         MethodModel method = Objects.requireNonNull(catalog.classes.resolve(function));
+        version = Classes.acceptsFirstAnswer(method) ? FIRST_ANSWER_VERSION : VERSION;
         reach = new Reach(catalog, List.of(method));
         parts = new TreeMap<>(reach.parts());
         add(Part.method(function), catalog.facts(method).digest + Shapes.genericType(method));
@@ -66,7 +75,7 @@ final class Coverage {
     }
 
     Key identity() {
-        Digest digest = new Digest().add(VERSION, Runtime.version().feature(), function);
+        Digest digest = new Digest().add(version, Runtime.version().feature(), function);
         parts.forEach((part, value) -> digest.add(part.kind(), part.subject(), value));
         return digest.finish();
     }

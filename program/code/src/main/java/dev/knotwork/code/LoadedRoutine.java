@@ -35,6 +35,7 @@ final class LoadedRoutine implements Routine {
 
     // Made on first use. Threads that race make equal values, except for the attachment, which is made under a lock.
     private volatile @Nullable Key identity;
+    private volatile @Nullable Boolean acceptsFirstAnswer;
     private volatile @Nullable Signature signature;
     private volatile Hooks.@Nullable Body body;
     private volatile @Nullable Object attachment;
@@ -84,7 +85,11 @@ final class LoadedRoutine implements Routine {
 
     @Override
     public boolean acceptsFirstAnswer() {
-        return program.acceptsFirstAnswer(method);
+        Boolean known = acceptsFirstAnswer;
+        if (known == null) {
+            acceptsFirstAnswer = known = program.acceptsFirstAnswer(method);
+        }
+        return known;
     }
 
     @Override

@@ -67,7 +67,6 @@ public final class ResultStore implements Closeable {
         this.checkpoints = checkpoints;
         log = new Log(folder, guard, limits, manifest.end(), manifest.clock());
         index = new Index(guard, limits, log, manifest.indexedTo());
-        sieve = new FirstWinsFilter(index);
         retirement = new Retirement(
                 guard,
                 log,
@@ -76,6 +75,7 @@ public final class ResultStore implements Closeable {
                 manifest.marks(),
                 manifest.retiredTo(),
                 manifest.traceTo());
+        sieve = new FirstWinsFilter(index, retirement::beats);
         merger = new Merger(folder, guard, log, index, manifest.nextRunId(), limits.filterBytes());
         merging = new Background("store-merge", this::merge, this::fail);
         syncing = new Background("store-sync", log::sync, this::fail);
@@ -144,12 +144,12 @@ public final class ResultStore implements Closeable {
         return openedAt;
     }
 
-    /** The key's value, or null if it has none or that is retired. */
+    /** The key's value, or null if it has none or that is being forgotten. */
     public byte @Nullable [] get(Key key) throws IOException {
         guard.beginRead();
         try {
 
-            return index.find(key, retirement.end());
+            return retirement.find(key);
         } finally {
             guard.endRead();
         }
@@ -219,7 +219,7 @@ public final class ResultStore implements Closeable {
     private List<Key> save(Frame batch, @Nullable Source source) throws IOException {
         long position = log.end();
         makeRoom(batch, position);
-        FirstWinsFilter.Sifted sifted = sieve.sift(batch, position, retirement.end());
+        FirstWinsFilter.Sifted sifted = sieve.sift(batch, position);
         if (sifted.winners().count() > 0) {
             log.append(sifted.winners(), sifted.lost().isEmpty() ? source : null);
         }

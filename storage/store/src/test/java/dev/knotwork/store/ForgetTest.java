@@ -4,6 +4,7 @@ import static dev.knotwork.store.Samples.key;
 import static dev.knotwork.store.Samples.value;
 import static dev.knotwork.store.Trees.assertWhole;
 import static dev.knotwork.store.Trees.tree;
+import static dev.knotwork.values.content.Recomputable.marked;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,7 @@ import dev.knotwork.Ref;
 import dev.knotwork.store.Trees.Tree;
 import dev.knotwork.store.base.Limits;
 import dev.knotwork.store.forget.Forget;
+import dev.knotwork.store.forget.Forgetting.FirstAnswers;
 import dev.knotwork.store.forget.ShardOrder;
 import dev.knotwork.store.log.Log;
 import dev.knotwork.values.Key;
@@ -50,7 +52,7 @@ class ForgetTest {
 
     @Test
     void contentThatOnlyOldResultsNameIsFreedWithThem() throws IOException {
-        IntStream.range(0, 600).forEach(number -> shards.save(key(number), value(number)));
+        IntStream.range(0, 600).forEach(number -> shards.save(key(number), marked(value(number))));
 
         ShardOrder.Step total = shards.forget(0).total();
 
@@ -61,11 +63,61 @@ class ForgetTest {
     }
 
     @Test
+    void aFirstAnswerIsNeverAbsentAndKeepsItsContentUntilItIsFreedExplicitly() throws IOException {
+        byte[] first = shards.save(YOUNG, new Trees(shards).firstAnswer(tree(12, List.of(tree(13, List.of())))));
+        shards.afterEntry = _ -> {
+            assertThat(shards.get(YOUNG)).isEqualTo(first);
+            assertThat(shards.save(YOUNG, value(1))).isEqualTo(first);
+        };
+
+        for (boolean swept : List.of(true, false, true)) {
+            shards.quiet = () -> swept;
+            assertThat(shards.forget(0).total().keptFirstAnswers()).isOne();
+            assertWhole(shards, first);
+        }
+        assertThat(shards.get(OLD)).isNull();
+        assertThat(shards.records()).isEqualTo(1 + 4);
+
+        shards.afterEntry = _ -> {};
+        shards.forget(0, FirstAnswers.FREE);
+        assertThat(shards.records()).isZero();
+    }
+
+    @Test
+    void ofTwoRetiredFirstAnswersTheLaterStands() throws IOException {
+        shards.save(YOUNG, value(1));
+        stopAtTheCensus(FirstAnswers.FREE);
+        assertThat(shards.save(YOUNG, value(2))).isEqualTo(value(2));
+
+        shards.forget(0);
+
+        assertThat(shards.get(YOUNG)).isEqualTo(value(2));
+    }
+
+    @Test
+    void freeingOldFirstAnswersSparesYoungOnesThatAnotherForgettingHasRetired() throws IOException {
+        shards.save(YOUNG, value(1));
+        stopAtTheCensus(FirstAnswers.KEEP);
+
+        shards.forget(500, FirstAnswers.FREE);
+
+        assertThat(shards.get(YOUNG)).isEqualTo(value(1));
+    }
+
+    private void stopAtTheCensus(FirstAnswers firstAnswers) {
+        shards.quiet = () -> {
+            throw new IllegalStateException("interrupted");
+        };
+        assertThatThrownBy(() -> shards.forget(0, firstAnswers)).hasMessage("interrupted");
+        shards.quiet = () -> true;
+    }
+
+    @Test
     void theCopiesOfWhatIsKeptDoNotHoldTheOldFileOnDisk() throws IOException {
         shards.close();
         shards = new Shards(new Limits(1, 500, 200_000, 100 << 20, 2_000, 2, 1_000));
         shards.held = Content.namedBy(shards.save(OLD, new Trees(shards).encode(nested())));
-        IntStream.range(0, 600).forEach(number -> shards.save(key(number), value(number)));
+        IntStream.range(0, 600).forEach(number -> shards.save(key(number), marked(value(number))));
 
         shards.forget(0);
 

@@ -70,8 +70,12 @@ final class Shards implements Forgetting.Cluster, ChunkStore, AutoCloseable {
     }
 
     Forgetting.Outcome forget(long ageMillis) throws IOException {
+        return forget(ageMillis, Forgetting.FirstAnswers.KEEP);
+    }
+
+    Forgetting.Outcome forget(long ageMillis, Forgetting.FirstAnswers firstAnswers) throws IOException {
         now++;
-        return Forgetting.run(this, Duration.ofMillis(ageMillis), random);
+        return Forgetting.run(this, Duration.ofMillis(ageMillis), firstAnswers, random);
     }
 
     /** Saves a value unless the key has one, and returns the winner. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.store.slice.Slices;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Recomputable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -52,7 +53,9 @@ class SlicesTest {
                     var _ = copyPage(source.store(0), copy, random);
                 } else {
                     source.now -= random.nextInt(2);
-                    source.save(keys.get(random.nextInt(keys.size())), Samples.value(step));
+                    int call = random.nextInt(keys.size());
+                    byte[] value = Samples.value(step);
+                    source.save(keys.get(call), call % 4 == 0 ? value : Recomputable.marked(value));
                 }
             }
             while (copyPage(source.store(0), copy, random) > 0) {}

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.knotwork.Ref;
 import dev.knotwork.values.call.Signature;
 import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.content.Recomputable;
 import dev.knotwork.values.form.Values;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -33,13 +34,17 @@ final class Trees {
 
     /** Stores the content, and returns an outcome that names it. */
     byte[] encode(Ref<Tree> tree) {
+        return Recomputable.marked(firstAnswer(tree));
+    }
+
+    byte[] firstAnswer(Ref<Tree> tree) {
         return signature.encodeResult(tree);
     }
 
     @SuppressWarnings("unchecked")
     Ref<Tree> decode(byte[] outcome) {
         try {
-            return (Ref<Tree>) signature.decodeOutcome(outcome);
+            return (Ref<Tree>) signature.decodeOutcome(Recomputable.unmarked(outcome));
         } catch (Throwable e) {
             throw new AssertionError(e);
         }

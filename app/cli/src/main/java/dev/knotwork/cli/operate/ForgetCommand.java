@@ -13,6 +13,7 @@ import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Stripes;
 import dev.knotwork.store.forget.Forgetting;
+import dev.knotwork.store.forget.Forgetting.FirstAnswers;
 import dev.knotwork.store.forget.ShardOrder.Step;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -59,6 +60,13 @@ public final class ForgetCommand implements Callable<Integer> {
                     "How much longer than 20 seconds to wait for a client that is out of reach, such as 4h. Default: 0s.")
     private Duration wait = Duration.ZERO;
 
+    @Option(
+            names = "--first-answers",
+            description =
+                    "Also frees the results of acceptFirstAnswer functions, which cannot be computed again, and all that"
+                            + " releases before 0.2.0 saved. A forget that keeps one dates it anew, so only an age of 0s frees all.")
+    private boolean firstAnswers;
+
     @Override
     public Integer call() {
         PrintWriter out = spec.commandLine().getOut();
@@ -68,7 +76,8 @@ public final class ForgetCommand implements Callable<Integer> {
         });
         Forgetting.Outcome outcome;
         try {
-            outcome = Forgetting.run(leaders, age, new SecureRandom());
+            outcome = Forgetting.run(
+                    leaders, age, firstAnswers ? FirstAnswers.FREE : FirstAnswers.KEEP, new SecureRandom());
         } catch (IOException e) {
             throw new KnotworkException(
                     e.getMessage() + ". Nothing is harmed. Check `knotwork status`, and run this again.", e);
@@ -81,6 +90,11 @@ public final class ForgetCommand implements Callable<Integer> {
                 + (outcome.swept()
                         ? ", which newer results or runs name."
                         : ", all of it, because " + leaders.obstacle() + ". To try for longer, give --wait."));
+        if (total.keptFirstAnswers() > 0) {
+            out.println(
+                    "Kept " + Units.count(total.keptFirstAnswers())
+                            + " first answers, or results from before 0.2.0 that may be such. To free them, give --first-answers.");
+        }
         return 0;
     }
 

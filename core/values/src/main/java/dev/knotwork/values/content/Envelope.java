@@ -9,7 +9,8 @@ import java.util.List;
 /**
  * What surrounds every encoding, and is readable without the user's classes: {@code header body [keys count]}.
  *
- * <p>The header byte has three bits of version, two flags and the kind. The keys are those of the content that the body
+ * <p>The header byte has the mark of a {@link Recomputable}, two bits of version, two flags and the kind.
+ * The keys are those of the content that the body
  * names. An encoding that is too long is stored as content, and its envelope has only its length and that name.
  */
 public final class Envelope {
@@ -89,7 +90,7 @@ public final class Envelope {
     }
 
     static boolean hasNames(byte[] encoded) {
-        return encoded.length > 0 && (encoded[0] & (VERSION_BITS | NAMES)) == (VERSION | NAMES);
+        return encoded.length > 0 && (encoded[0] & ~Recomputable.MARK & (VERSION_BITS | NAMES)) == (VERSION | NAMES);
     }
 
     public static List<Key> names(byte[] encoded) {

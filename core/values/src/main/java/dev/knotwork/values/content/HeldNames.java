@@ -38,11 +38,12 @@ public final class HeldNames {
         note(name);
     }
 
-    /** The names that an encoded value lists, if any, are held for as long as this very array is reachable. */
-    public static void holdNamesIn(byte[] encoded) {
+    /** The names that an encoded value lists, if any, are held for as long as this very array is reachable. Returns it. */
+    public static byte[] holdNamesIn(byte[] encoded) {
         if (Envelope.hasNames(encoded)) {
             note(encoded);
         }
+        return encoded;
     }
 
     /** Registers the action that empties a cache of carriers. The caller must keep the action reachable. */

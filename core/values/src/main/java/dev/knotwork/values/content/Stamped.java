@@ -18,12 +18,12 @@ public final class Stamped {
         if (stamp.length > MAX_STAMP_BYTES) {
             throw new IllegalArgumentException("A stamp of " + stamp.length + " bytes is too long");
         }
-        return ByteBuffer.allocate(PREFIX_BYTES + stamp.length + outcome.length)
+        return HeldNames.holdNamesIn(ByteBuffer.allocate(PREFIX_BYTES + stamp.length + outcome.length)
                 .put((byte) (Envelope.header(Envelope.STAMPED) | (outcome[0] & Envelope.NAMES)))
                 .put((byte) stamp.length)
                 .put(stamp)
                 .put(outcome)
-                .array();
+                .array());
     }
 
     public static boolean is(byte[] saved) {
@@ -35,7 +35,7 @@ public final class Stamped {
     }
 
     public static byte[] outcomeOf(byte[] saved) {
-        return Arrays.copyOfRange(saved, endOfStamp(saved), saved.length);
+        return HeldNames.holdNamesIn(Arrays.copyOfRange(saved, endOfStamp(saved), saved.length));
     }
 
     private static int endOfStamp(byte[] saved) {

@@ -67,7 +67,7 @@ public final class RetentionRule implements AutoCloseable {
             pause(RETRY);
             return;
         }
-        Forgetting.Outcome outcome = Forgetting.run(leaders, age, new SecureRandom());
+        Forgetting.Outcome outcome = Forgetting.run(leaders, age, Forgetting.FirstAnswers.KEEP, new SecureRandom());
         if (!outcome.swept()) {
             LOG.warn("The retention rule freed results but no content, because {}", leaders.obstacle());
         }

@@ -69,7 +69,7 @@ final class Body extends UserStrand {
                 if (function.dispatcher.program.isUnloaded()) {
                     outcome = Outcome.ABANDONED.bytes;
                 } else if (!Outcomes.isFailure(outcome)) {
-                    outcome = function.dispatcher.machine().stamps().apply(outcome);
+                    outcome = function.toSave(outcome);
                 }
             }
         } catch (Error exhausted) {

@@ -6,6 +6,7 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
 import dev.knotwork.values.LoneCounter;
 import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.values.content.Recomputable;
 import dev.knotwork.worker.core.Callee;
 import dev.knotwork.worker.core.Lane;
 import dev.knotwork.worker.core.Outcome;
@@ -220,6 +221,12 @@ final class Function implements Callee {
             return shared.result() instanceof Reference<?> soft ? soft.get() : shared.result();
         }
         return null;
+    }
+
+    /** An outcome in the form in which it is saved. */
+    byte[] toSave(byte[] outcome) {
+        byte[] stamped = dispatcher.machine().stamps().apply(outcome);
+        return routine.acceptsFirstAnswer() ? stamped : Recomputable.marked(stamped);
     }
 
     /** The outcome of a call that threw. After a failure of circumstance it is a failure, whatever was thrown. */

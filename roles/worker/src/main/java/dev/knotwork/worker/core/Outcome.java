@@ -4,6 +4,7 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.Keyed;
 import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.values.content.Recomputable;
 import dev.knotwork.values.content.Stamped;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,7 @@ public final class Outcome extends Keyed {
     public final @Nullable Arguments passed;
 
     Outcome(Key key, byte[] bytes) {
-        this(key, bytes, null);
+        this(key, Recomputable.unmarked(bytes), null);
     }
 
     private Outcome(Key key, byte[] saved, @Nullable Arguments passed) {

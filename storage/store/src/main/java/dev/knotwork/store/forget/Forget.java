@@ -20,6 +20,14 @@ public final class Forget {
     /** Keeping a result copies it, and applying one entry should copy no more than about 64 MB. */
     private static final int KEYS_PER_ENTRY = 256;
 
+    /** There can be millions of small first answers, and each entry costs a sync. */
+    private static final int SMALL_KEYS_PER_ENTRY = 8192;
+
+    private static final int SMALL_BYTES = 8192;
+
+    /** A step's keys wait in memory. */
+    private static final int FIRST_ANSWERS_PER_STEP = 1 << 19;
+
     /** A page ends at one name for this many bytes of a step, which makes it some megabytes at most. */
     private static final int STEP_BYTES_PER_NAME = 16 * 1024;
 
@@ -78,9 +86,9 @@ public final class Forget {
 
     private ShardOrder.Page trace(ShardOrder.Trace order) throws IOException {
         confirm(order.ticket());
-        long start = retirement.end();
+        long start = retirement.keepsFirstAnswers() ? log.floor() : retirement.end();
         ShardOrder.Place from = order.from().batch() < start ? new ShardOrder.Place(start, 0) : order.from();
-        Tracer tracer = new Tracer(stepBytes, Math.toIntExact(1 + stepBytes / STEP_BYTES_PER_NAME));
+        Tracer tracer = new Tracer(retirement, stepBytes, Math.toIntExact(1 + stepBytes / STEP_BYTES_PER_NAME));
         ShardOrder.Page page = tracer.page(log, from, retirement.traceTo());
         // Another forgetting may have cut what this one had yet to read.
         requireHeld(order.ticket());
@@ -106,13 +114,24 @@ public final class Forget {
         Survey survey = new Survey(before, order.sweptBefore());
         log.scan(survey);
         copy(order.ticket(), survey.kept);
+        copy(order.ticket(), survey.keptSmall, SMALL_KEYS_PER_ENTRY);
         append(Directive.cut(order.ticket(), survey.cut, order.sweptBefore()));
-        return new Step(survey.results, survey.resultBytes, survey.freedBytes, survey.keptBytes, survey.cut == before);
+        return new Step(
+                survey.results,
+                survey.resultBytes,
+                survey.freedBytes,
+                survey.keptBytes,
+                survey.firstAnswers,
+                survey.cut == before);
     }
 
     private void copy(long ticket, List<Key> keys) throws IOException {
+        copy(ticket, keys, KEYS_PER_ENTRY);
+    }
+
+    private void copy(long ticket, List<Key> keys, int keysPerEntry) throws IOException {
         for (List<Key> some :
-                keys.stream().gather(Gatherers.windowFixed(KEYS_PER_ENTRY)).toList()) {
+                keys.stream().gather(Gatherers.windowFixed(keysPerEntry)).toList()) {
             append(Directive.keep(ticket, some));
         }
     }
@@ -139,13 +158,16 @@ public final class Forget {
     /** Finds where a step ends, and what it must keep. */
     private final class Survey implements Log.Visitor {
         final List<Key> kept = new ArrayList<>();
+        final List<Key> keptSmall = new ArrayList<>();
         long cut;
         long results;
         long resultBytes;
         long freedBytes;
         long keptBytes;
+        long firstAnswers;
         private final long sweptBefore;
         private long latest;
+        private long readBytes;
 
         Survey(long before, long sweptBefore) {
             this.cut = before;
@@ -155,13 +177,18 @@ public final class Forget {
         @Override
         public boolean visit(Key key, byte[] value, long savedMillis) throws IOException {
             // A cut is by time, so it cannot fall between two results of the same millisecond.
-            if (savedMillis >= cut || (savedMillis > latest && resultBytes + freedBytes + keptBytes >= stepBytes)) {
+            if (savedMillis >= cut
+                    || (savedMillis > latest && (readBytes >= stepBytes || firstAnswers >= FIRST_ANSWERS_PER_STEP))) {
                 cut = Math.min(cut, savedMillis);
                 return false;
             }
             latest = savedMillis;
             int bytes = Key.BYTES + value.length;
-            if (!key.equals(Key.ofContent(value))) {
+            readBytes += bytes;
+            if (retirement.stands(key, value)) {
+                (bytes <= SMALL_BYTES ? keptSmall : kept).add(key);
+                firstAnswers++;
+            } else if (!key.equals(Key.ofContent(value))) {
                 results++;
                 resultBytes += bytes;
             } else if (savedMillis >= sweptBefore) {

@@ -6,6 +6,7 @@ import dev.knotwork.store.forget.ShardOrder.Place;
 import dev.knotwork.store.forget.ShardOrder.State;
 import dev.knotwork.store.forget.ShardOrder.Step;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Recomputable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,6 +33,9 @@ import java.util.stream.Gatherers;
  *   <li>Retired content that was reported, or is named by something not retired, is copied, and so is retired no longer,
  *       until no shard has more to copy. The rest is beyond anybody's reach for good.
  * </ol>
+ *
+ * <p>First answers cannot be computed again either. Unless they are to be freed, they are never absent: what they name is
+ * kept, and each is copied just before its part of the log is cut.
  */
 public final class Forgetting {
     /** The cluster, as an operator reaches it. */
@@ -51,6 +55,12 @@ public final class Forgetting {
         default void stepped(int shard, Step step) {}
     }
 
+    /** What becomes of old outcomes that are not marked as {@link Recomputable}. */
+    public enum FirstAnswers {
+        KEEP,
+        FREE
+    }
+
     /** @param swept whether it could tell which content is named by nothing */
     public record Outcome(long before, boolean swept, Step total) {}
 
@@ -65,14 +75,16 @@ public final class Forgetting {
     }
 
     /** Forgets what is older than this by every leader's clock, and whatever an unfinished forgetting has retired. */
-    public static Outcome run(Cluster cluster, Duration age, RandomGenerator random) throws IOException {
+    public static Outcome run(Cluster cluster, Duration age, FirstAnswers firstAnswers, RandomGenerator random)
+            throws IOException {
         List<State> states = giveAll(cluster, new ShardOrder.Look());
         long now = states.stream().mapToLong(State::now).min().orElseThrow();
-        long before = Math.max(now - age.toMillis(), highest(states, Marks::retiredBefore));
-        // The low half tells apart two that start together, and leaves room for counting up.
-        long ticket = ((highest(states, Marks::ticket) >> Integer.SIZE) + 1) << Integer.SIZE
-                | random.nextInt(Integer.MAX_VALUE);
-        return new Forgetting(cluster, ticket).forget(before);
+        long asked = now - age.toMillis();
+        long retired = highest(states, Marks::retiredBefore);
+        // First answers that were to stay, and are younger than the operator has said, must not go with the rest.
+        FirstAnswers fate = asked < retired ? FirstAnswers.KEEP : firstAnswers;
+        long ticket = Tickets.after(highest(states, Marks::ticket), fate, random);
+        return new Forgetting(cluster, ticket).forget(Math.max(asked, retired));
     }
 
     private Outcome forget(long before) throws IOException {

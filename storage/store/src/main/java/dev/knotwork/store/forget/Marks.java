@@ -4,7 +4,8 @@ package dev.knotwork.store.forget;
  * How far {@link Forgetting} has come in one shard. Only entries change it, so it is the same on every replica.
  *
  * @param ticket names the latest forgetting. The entries of any other are ignored.
- * @param retiredBefore what was saved before this time counts as absent, though content among it can still be read
+ * @param retiredBefore what was saved before this time counts as absent, though content among it can still be read, and
+ *     first answers still stand if the ticket keeps them
  * @param epoch the ticket of the latest forgetting that shut out every process which knew the cluster before it
  * @param sweptBefore content saved before this time, in any shard, has a later copy or is named by nothing
  */

@@ -8,8 +8,11 @@ import dev.knotwork.store.log.Batch;
 import dev.knotwork.store.log.Frame;
 import dev.knotwork.store.log.Log;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Recomputable;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Applies {@link Directive}s, and knows which part of the log is retired. Only the store's writer changes it. */
 public final class Retirement {
@@ -56,6 +59,38 @@ public final class Retirement {
     long retiredBytes() {
         long floor = log.floor();
         return end - floor;
+    }
+
+    boolean keepsFirstAnswers() {
+        return Tickets.keepsFirstAnswers(marks.ticket());
+    }
+
+    /** Whether a record counts even while it is retired. */
+    boolean stands(Key key, byte[] value) {
+        return keepsFirstAnswers() && !Recomputable.is(value) && !key.equals(Key.ofContent(value));
+    }
+
+    /** The key's value, unless it has none or that counts as absent. The caller holds the guard. */
+    public byte @Nullable [] find(Key key) throws IOException {
+        long retiredTo = end;
+        byte[] live = index.find(key, retiredTo);
+        // A cut waits for readers, so a first answer that is copied meanwhile is still among the retired.
+        return live != null ? live : standing(key, retiredTo);
+    }
+
+    /** Whether a new record loses to an earlier one. A retired first answer lets only its own copy pass. For the writer. */
+    public boolean beats(Key key, byte[] value) throws IOException {
+        if (index.find(key, end) != null) {
+            return true;
+        }
+        byte[] first = standing(key, end);
+        return first != null && !Arrays.equals(first, value);
+    }
+
+    private byte @Nullable [] standing(Key key, long retiredTo) throws IOException {
+        byte[] value =
+                keepsFirstAnswers() && log.floor() < retiredTo ? index.findNewest(key, log.floor(), retiredTo) : null;
+        return value != null && stands(key, value) ? value : null;
     }
 
     public void apply(Frame entry) throws IOException {
@@ -120,7 +155,7 @@ public final class Retirement {
             }
             any = true;
             if (!isLive(key)) {
-                copies.add(key, requireNonNull(index.find(key, log.floor())));
+                copies.add(key, requireNonNull(index.findNewest(key, log.floor(), end)));
             }
             if (copies.bytes() >= KEPT_BATCH_BYTES) {
                 writer.append(copies.finishFrame(log.clock()));

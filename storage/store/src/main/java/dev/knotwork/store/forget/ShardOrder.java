@@ -24,7 +24,7 @@ public sealed interface ShardOrder<A> {
     /** Makes the ticket the shard's epoch, and takes nothing more from hubs of an earlier one. */
     record Fence(long ticket) implements Plain {}
 
-    /** Lists the names in some of what is not retired, going on from a place. */
+    /** Lists the names in some of what stays, going on from a place. */
     record Trace(long ticket, Place from) implements ShardOrder<Page> {
         @Override
         public Class<Page> answerType() {
@@ -35,7 +35,7 @@ public sealed interface ShardOrder<A> {
     /** Copies those of these keys that are retired to the log's end, where a later {@link Trace} meets them. */
     record Keep(long ticket, List<Key> keys) implements Plain {}
 
-    /** Drops the oldest of what is retired. It keeps content, but for that from before {@link Marks#sweptBefore}. */
+    /** Drops the oldest of what is retired. It keeps first answers, and content that is not from before {@link Marks#sweptBefore}. */
     record Cut(long ticket, long sweptBefore) implements ShardOrder<Step> {
         @Override
         public Class<Step> answerType() {
@@ -59,8 +59,14 @@ public sealed interface ShardOrder<A> {
      *
      * @param last nothing retired is left
      */
-    record Step(long results, long resultBytes, long freedContentBytes, long keptContentBytes, boolean last) {
-        static final Step NONE = new Step(0, 0, 0, 0, false);
+    record Step(
+            long results,
+            long resultBytes,
+            long freedContentBytes,
+            long keptContentBytes,
+            long keptFirstAnswers,
+            boolean last) {
+        static final Step NONE = new Step(0, 0, 0, 0, 0, false);
 
         Step plus(Step next) {
             return new Step(
@@ -68,6 +74,7 @@ public sealed interface ShardOrder<A> {
                     resultBytes + next.resultBytes,
                     freedContentBytes + next.freedContentBytes,
                     keptContentBytes + next.keptContentBytes,
+                    keptFirstAnswers + next.keptFirstAnswers,
                     next.last);
         }
     }

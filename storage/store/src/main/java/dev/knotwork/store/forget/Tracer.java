@@ -18,11 +18,13 @@ import java.util.Set;
 /** Reads the names of content out of a stretch of the log. It passes over the files that hold none. */
 final class Tracer {
     private final Set<Key> names = new LinkedHashSet<>();
+    private final Retirement retirement;
     private long bytesLeft;
     private final int mostNames;
 
     /** A page ends at the first record after this many bytes, or this many names. */
-    Tracer(long bytes, int mostNames) {
+    Tracer(Retirement retirement, long bytes, int mostNames) {
+        this.retirement = retirement;
         this.bytesLeft = bytes;
         this.mostNames = mostNames;
     }
@@ -36,7 +38,7 @@ final class Tracer {
                 for (Frame batch;
                         reader.position() < Math.min(to, segment.end()) && (batch = reader.next()) != null; ) {
                     long position = reader.position() - batch.size();
-                    int offset = read(batch, position == from.batch() ? from.offset() : 0);
+                    int offset = read(batch, position < retirement.end(), position == from.batch() ? from.offset() : 0);
                     if (offset < batch.body().limit()) {
                         return new Page(List.copyOf(names), new Place(position, offset), false);
                     }
@@ -47,12 +49,15 @@ final class Tracer {
     }
 
     /** Returns the offset of the first record that the page had no room for. */
-    private int read(Frame batch, int from) {
+    private int read(Frame batch, boolean retired, int from) {
         ByteBuffer body = batch.body();
         int at = from;
         for (; at < body.limit() && bytesLeft > 0 && names.size() < mostNames; at += Records.size(body, at)) {
             if (batch.kind() == Frame.Kind.NAMING_RESULTS) {
-                names.addAll(Content.namedBy(Records.value(body, at)));
+                byte[] value = Records.value(body, at);
+                if (!retired || retirement.stands(Records.key(body, at), value)) {
+                    names.addAll(Content.namedBy(value));
+                }
             }
             bytesLeft -= Records.size(body, at);
         }

@@ -17,13 +17,20 @@ public final class FirstWinsFilter {
     /** @param winners the batch itself, unless a record lost */
     public record Sifted(Frame winners, List<Key> lost) {}
 
+    /** Judges a record whose key may be in the store. */
+    public interface Earlier {
+        boolean beats(Key key, byte[] value) throws IOException;
+    }
+
     private final Index index;
+    private final Earlier earlier;
 
     // Scratch for one batch: where each record starts, and its hash.
     private int[] offsets = new int[0];
     private long[] hashes = new long[0];
 
-    public FirstWinsFilter(Index index) {
+    public FirstWinsFilter(Index index, Earlier earlier) {
+        this.earlier = earlier;
         this.index = index;
     }
 
@@ -31,13 +38,12 @@ public final class FirstWinsFilter {
      * The index must have room for the whole batch.
      *
      * @param position the end of the log
-     * @param since records before this log position do not count
      */
-    public Sifted sift(Frame batch, long position, long since) throws IOException {
+    public Sifted sift(Frame batch, long position) throws IOException {
         int count = batch.count();
         parse(batch.body(), count);
         boolean[] mayBeOld = index.screen(hashes, count);
-        Pass pass = new Pass(batch, position + batch.bodyOffset(), since);
+        Pass pass = new Pass(batch, position + batch.bodyOffset());
         for (int from = 0; from < count; from += Index.WINDOW) {
             int to = Math.min(count, from + Index.WINDOW);
             index.prefetchRecent(hashes, from, to);
@@ -62,7 +68,6 @@ public final class FirstWinsFilter {
     private final class Pass {
         private final Frame batch;
         private final long start;
-        private final long since;
         private final List<Key> lost = new ArrayList<>();
 
         /** The winners so far are the first {@link #kept} bytes. It is the batch's own body until a record loses. */
@@ -71,10 +76,9 @@ public final class FirstWinsFilter {
         private int kept;
 
         /** @param start the log position that the first winner will have */
-        Pass(Frame batch, long start, long since) {
+        Pass(Frame batch, long start) {
             this.batch = batch;
             this.start = start;
-            this.since = since;
             winners = batch.body();
         }
 
@@ -96,7 +100,7 @@ public final class FirstWinsFilter {
                     return false;
                 }
             }
-            if (index.find(key, since) != null) {
+            if (earlier.beats(key, Records.value(batch.body(), offsets[record]))) {
                 return false;
             }
             index.add(hashes[record], start + kept);

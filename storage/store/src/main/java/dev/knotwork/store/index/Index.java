@@ -18,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +86,21 @@ public final class Index implements Closeable {
             value = read(candidates[i].positions(hash), key, from, to);
         }
         return value;
+    }
+
+    /** The value of the key's last record between two positions. A key has several only while some are retired. */
+    public byte @Nullable [] findNewest(Key key, long from, long before) throws IOException {
+        long hash = Hashes.of(key);
+        TreeSet<Long> positions = new TreeSet<>();
+        for (RecentTable table : Arrays.asList(filling, spilling)) {
+            if (table != null) {
+                Arrays.stream(table.positions(hash)).forEach(positions::add);
+            }
+        }
+        for (IndexRun run : runs[Hashes.partition(hash)]) {
+            Arrays.stream(run.positions(hash)).forEach(positions::add);
+        }
+        return read(positions.reversed().stream().mapToLong(Long::longValue).toArray(), key, from, before);
     }
 
     /** Tests up to 64 hashes, and brings the records of the recent ones into the processor's cache. */

@@ -233,7 +233,7 @@ public final class Injector {
     private void forget(LocalNode leader, String wait) throws IOException, InterruptedException {
         Instant began = Instant.now();
         long age = Duration.between(sparedSince, began).toSeconds();
-        Process forget = nodes.command("forget", "--older-than=" + age + "s", "--wait=" + wait);
+        Process forget = nodes.command("forget", "--older-than=" + age + "s", "--wait=" + wait, "--first-answers");
         List<String> output =
                 new ArrayList<>(forget.inputReader().lines().limit(1).toList());
         kill(Fault.FORGET, List.of(leader), BRIEF);

@@ -1,0 +1,33 @@
+package dev.knotwork.values.content;
+
+/**
+ * The mark of a saved outcome that may be forgotten, because its call can run again. It is the top bit of the header.
+ *
+ * <p>A first answer has no mark. Nor has anything that a release before 0.2.0 saved, where first answers cannot be told
+ * from the rest. So whatever is in doubt is kept.
+ */
+public final class Recomputable {
+    static final int MARK = 0x80;
+
+    private Recomputable() {}
+
+    /** A copy with the mark, for saving. */
+    public static byte[] marked(byte[] outcome) {
+        return withHeader(outcome, outcome[0] | MARK);
+    }
+
+    public static boolean is(byte[] saved) {
+        return saved.length > 0 && (saved[0] & MARK) != 0;
+    }
+
+    /** The outcome as it was before any mark. */
+    public static byte[] unmarked(byte[] saved) {
+        return is(saved) ? withHeader(saved, saved[0] & ~MARK) : saved;
+    }
+
+    private static byte[] withHeader(byte[] encoded, int header) {
+        byte[] copy = encoded.clone();
+        copy[0] = (byte) header;
+        return HeldNames.holdNamesIn(copy);
+    }
+}

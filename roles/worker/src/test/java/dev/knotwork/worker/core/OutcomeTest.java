@@ -1,0 +1,36 @@
+package dev.knotwork.worker.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Envelope;
+import dev.knotwork.values.content.HeldNames;
+import dev.knotwork.values.content.Recomputable;
+import dev.knotwork.values.content.Stamped;
+import java.lang.ref.Reference;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OutcomeTest {
+    @Test
+    void everyFormOfAnOutcomeHoldsItsContentOnceTheOthersAreCollected() {
+        List<Key> names = List.of(new Key(5, 1), new Key(5, 2), new Key(5, 3), new Key(5, 4));
+        List<Object> carriers = List.of(
+                stamped(names.get(0)),
+                Recomputable.marked(stamped(names.get(1))),
+                new Outcome(new Key(1, 1), stamped(names.get(2))),
+                new Outcome(new Key(1, 2), Recomputable.marked(Envelope.spilled(names.get(3)))));
+
+        System.gc();
+
+        try (HeldNames.Recording held = HeldNames.record()) {
+            assertThat(held.takeNew()).containsAll(names);
+        } finally {
+            Reference.reachabilityFence(carriers);
+        }
+    }
+
+    private static byte[] stamped(Key content) {
+        return Stamped.wrap(Envelope.spilled(content), new byte[Long.BYTES]);
+    }
+}

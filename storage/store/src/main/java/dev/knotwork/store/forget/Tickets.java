@@ -1,0 +1,24 @@
+package dev.knotwork.store.forget;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * The numbers of forgettings. The high half counts them, and the next bit says whether first answers stay. The rest
+ * tells apart two that start together, and leaves room for counting up.
+ *
+ * <p>Releases before 0.2.0 left that bit clear and kept no first answers, so their entries still apply as they did.
+ */
+final class Tickets {
+    private static final long KEEPS_FIRST_ANSWERS = 1L << 31;
+
+    private Tickets() {}
+
+    static long after(long highest, Forgetting.FirstAnswers firstAnswers, RandomGenerator random) {
+        long keeps = firstAnswers == Forgetting.FirstAnswers.KEEP ? KEEPS_FIRST_ANSWERS : 0;
+        return ((highest >> Integer.SIZE) + 1) << Integer.SIZE | keeps | random.nextInt(1 << 30);
+    }
+
+    static boolean keepsFirstAnswers(long ticket) {
+        return (ticket & KEEPS_FIRST_ANSWERS) != 0;
+    }
+}

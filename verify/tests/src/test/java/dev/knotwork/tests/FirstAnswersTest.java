@@ -1,0 +1,73 @@
+package dev.knotwork.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A first answer cannot be computed again, so neither an upgrade nor forgetting may replace one.
+ *
+ * <p>The fixture is the folder of a lone coordinator of commit ca269c89, after {@code Fixings 1}, with what that printed.
+ * Never make it again with a later build. If this test fails, a change has altered a first answer's key or encoding.
+ */
+class FirstAnswersTest {
+    private static final Path FIXTURE = Path.of("src/test/resources/released/first-answers-0.1.0.zip");
+
+    @Test
+    void theyOutlastAnUpgradeAndForgettingAndGoOnlyWhenAskedFor() throws Exception {
+        UserProgram program = UserProgram.named("Fixings");
+        try (TestCluster cluster =
+                TestCluster.start("--coordinators", "1", "--shards", "1", "--workers", "1", "--slots", "2")) {
+            cluster.killAll();
+            List<String> released = restoreFixture(cluster);
+            cluster.restart();
+
+            assertOnlyTheOrdinaryResultDiffers(released, printed(cluster, program, 1));
+            List<String> later = printed(cluster, program, 2);
+
+            assertThat(forget(cluster)).contains("To free them, give --first-answers");
+            cluster.killAll();
+            cluster.restart();
+            assertOnlyTheOrdinaryResultDiffers(released, printed(cluster, program, 1));
+            assertOnlyTheOrdinaryResultDiffers(later, printed(cluster, program, 2));
+
+            assertThat(forget(cluster, "--first-answers")).doesNotContain("To free them");
+            assertThat(printed(cluster, program, 1)).doesNotContainAnyElementsOf(released);
+            assertThat(printed(cluster, program, 2)).doesNotContainAnyElementsOf(later);
+        }
+    }
+
+    private static void assertOnlyTheOrdinaryResultDiffers(List<String> before, List<String> after) {
+        assertThat(after.getFirst()).isNotEqualTo(before.getFirst());
+        assertThat(after.subList(1, after.size())).isEqualTo(before.subList(1, before.size()));
+    }
+
+    private static List<String> printed(TestCluster cluster, UserProgram program, int edition) throws Exception {
+        return cluster.run(program, edition).lines().toList();
+    }
+
+    private static String forget(TestCluster cluster, String... options) throws Exception {
+        return cluster.knotwork("forget", "--older-than=0s", options).await().output();
+    }
+
+    /** Returns what the release printed. */
+    private static List<String> restoreFixture(TestCluster cluster) throws IOException, InterruptedException {
+        cluster.wipe("coordinator-1");
+        Path folder = Path.of(cluster.node("coordinator-1").dir());
+        try (FileSystem zip = FileSystems.newFileSystem(FIXTURE);
+                Stream<Path> files = Files.walk(zip.getPath("/"))) {
+            Path printed = zip.getPath("/printed.txt");
+            for (Path file : files.filter(each -> !each.equals(printed)).toList()) {
+                Files.copy(file, Path.of(folder + file.toString()));
+            }
+            return Files.readAllLines(printed);
+        }
+    }
+}
