@@ -22,7 +22,8 @@ class ReplicationTest {
         for (String event : new String[] {"disks lost", "old images restored", "checkpoints installed"}) {
             assertThat(totals.get(event)).as(event).isGreaterThan(SEEDS);
         }
-        for (String event : new String[] {"states dropped", "witnesses that took a state"}) {
+        for (String event :
+                new String[] {"old folders brought back", "states dropped", "witnesses that took a state"}) {
             assertThat(totals.get(event)).as(event).isGreaterThan(SEEDS / 4);
         }
     }

@@ -52,7 +52,7 @@ public final class CheckpointCopy {
     public CheckpointCopy(MemberContext context) throws IOException {
         this.context = context;
         context.folder().discardIncoming();
-        dir = context.folder().incomingState();
+        dir = context.folder().createIncomingState();
     }
 
     /** Runs rounds until the folder holds a recent checkpoint, and returns where that is in the log. */

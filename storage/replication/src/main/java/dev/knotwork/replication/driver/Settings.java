@@ -1,6 +1,8 @@
 package dev.knotwork.replication.driver;
 
 import dev.knotwork.replication.folder.LogFiles;
+import dev.knotwork.replication.folder.OutsideMark;
+import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -10,6 +12,7 @@ import org.slf4j.LoggerFactory;
  * @param keptBytes how much log a group keeps for a member that lags
  * @param witnessBytes how much unsettled log makes a witness copy the state. A start reads all of it.
  * @param steadyMillis how long such a copy is kept once the holders are back
+ * @param marks the folder of each member's {@link OutsideMark}
  * @param fatal takes errors that nothing expected
  */
 public record Settings(
@@ -19,9 +22,17 @@ public record Settings(
         long witnessBytes,
         int steadyMillis,
         LogFiles.Sync sync,
+        Path marks,
         Thread.UncaughtExceptionHandler fatal) {
-    public static final Settings DEFAULT =
-            new Settings(32 << 20, 64 << 20, 256 << 20, 1 << 30, 30_000, LogFiles.Sync.DISK, Settings::halt);
+    public static final Settings DEFAULT = new Settings(
+            32 << 20,
+            64 << 20,
+            256 << 20,
+            1 << 30,
+            30_000,
+            LogFiles.Sync.DISK,
+            OutsideMark.chosenFolder(),
+            Settings::halt);
 
     /** Each entry in the log has a header on the heap, so small entries are limited by number. */
     static final int KEPT_ENTRIES = 100_000;

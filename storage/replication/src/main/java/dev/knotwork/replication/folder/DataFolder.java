@@ -10,21 +10,28 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A coordinator's folder, locked, and checked to be its own and of this format. */
 public final class DataFolder implements Closeable {
-    /** Format 1 had the logs of Apache Ratis, which {@link MemberFolder} converts. */
-    public static final String FORMAT = "2";
+    /** Format 1 had the logs of Apache Ratis, and format 2 had no {@link Mark}. {@link MemberFolder} converts both. */
+    public static final String FORMAT = "3";
 
-    private static final String MIGRATED_FORMAT = "1";
+    static final String UNMARKED_FORMAT = "2";
+
+    static final List<String> MIGRATED_FORMATS = List.of("1", UNMARKED_FORMAT);
+    private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
 
     private final FileChannel lock;
 
@@ -38,9 +45,19 @@ public final class DataFolder implements Closeable {
                         "Another coordinator is using " + dir + ". Stop it, or choose another folder.");
             }
             check(dir, "coordinator " + (seats.own() + 1) + " of " + seats.count(), groups);
+            makePrivate(dir);
         } catch (IOException | RuntimeException e) {
             lock.close();
             throw e;
+        }
+    }
+
+    /** A mount point may be another user's. The members' folders, which hold all the data, are private in any case. */
+    private static void makePrivate(Path dir) throws IOException {
+        try {
+            Disk.createPrivate(dir);
+        } catch (FileSystemException e) {
+            LOG.debug("Cannot close {} to other users", dir, e);
         }
     }
 
@@ -71,7 +88,7 @@ public final class DataFolder implements Closeable {
                             + "). If this is the right folder, remove that file and start again.",
                     e);
         }
-        boolean migrating = MIGRATED_FORMAT.equals(fields.getProperty("format"));
+        boolean migrating = MIGRATED_FORMATS.contains(fields.getProperty("format", ""));
         if (!migrating) {
             requireFormat(fields.getProperty("format"), dir);
         }

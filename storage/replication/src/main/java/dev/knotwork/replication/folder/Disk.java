@@ -14,6 +14,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -45,6 +46,12 @@ public final class Disk {
     static void rename(Path from, Path to) throws IOException {
         Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
         sync(to.resolve("..").normalize());
+    }
+
+    /** Makes a folder if need be, and closes it to the machine's other users. */
+    static Path createPrivate(Path dir) throws IOException {
+        return Files.setPosixFilePermissions(
+                Files.createDirectories(dir), PosixFilePermissions.fromString("rwx------"));
     }
 
     public static void deleteTree(Path dir) throws IOException {

@@ -33,6 +33,11 @@ public final class LogFiles implements Closeable {
         void force(FileChannel channel) throws IOException;
     }
 
+    /** Records how far the log is synced, durably and elsewhere, since a log that loses its end looks like a shorter one. */
+    interface End {
+        void record(long index) throws IOException;
+    }
+
     private static final String PREFIX = "log_";
     private static final int BUFFER_BYTES = 512 * 1024;
 
@@ -42,6 +47,7 @@ public final class LogFiles implements Closeable {
     private final Path dir;
     private final long segmentBytes;
     private final Sync sync;
+    private final End end;
     private final ConcurrentNavigableMap<Long, Path> segments;
     private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
     private FileChannel open;
@@ -55,14 +61,12 @@ public final class LogFiles implements Closeable {
      * its cache as if they were on the disk, and reports the next sync as a success. The process that saw the failure
      * may be gone, so what was read back counts as synced only once it is in another file.
      */
-    LogFiles(Path dir, LogScan scan, Position checkpoint, long segmentBytes, Sync sync) throws IOException {
+    LogFiles(Path dir, LogScan scan, Position checkpoint, long segmentBytes, Sync sync, End end) throws IOException {
         this.dir = dir;
         this.segmentBytes = segmentBytes;
         this.sync = sync;
-        nextIndex = 1
-                + (scan.entries().isEmpty()
-                        ? checkpoint.index()
-                        : scan.entries().getLast().index);
+        this.end = end;
+        nextIndex = scan.lastIndex(checkpoint) + 1;
         segments = new ConcurrentSkipListMap<>(scan.kept());
         if (segments.isEmpty()) {
             segments.put(nextIndex, file(dir, nextIndex));
@@ -147,6 +151,7 @@ public final class LogFiles implements Closeable {
             throw e;
         }
         syncedSize = size;
+        end.record(nextIndex - 1);
     }
 
     /** Whether a sync failed in a way that may have harmed earlier entries, which share a block with the later. */
@@ -224,6 +229,7 @@ public final class LogFiles implements Closeable {
     /** Each step is durable before the next, so that no crash leaves a gap, or old entries after new ones. */
     private void truncate(long index) throws IOException {
         sync();
+        end.record(index - 1);
         open.close();
         while (segments.lastKey() > index) {
             Files.delete(segments.pollLastEntry().getValue());

@@ -19,13 +19,17 @@ import org.jspecify.annotations.Nullable;
  * @param entries consecutive, without their data, and meeting the checkpoint
  * @param kept the files that hold them, by first index
  * @param tail the sound bytes of the last of those files
- * @param cut the file whose end is lost, if an unfinished write cannot explain that
+ * @param cut the file whose end is corrupt, if an unfinished write cannot explain that. A lost end leaves no such sign.
  */
 record LogScan(
         List<Entry> entries,
         NavigableMap<Long, Path> kept,
         ByteBuffer tail,
         @Nullable Path cut) {
+
+    long lastIndex(Position checkpoint) {
+        return entries.isEmpty() ? checkpoint.index() : entries.getLast().index;
+    }
 
     static LogScan of(Path dir, Position checkpoint) throws IOException {
         NavigableMap<Long, Path> files = LogFiles.list(dir);

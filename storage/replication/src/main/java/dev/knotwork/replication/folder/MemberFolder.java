@@ -9,9 +9,14 @@ import dev.knotwork.replication.raft.Standing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One member's files: the replica's {@code state}, the log's {@code entries}, and a {@code member} file with Raft's
- * hard state and the last checkpoint. A new folder is always built as {@code NAME.incoming} and renamed into place.
+ * hard state and the last checkpoint. The file {@code synced} is a {@link Mark} of the log's end. A new folder is always built as {@code NAME.incoming} and renamed into place.
  * A witness's {@code state} is empty.
  */
 public final class MemberFolder {
@@ -27,13 +32,18 @@ public final class MemberFolder {
     private static final String MEMBER = "member";
     private static final String STATE = "state";
     private static final String ENTRIES = "entries";
+    private static final String SYNCED = "synced";
     private static final String FORMAT = "format";
+    private static final String WRITES = "writes";
 
     /**
      * An empty file whose change time is recorded. The kernel sets that time and no copying tool can, so a folder that
-     * was restored from a copy gives itself away.
+     * was restored from a copy gives itself away. Each start touches it, or a tool such as rsync would leave it in place.
      */
     private static final String ANCHOR = "anchor";
+
+    /** Stands for the anchor's time while it is being touched, so that a crash then is not taken for a copy. */
+    private static final String ANY_TIME = "any";
 
     private final Path dir;
     private final int members;
@@ -41,6 +51,9 @@ public final class MemberFolder {
     private final Path incoming;
     private final Path outgoing;
     private final Path damaged;
+    private final @Nullable OutsideMark outside;
+    private final AtomicLong writes = new AtomicLong();
+    private volatile long syncedIndex;
     private volatile Facts facts;
     private @Nullable LogFiles lastLog;
 
@@ -49,8 +62,12 @@ public final class MemberFolder {
     /** A folder that is ready for Raft. The caller closes the log. */
     public record Loaded(Raft.Stored stored, LogFiles log) {}
 
-    /** @param holder whether a blank folder is to keep the state, and not to be that of a witness */
-    public MemberFolder(Path dir, int members, boolean holder) {
+    /**
+     * @param holder whether a blank folder is to keep the state, and not to be that of a witness
+     * @param outside null for a lone member, which has nobody to catch up from
+     */
+    public MemberFolder(Path dir, int members, boolean holder, @Nullable OutsideMark outside) {
+        this.outside = outside;
         this.holder = holder;
         this.dir = dir;
         this.members = members;
@@ -68,31 +85,99 @@ public final class MemberFolder {
         if (!Disk.exists(dir)) {
             discardIncoming();
             LogFiles.create(incoming.resolve(ENTRIES), Position.FOUNDING.index() + 1);
-            finishIncoming(blank());
+            finishIncoming(blank(), Position.FOUNDING.index());
             Disk.rename(incoming, dir);
         }
         Properties fields = Disk.readFields(dir.resolve(MEMBER));
         if (!fields.containsKey(FORMAT)) {
             fields = migrate(fields);
         }
-        DataFolder.requireFormat(fields.getProperty(FORMAT), dir);
-        facts = parse(fields);
-        Disk.deleteTree(RatisLog.root(dir));
-        if (!anchorTime(dir).equals(fields.getProperty(ANCHOR))) {
-            doubt("is a copy");
+        boolean marked = !DataFolder.UNMARKED_FORMAT.equals(fields.getProperty(FORMAT));
+        if (marked) {
+            DataFolder.requireFormat(fields.getProperty(FORMAT), dir);
         }
+        facts = parse(fields);
+        Disk.createPrivate(dir);
+        Disk.deleteTree(RatisLog.root(dir));
+        Optional<Mark> mark = Mark.read(dir.resolve(SYNCED));
+        checkAge(fields, mark, marked);
         if (lastLog != null && lastLog.hasFailedSync()) {
             doubt("failed to sync its log");
         }
         LogScan scan = LogScan.of(dir.resolve(ENTRIES), checkpoint());
-        Path cut = scan.cut();
-        if (cut != null) {
-            doubt("has a corrupt record in " + cut);
-            Files.copy(cut, Files.createDirectories(damaged).resolve("log-" + System.currentTimeMillis()));
+        checkEnd(scan, mark, marked);
+        syncedIndex = scan.lastIndex(checkpoint());
+        LogFiles log = new LogFiles(
+                dir.resolve(ENTRIES), scan, checkpoint(), segmentBytes, sync, index -> markSynced(index, sync));
+        try {
+            renewMarks();
+        } catch (IOException e) {
+            log.close();
+            throw e;
         }
-        LogFiles log = new LogFiles(dir.resolve(ENTRIES), scan, checkpoint(), segmentBytes, sync);
         lastLog = log;
         return new Loaded(new Raft.Stored(facts.state, checkpoint(), scan.entries(), isWitness()), log);
+    }
+
+    /** Doubts a folder that is not the latest that this member wrote, or cannot be shown to be. */
+    private void checkAge(Properties fields, Optional<Mark> mark, boolean marked) throws IOException {
+        long own = Math.max(
+                Long.parseLong(fields.getProperty(WRITES, "0")),
+                mark.map(Mark::writes).orElse(0L));
+        Optional<Long> latest =
+                Optional.ofNullable(outside).flatMap(OutsideMark::read).map(Mark::writes);
+        writes.set(Math.max(own, latest.orElse(0L)));
+        if (!List.of(anchorTime(dir), ANY_TIME).contains(fields.getProperty(ANCHOR))) {
+            doubt("is a copy");
+        } else if (own < writes.get()) {
+            doubt("is older than it has been");
+        } else if (outside != null && marked && latest.isEmpty()) {
+            doubt("has no mark in " + outside.folder() + " to show that it is not an old image");
+        }
+    }
+
+    /** Whatever lies past the mark was never acknowledged, so it may be in any state. */
+    private void checkEnd(LogScan scan, Optional<Mark> mark, boolean marked) throws IOException {
+        Path cut = scan.cut();
+        long last = scan.lastIndex(checkpoint());
+        if (mark.isPresent() && last < mark.get().index()) {
+            doubt("had synced its log to entry " + mark.get().index() + ", and has it only to " + last);
+        } else if (mark.isEmpty() && marked) {
+            doubt("has lost its record of how far its log goes");
+        } else if (mark.isEmpty() && cut != null) {
+            doubt("has a corrupt record in " + cut);
+        }
+        if (cut != null) {
+            Files.copy(cut, Disk.createPrivate(damaged).resolve("log-" + System.currentTimeMillis()));
+        }
+    }
+
+    /** Any doubt is on the disk by now. The member file comes last, since its format says that there are marks. */
+    private void renewMarks() throws IOException {
+        Mark mark = new Mark(writes.incrementAndGet(), syncedIndex);
+        mark.create(dir.resolve(SYNCED));
+        if (outside != null) {
+            outside.begin(mark);
+        }
+        if (lastLog == null) {
+            Path anchor = anchor(dir);
+            write(dir, facts, DataFolder.FORMAT, ANY_TIME);
+            Disk.sync(Files.setLastModifiedTime(anchor, FileTime.from(Instant.now())));
+        }
+        write(dir, facts, DataFolder.FORMAT);
+    }
+
+    private void markSynced(long index, LogFiles.Sync sync) throws IOException {
+        Mark mark = new Mark(writes.incrementAndGet(), index);
+        mark.overwrite(dir.resolve(SYNCED), sync);
+        syncedIndex = index;
+        markOutside(mark);
+    }
+
+    private void markOutside(Mark mark) {
+        if (outside != null) {
+            outside.raise(mark);
+        }
     }
 
     /** Whether this is the folder of a member that has met its cluster, and so may hold data. In doubt, it is. */
@@ -153,8 +238,8 @@ public final class MemberFolder {
     }
 
     /** Where a peer's checkpoint is gathered. */
-    public Path incomingState() {
-        return incoming.resolve(STATE);
+    public Path createIncomingState() throws IOException {
+        return Files.createDirectories(Disk.createPrivate(incoming).resolve(STATE));
     }
 
     public void discardIncoming() throws IOException {
@@ -176,7 +261,7 @@ public final class MemberFolder {
         } else if (!LogFiles.link(dir.resolve(ENTRIES), checkpoint.index(), incoming.resolve(ENTRIES))) {
             return;
         }
-        finishIncoming(new Facts(facts.state, checkpoint, witness));
+        finishIncoming(new Facts(facts.state, checkpoint, witness), keepLog ? syncedIndex : checkpoint.index());
         Disk.rename(dir, outgoing);
         Disk.rename(incoming, dir);
     }
@@ -185,7 +270,7 @@ public final class MemberFolder {
         return new Facts(HardState.blank(members), Position.FOUNDING, !holder);
     }
 
-    /** Brings a folder of format 1 up to date. Until the last step it is still whole in that format. */
+    /** Brings a folder of format 1 to format 2. Until the last step it is still whole in that format. */
     private Properties migrate(Properties old) throws IOException {
         RatisLog ratis = new RatisLog(dir);
         Position checkpoint = position(old, "term", "index");
@@ -205,14 +290,14 @@ public final class MemberFolder {
                 Position.FOUNDING,
                 HardState.blank(members).incarnations());
         boolean believed = sound && term > 0 && anchorTime(dir).equals(old.getProperty(ANCHOR));
-        write(dir, new Facts(believed ? state : state.inDoubt(), checkpoint, false));
-        LOG.info("{} is now in format {}", dir, DataFolder.FORMAT);
+        write(dir, new Facts(believed ? state : state.inDoubt(), checkpoint, false), DataFolder.UNMARKED_FORMAT);
+        LOG.info("The log of {} is converted", dir);
         return Disk.readFields(dir.resolve(MEMBER));
     }
 
-    private void finishIncoming(Facts next) throws IOException {
-        Files.createDirectories(incomingState());
-        write(incoming, next);
+    private void finishIncoming(Facts next, long lastIndex) throws IOException {
+        createIncomingState();
+        new Mark(write(incoming, next, DataFolder.FORMAT), lastIndex).create(incoming.resolve(SYNCED));
         Disk.syncTree(incoming);
     }
 
@@ -225,21 +310,33 @@ public final class MemberFolder {
 
     private void save(Facts next) throws IOException {
         if (!next.equals(facts)) {
-            write(dir, next);
+            markOutside(new Mark(write(dir, next, DataFolder.FORMAT), syncedIndex));
             facts = next;
         }
     }
 
-    private static void write(Path dir, Facts facts) throws IOException {
+    private static Path anchor(Path dir) throws IOException {
         Path anchor = dir.resolve(ANCHOR);
         if (!Disk.exists(anchor)) {
             Disk.sync(Files.createFile(anchor));
         }
+        return anchor;
+    }
+
+    private long write(Path dir, Facts facts, String format) throws IOException {
+        anchor(dir);
+        return write(dir, facts, format, anchorTime(dir));
+    }
+
+    /** Returns the number of this write. */
+    private long write(Path dir, Facts facts, String format, String anchorTime) throws IOException {
+        long number = writes.incrementAndGet();
         HardState state = facts.state;
         Disk.writeFields(
                 dir.resolve(MEMBER),
                 Map.ofEntries(
-                        Map.entry(FORMAT, DataFolder.FORMAT),
+                        Map.entry(FORMAT, format),
+                        Map.entry(WRITES, number),
                         Map.entry("cluster", state.cluster()),
                         Map.entry("standing", state.standing()),
                         Map.entry("term", state.term()),
@@ -254,7 +351,8 @@ public final class MemberFolder {
                         Map.entry("checkpointTerm", facts.checkpoint.term()),
                         Map.entry("checkpointIndex", facts.checkpoint.index()),
                         Map.entry("witness", facts.witness),
-                        Map.entry(ANCHOR, anchorTime(dir))));
+                        Map.entry(ANCHOR, anchorTime)));
+        return number;
     }
 
     private static Facts parse(Properties fields) {

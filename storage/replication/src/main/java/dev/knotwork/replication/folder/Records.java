@@ -47,8 +47,8 @@ final class Records {
     }
 
     /**
-     * Whether a write stopped inside the record that starts here: the file ends within it, or has only zeros from one
-     * of its sectors on. Such a record was never synced, so never acknowledged.
+     * Whether a write may have stopped inside the record that starts here: the file ends within it, or has only zeros from one
+     * of its sectors on.
      */
     static boolean isUnfinished(byte[] bytes, int start) {
         int written = bytes.length;

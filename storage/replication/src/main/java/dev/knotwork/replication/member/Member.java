@@ -9,6 +9,7 @@ import dev.knotwork.replication.driver.NoState;
 import dev.knotwork.replication.driver.RaftNode;
 import dev.knotwork.replication.driver.Settings;
 import dev.knotwork.replication.folder.MemberFolder;
+import dev.knotwork.replication.folder.OutsideMark;
 import dev.knotwork.replication.link.Codec;
 import dev.knotwork.replication.link.Connection;
 import dev.knotwork.replication.link.Connection.Op;
@@ -52,6 +53,7 @@ final class Member implements Group {
 
     private final MemberContext context;
     private final Replica.Factory factory;
+    private final @Nullable OutsideMark outside;
     private final DiskProbe probe;
     private final Leadership leadership;
     private final Fetcher fetcher;
@@ -77,6 +79,9 @@ final class Member implements Group {
         Placement placement = factory.allowsWitnesses()
                 ? Placement.onMajority(seats.count(), preferred, settings.witnessBytes(), settings.steadyMillis())
                 : Placement.everywhere(seats.count(), preferred);
+        outside = seats.count() == 1
+                ? null
+                : new OutsideMark(settings.marks(), seats.address(seats.own()) + " " + dir.resolve(name));
         context = new MemberContext(
                 name,
                 seats,
@@ -84,7 +89,7 @@ final class Member implements Group {
                 settings,
                 shared.transport(),
                 shared.threads(),
-                new MemberFolder(dir.resolve(name), seats.count(), placement.isHolder(seats.own())),
+                new MemberFolder(dir.resolve(name), seats.count(), placement.isHolder(seats.own()), outside),
                 this::fail);
         this.factory = factory;
         probe = new DiskProbe(context);
@@ -104,6 +109,12 @@ final class Member implements Group {
 
     void tick() {
         tell(Raft::tick);
+    }
+
+    void syncOutsideMark() {
+        if (outside != null) {
+            outside.sync();
+        }
     }
 
     @Override

@@ -32,11 +32,18 @@ import java.util.random.RandomGenerator;
  * <p>The floor is stored, and does not fall when its holder goes away, since nobody else can tell whether it was
  * committed. It falls only when every member answers and none has that much, for then there is nothing to wait for.
  *
+ * <p>Two starts with the same count of starts before them come from one disk that was set back. Whoever hears of both
+ * raises the seat's number above either. So a member hears a greater number than its own from any peer that knows of a
+ * start as late as its present one, and is then in doubt.
+ *
  * <p>A new cluster is the same case. All members are blank and all answer, so the floor is the empty log.
  */
 final class Admission {
     /** The low bits of an incarnation are random, so that two starts from one disk image differ. */
     private static final int RANDOM_BITS = 32;
+
+    /** The low bits that no start has, which mark a count that two starts have had. */
+    private static final long CONTESTED = (1L << RANDOM_BITS) - 1;
 
     private final Local local;
     private final RandomGenerator random;
@@ -129,11 +136,19 @@ final class Admission {
 
     private void learn(List<Long> theirs) {
         for (int seat = 0; seat < local.members; seat++) {
-            if (theirs.get(seat) > local.state().incarnations().get(seat)) {
-                setIncarnation(seat, theirs.get(seat));
+            long ours = local.state().incarnations().get(seat);
+            long heard = theirs.get(seat);
+            if (heard != ours && heard >>> RANDOM_BITS == ours >>> RANDOM_BITS) {
+                heard |= CONTESTED;
+            }
+            if (heard > ours) {
+                if (seat == local.seat) {
+                    // This disk has forgotten a start, and so whatever that one acknowledged.
+                    local.save(local.state().inDoubt());
+                }
+                setIncarnation(seat, heard);
                 answers.remove(seat);
                 if (seat == local.seat) {
-                    // An earlier start, which this disk has forgotten, had a greater number.
                     reincarnate();
                 }
                 onRestart.accept(seat);
@@ -143,7 +158,7 @@ final class Admission {
 
     private void reincarnate() {
         long starts = (local.state().incarnations().get(local.seat) >>> RANDOM_BITS) + 1;
-        setIncarnation(local.seat, (starts << RANDOM_BITS) | random.nextLong(1L << RANDOM_BITS));
+        setIncarnation(local.seat, (starts << RANDOM_BITS) | random.nextLong(CONTESTED));
         admitted = false;
         answers.clear();
         askAt = local.now();

@@ -4,7 +4,7 @@ package dev.knotwork.replication.raft;
 public enum Standing {
     /** As far as the member can tell, its log or its floor covers all that it ever acknowledged. */
     INTACT,
-    /** It was restored from a copy, or its log was cut short: what it holds is right, but the end may be missing. */
+    /** It is a copy or an old image, or its log was cut short: what it holds is right, but the end may be missing. */
     DOUBTFUL,
     /** It began with an empty folder. */
     BLANK

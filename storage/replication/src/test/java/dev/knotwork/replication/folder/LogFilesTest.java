@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LogFilesTest {
     private static final int LARGE_SEGMENTS = 1 << 20;
@@ -29,7 +31,7 @@ class LogFilesTest {
 
     @BeforeEach
     void makeAnIntactFolder(@TempDir Path dir) throws IOException {
-        folder = new MemberFolder(dir.resolve("g"), 1, true);
+        folder = new MemberFolder(dir.resolve("g"), 1, true, null);
         load(LARGE_SEGMENTS).log().close();
         folder.save(new HardState(7, Standing.INTACT, 9, 0, Position.FOUNDING, List.of(1L)));
         first = dir.resolve("g/entries/log_1");
@@ -37,18 +39,49 @@ class LogFilesTest {
 
     @Test
     void aWriteThatStoppedAtAnySectorIsCutWithoutDoubt() throws IOException {
+        Path mark = folder.path().resolve("synced");
+        byte[] markBefore = Files.readAllBytes(mark);
         List<Entry> entries = write(LARGE_SEGMENTS, entries(2, 1, 12));
         byte[] whole = Files.readAllBytes(first);
         for (int stop = 512; stop < whole.length; stop += 512) {
             int kept = stop;
             for (int length : new int[] {stop, whole.length}) {
                 Files.write(first, Arrays.copyOf(Arrays.copyOf(whole, stop), length));
+                Files.write(mark, markBefore);
                 Raft.Stored stored = reopen();
                 assertThat(stored.state().standing()).isEqualTo(Standing.INTACT);
                 assertThat(stored.entries()).hasSize((int)
                         entries.stream().filter(entry -> end(entry) <= kept).count());
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"zeroed", "short", "short by whole records", "missing", "unmarked"})
+    void aLogThatLosesItsSyncedEndIsInDoubt(String how) throws IOException {
+        Entry last = write(3000, entries(2, 1, 12)).getLast();
+        Path file = LogFiles.list(first.getParent()).lastEntry().getValue();
+        byte[] whole = Files.readAllBytes(file);
+        byte[] kept = Arrays.copyOf(whole, (int) last.offset);
+        switch (how) {
+            case "zeroed" -> Files.write(file, Arrays.copyOf(kept, whole.length));
+            case "short" -> Files.write(file, Arrays.copyOf(whole, whole.length - 1));
+            case "short by whole records" -> Files.write(file, kept);
+            case "missing" -> Files.delete(file);
+            default -> Files.delete(folder.path().resolve("synced"));
+        }
+        assertThat(reopen().state().standing()).isEqualTo(Standing.DOUBTFUL);
+    }
+
+    @Test
+    void aCrashJustAfterEntriesWereTakenBackLeavesNoDoubt() throws IOException {
+        write(3000, entries(2, 1, 12));
+        try (LogFiles log = load(3000).log()) {
+            log.write(entries(3, 2, 1));
+        }
+        Raft.Stored stored = reopen();
+        assertThat(stored.entries()).hasSize(1);
+        assertThat(stored.state().standing()).isEqualTo(Standing.INTACT);
     }
 
     @Test

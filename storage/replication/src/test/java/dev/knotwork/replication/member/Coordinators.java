@@ -111,6 +111,7 @@ final class Coordinators implements AutoCloseable {
                     witnessBytes,
                     1000,
                     LogFiles.Sync.DISK,
+                    marks(seat),
                     (t, e) -> fatal.add(e));
             Address address = addresses.get(seat);
             Address listen = listenInstead.getOrDefault(seat, address);
@@ -144,6 +145,10 @@ final class Coordinators implements AutoCloseable {
 
     Path dir(int seat) {
         return root.resolve("coordinator" + seat);
+    }
+
+    Path marks(int seat) {
+        return root.resolve("marks" + seat);
     }
 
     /** The first group's log files, oldest first. */

@@ -40,6 +40,7 @@ public final class ReplicationChaos {
         OLD_COPY,
         CUT_LOG,
         OLD_IMAGES,
+        OLD_FOLDER,
         BACKUP,
         HAND_OVER
     }
@@ -128,6 +129,7 @@ public final class ReplicationChaos {
             }
             case EMPTY_DISK, OLD_COPY, CUT_LOG -> loseData(clock.oneIn(2) ? member : bestHolder(), fault, until);
             case OLD_IMAGES -> restoreImages();
+            case OLD_FOLDER -> bringBackOldFolder(bestHolder());
             case BACKUP -> members.forEach(each -> each.backup = each.lost ? each.backup : each.disk.copy());
             case HAND_OVER -> {
                 int successor = (member.seat + clock.random.nextInt(1, members.size())) % members.size();
@@ -207,6 +209,33 @@ public final class ReplicationChaos {
                 () -> members.stream()
                         .allMatch(member -> !member.rolledBack
                                 && member.raft().filter(Raft::isAdmitted).isPresent()));
+    }
+
+    /**
+     * A folder from before the member's last start passes for intact, and the holder of what it lacks may be out of reach.
+     * But every peer knows of that start. The faults go on once one has said so, or else the mark outside the disk does.
+     */
+    private void bringBackOldFolder(SimMember member) {
+        long starts = member.backup.state.incarnations().get(member.seat) >>> 32;
+        if (!mayLose(member)
+                || members.stream()
+                        .anyMatch(each -> each.disk.state.incarnations().get(member.seat) >>> 32 <= starts)) {
+            return;
+        }
+        group.count("old folders brought back");
+        member.crash();
+        member.lost = true;
+        member.rolledBack = true;
+        member.disk = member.backup.copy();
+        member.downUntil = 0;
+        long end = clock.now() + 4 * SECONDS;
+        group.cutBothWays(member, target(), end);
+        passUntil(() -> !member.rolledBack || clock.now() >= end);
+        if (member.rolledBack) {
+            member.crash();
+            member.disk.state = member.disk.state.inDoubt();
+            member.rolledBack = false;
+        }
     }
 
     private boolean mayLose(SimMember member) {

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Schedules that have lost acknowledged entries. The oracle throws as soon as one could be lost. Seat 0 leads at first. */
@@ -89,6 +90,25 @@ class LostEntriesTest {
         }
         stop(2, 4 * SECONDS);
         cut(0, 10 * SECONDS, 2);
+        assertRecovers();
+    }
+
+    /** With one forgotten start the new one has the same count, and with more it has a lower one. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void anOldFolderIsInDoubtIfAPeerKnowsOfALaterStart(int starts) {
+        SimDisk old = member(1).disk.copy();
+        for (int start = 0; start < starts; start++) {
+            member(1).crash();
+            clock.pass(3 * SECONDS);
+        }
+        commitOnTheFirstThreeAndCrash();
+        member(1).disk = old;
+        member(1).lost = true;
+        member(1).rolledBack = true;
+        IntStream.of(0, 2).forEach(seat -> stop(seat, 10 * SECONDS));
+        clock.pass(9 * SECONDS);
+        assertThat(raft(1).obstacle()).isEqualTo(Raft.Obstacle.TOO_FEW_INTACT_PEERS);
         assertRecovers();
     }
 

@@ -1,0 +1,48 @@
+package dev.knotwork.replication.folder;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * How far a member had come, in a file of less than one sector that is overwritten in place. It is written only after
+ * what it describes is synced, so no crash leaves it ahead, and a folder that falls short of it has lost data.
+ *
+ * @param writes counts the member's synced writes, of its log and of its hard state, over all its folders and starts
+ * @param index the last entry of its log
+ */
+record Mark(long writes, long index) {
+    private static final int BODY_BYTES = 2 * Long.BYTES;
+    private static final int BYTES = BODY_BYTES + Integer.BYTES;
+
+    /** Empty if the file is missing or damaged. */
+    static Optional<Mark> read(Path file) throws IOException {
+        byte[] bytes = Disk.exists(file) ? Files.readAllBytes(file) : new byte[0];
+        ByteBuffer in = ByteBuffer.wrap(bytes);
+        return bytes.length == BYTES && in.getInt(BODY_BYTES) == Records.checksum(bytes, 0, BODY_BYTES)
+                ? Optional.of(new Mark(in.getLong(), in.getLong()))
+                : Optional.empty();
+    }
+
+    void create(Path file) throws IOException {
+        Disk.replace(file, ByteBuffer.wrap(encode()));
+    }
+
+    void overwrite(Path file, LogFiles.Sync sync) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, WRITE)) {
+            Channels.newOutputStream(channel).write(encode());
+            sync.force(channel);
+        }
+    }
+
+    private byte[] encode() {
+        ByteBuffer out = ByteBuffer.allocate(BYTES).putLong(writes).putLong(index);
+        return out.putInt(Records.checksum(out.array(), 0, BODY_BYTES)).array();
+    }
+}
