@@ -36,6 +36,7 @@ public record Health(Level level, List<String> problems) {
             if (node.lacksDisk()) {
                 problems.add(who + " is short of disk, so new calls are refused.");
             }
+            node.troubles().forEach(trouble -> problems.add(who + " " + trouble));
         }
         status.workers().stream()
                 .filter(worker -> worker.gcShare() > 0.5)

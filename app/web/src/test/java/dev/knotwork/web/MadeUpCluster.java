@@ -44,7 +44,7 @@ final class MadeUpCluster implements Source {
 
     static Status.Coordinator coordinator(int n, boolean up, boolean catchingUp, long free) {
         return new Status.Coordinator(
-                "coordinator-" + n, "10.2.0." + n + ":7400", up, catchingUp, free, up ? 2000 * GB : 0);
+                "coordinator-" + n, "10.2.0." + n + ":7400", up, catchingUp, free, up ? 2000 * GB : 0, List.of());
     }
 
     @Override

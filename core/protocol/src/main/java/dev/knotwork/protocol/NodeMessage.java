@@ -50,7 +50,7 @@ public sealed interface NodeMessage extends Message {
     /**
      * The number of a {@link Census}. Down, first on a hub's link to a worker or a client: the last that the hub joined.
      * Up, first on a link from one that may hold names of content: the last that it answered. From the control leader, and
-     * on from a hub: the census under way is over.
+     * on from a hub: the census under way is over. From the control leader to a shard: the last that began.
      */
     record Epoch(long number) implements NodeMessage {}
 
@@ -149,9 +149,12 @@ public sealed interface NodeMessage extends Message {
     /**
      * From each member of each shard to the control leader, in answer to a Poll.
      *
-     * @param shard its leader is named only if this member leads
+     * @param shard its leader is named only if this member leads and serves
+     * @param withheld this member leads, but may not serve
+     * @param epoch the last census that it has been fenced for, if it serves
      */
-    record ShardReport(Status.Coordinator coordinator, Status.Shard shard, List<Heat> hot) implements NodeMessage {}
+    record ShardReport(Status.Coordinator coordinator, Status.Shard shard, boolean withheld, long epoch, List<Heat> hot)
+            implements NodeMessage {}
 
     /** How often a key was asked for lately at one hub or shard. */
     record Heat(Key key, long requests) {}

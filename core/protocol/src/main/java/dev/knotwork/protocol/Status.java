@@ -34,9 +34,16 @@ public record Status(
      * The name is empty, and the sizes are 0, if it has not been heard from.
      *
      * @param catchingUp some group cannot count on it yet, as after the loss of its disk
+     * @param troubles whatever else it wants an operator to know, each as a sentence that lacks its subject
      */
     public record Coordinator(
-            String name, String address, boolean up, boolean catchingUp, long freeDiskBytes, long totalDiskBytes) {
+            String name,
+            String address,
+            boolean up,
+            boolean catchingUp,
+            long freeDiskBytes,
+            long totalDiskBytes,
+            List<String> troubles) {
         private static final long MAX_RESERVE_BYTES = 4L << 30;
 
         public boolean lacksDisk() {

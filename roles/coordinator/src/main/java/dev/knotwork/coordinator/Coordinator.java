@@ -4,8 +4,12 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.coordinator.control.Control;
 import dev.knotwork.coordinator.control.ControlConfig;
+import dev.knotwork.coordinator.forget.ClockReader;
 import dev.knotwork.coordinator.forget.Leaders;
+import dev.knotwork.coordinator.forget.MajorityClock;
+import dev.knotwork.coordinator.forget.Mender;
 import dev.knotwork.coordinator.forget.RetentionRule;
+import dev.knotwork.coordinator.growth.Repeater;
 import dev.knotwork.coordinator.shard.Shard;
 import dev.knotwork.net.Listener;
 import dev.knotwork.net.SocketLoop;
@@ -30,11 +34,13 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,8 +64,11 @@ public final class Coordinator implements AutoCloseable {
     private final SequencedMap<String, Replica.Factory> groups = new LinkedHashMap<>();
     private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
     private final StripeGrowth growth;
+    private final MajorityClock clock;
+    private final ClockReader clockReader;
     private @Nullable Listener listener;
     private volatile @Nullable RetentionRule retention;
+    private @Nullable Repeater mender;
     private volatile @Nullable Replication replication;
 
     private Coordinator(CoordinatorConfig config) throws IOException {
@@ -68,6 +77,8 @@ public final class Coordinator implements AutoCloseable {
         this.stripe = stripes.stripeOf(config.advertised());
         this.stripeFile = new StripeFile(config.dir(), stripe, stripes.count());
         this.growth = new StripeGrowth(config, stripeFile, replicas);
+        this.clock = new MajorityClock(stripes.coordinators(), InstantSource.system(), System::nanoTime);
+        this.clockReader = new ClockReader(clock, config.credentials());
         this.disk = Files.getFileStore(Files.createDirectories(config.dir()));
     }
 
@@ -95,8 +106,12 @@ public final class Coordinator implements AutoCloseable {
     @Override
     public void close() throws IOException {
         growth.close();
+        clockReader.close();
         if (retention != null) {
             retention.close();
+        }
+        if (mender != null) {
+            mender.close();
         }
         if (listener != null) {
             listener.close();
@@ -118,6 +133,11 @@ public final class Coordinator implements AutoCloseable {
         Map<Integer, SocketLoop> services = new HashMap<>(loops);
         services.put(Hello.HUB, hubLoop);
         listener = Listener.open(config.listen(), config.credentials(), services);
+        clockReader.start(
+                stripes.machinesOf(stripe).stream()
+                        .filter(machine -> !machine.equals(config.advertised()))
+                        .toList(),
+                () -> replicas.values().forEach(ShardReplica::reconsider));
         Membership seats = Membership.of(stripes.machinesOf(stripe), config.advertised());
         try (var _ = new DataFolder(config.dir(), seats, groups.keySet())) {
             stripeFile.bringUpToDate();
@@ -141,14 +161,15 @@ public final class Coordinator implements AutoCloseable {
         long filterMib = Long.getLong("knotwork.filterMiB", Math.min(heapBytes, machineBytes / 4) >> 20);
         long filterBytes = (filterMib << 20) / stripes.shardsEach();
         addLoop(number, name, loop -> {
-            Shard shard = new Shard(loop, number, stripes.shards(), this::status, InstantSource.system());
+            Shard shard = new Shard(loop, number, stripes.shards(), this::status, clock.forDating());
             Replica.Factory stores = (dir, group) -> {
                 ShardReplica replica = new ShardReplica(
                         ResultStore.open(dir, recentBytes, filterBytes),
                         group,
                         loop,
                         shard,
-                        marks -> growth.mayServe(number, marks));
+                        marks -> clockReader.isReady() && growth.mayServe(marks),
+                        clock.forForgetting());
                 replicas.put(number, replica);
                 return replica;
             };
@@ -165,11 +186,17 @@ public final class Coordinator implements AutoCloseable {
             control.explainWith(this::obstacle);
             groups.put("control", (dir, group) -> new ControlReplica(dir, group, loop, control));
             addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, stripes, replicas, growth, member));
-            retention = new RetentionRule(
-                    () -> member.read(Control::retention),
-                    new Leaders(stripes, config.credentials(), Duration.ZERO, LOG::debug));
+            retention = new RetentionRule(() -> member.read(Control::retention), leaders());
+            mender = new Repeater(
+                    "mend",
+                    "The shards cannot be brought into step yet",
+                    new Mender(() -> member.read(Control::shardsNeedCare).orElse(false), leaders()));
             return control;
         });
+    }
+
+    private Leaders leaders() {
+        return new Leaders(stripes, config.credentials(), Duration.ZERO, LOG::debug);
     }
 
     private void addLoop(int service, String name, Function<Loop, Endpoint> factory) {
@@ -188,12 +215,16 @@ public final class Coordinator implements AutoCloseable {
         boolean catchingUp = started == null
                 || groups.keySet().stream()
                         .anyMatch(name -> started.group(name).status().catchingUp());
+        List<String> troubles = Stream.concat(
+                        clock.trouble().stream(),
+                        Optional.ofNullable(retention).flatMap(RetentionRule::trouble).stream())
+                .toList();
         try {
             return new Status.Coordinator(
-                    config.name(), address, true, catchingUp, disk.getUsableSpace(), disk.getTotalSpace());
+                    config.name(), address, true, catchingUp, disk.getUsableSpace(), disk.getTotalSpace(), troubles);
         } catch (IOException e) {
             LOG.warn("Cannot tell how much disk is free: {}", e.toString());
-            return new Status.Coordinator(config.name(), address, true, catchingUp, 0, 0);
+            return new Status.Coordinator(config.name(), address, true, catchingUp, 0, 0, troubles);
         }
     }
 }

@@ -3,6 +3,8 @@ package dev.knotwork.coordinator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.knotwork.coordinator.control.CensusResult;
 import dev.knotwork.coordinator.control.Control;
+import dev.knotwork.coordinator.forget.ClockReader;
+import dev.knotwork.coordinator.forget.Leaders;
 import dev.knotwork.coordinator.growth.Growth;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
@@ -34,16 +36,25 @@ import org.slf4j.LoggerFactory;
  *   <li>{@code census NUMBER OFFSET}, which takes that census if the offset is 0, and gives a page of its {@link
  *       CensusResult}. An empty page is the last.
  *   <li>{@code retain SECONDS}, which sets the standing rule.
+ *   <li>{@code begin-epoch NUMBER}, which does so with no census.
  * </ul>
  *
- * <p>It also takes {@code drop FUNCTION SALT} and the questions of a {@link Growth}, any number at once.
+ * <p>It also takes {@code drop FUNCTION SALT}, mere questions, and those of a {@link Growth}, any number at once.
  */
 final class Orders implements Endpoint {
     private static final Logger LOG = LoggerFactory.getLogger(Orders.class);
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final int NAMES_PER_PAGE = 8192;
 
-    private static final Set<String> CONCURRENT = Set.of("drop", Growth.IN_USE, Growth.PROGRESS, Growth.FETCH);
+    private static final Set<String> CONCURRENT = Set.of(
+            "drop",
+            ClockReader.VERB,
+            ShardOrder.Look.class.getSimpleName(),
+            Leaders.EPOCHS,
+            Leaders.TICKETS_GIVEN,
+            Growth.IN_USE,
+            Growth.PROGRESS,
+            Growth.FETCH);
 
     private final Loop loop;
     private final Stripes stripes;
@@ -114,6 +125,14 @@ final class Orders implements Endpoint {
         } else if (verb.equals("drop")) {
             long salt = Long.parseLong(arguments.getLast());
             return askControl(control -> control.drop(arguments.getFirst(), salt));
+        } else if (verb.equals(ClockReader.VERB)) {
+            return Optional.of(System.currentTimeMillis());
+        } else if (verb.equals(Leaders.EPOCHS)) {
+            return askControl(Control::epochs);
+        } else if (verb.equals(Leaders.BEGIN_EPOCH)) {
+            return askControl(control -> control.beginEpoch(Long.parseLong(arguments.getFirst())));
+        } else if (verb.equals(Leaders.TICKETS_GIVEN)) {
+            return askControl(Control::noteFirstTickets);
         } else if (verb.equals(Growth.IN_USE)) {
             return askControl(control -> control.useStripes(1));
         } else if (verb.equals(Growth.FETCH)) {
@@ -127,10 +146,13 @@ final class Orders implements Endpoint {
             return growth.progress(number);
         }
         ShardReplica shard = shards.get(number);
-        if (shard == null || !shard.isServing()) {
+        ShardOrder<?> order = (ShardOrder<?>) JSON.readValue(arguments.getLast(), typeOf(verb));
+        if (shard == null
+                || !(order instanceof ShardOrder.ForMending
+                        ? growth.isInUse() && shard.copy().isPresent()
+                        : shard.isServing())) {
             return Optional.empty();
         }
-        ShardOrder<?> order = (ShardOrder<?>) JSON.readValue(arguments.getLast(), typeOf(verb));
         Object answer = shard.carryOut(order);
         if (answer instanceof ShardOrder.Step step) {
             LOG.info(

@@ -10,6 +10,7 @@ import dev.knotwork.store.ResultStore;
 import dev.knotwork.store.Sighting;
 import dev.knotwork.store.forget.Forget;
 import dev.knotwork.store.forget.Marks;
+import dev.knotwork.store.forget.Mending;
 import dev.knotwork.store.forget.ShardOrder;
 import dev.knotwork.store.log.Source;
 import dev.knotwork.values.Key;
@@ -48,6 +49,7 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
     private final AtomicLong losses = new AtomicLong();
     private final CountDownLatch closed = new CountDownLatch(1);
     private final Predicate<Marks> mayServe;
+    private final InstantSource calendar;
 
     /** Null unless this member leads. */
     private volatile @Nullable ShardCopy leading;
@@ -55,8 +57,14 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
     /** The term in which it leads but does not serve yet, or 0. It belongs to the loop's thread. */
     private long waitingTerm;
 
-    /** @param mayServe whether the store has all the shard's keys, which that of a new stripe has yet to copy */
-    ShardReplica(ResultStore store, Group group, Loop loop, Shard shard, Predicate<Marks> mayServe) {
+    /**
+     * @param mayServe whether the store has all the shard's keys, which that of a new stripe has yet to copy, and this
+     *     machine knows the time
+     * @param calendar says what is old
+     */
+    ShardReplica(
+            ResultStore store, Group group, Loop loop, Shard shard, Predicate<Marks> mayServe, InstantSource calendar) {
+        this.calendar = calendar;
         this.mayServe = mayServe;
         this.store = store;
         this.group = group;
@@ -131,6 +139,11 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
     }
 
     @Override
+    public void resumed(long index) throws IOException {
+        apply(index, ByteBuffer.wrap(Mending.doubt(store.marks())));
+    }
+
+    @Override
     public boolean wantsCheckpoint() {
         return store.wantsCheckpoint();
     }
@@ -157,9 +170,13 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
     }
 
     private void serve() {
-        if (waitingTerm != 0 && mayServe.test(store.marks())) {
+        if (waitingTerm == 0) {
+            shard.reconsider();
+        } else if (mayServe.test(store.marks())) {
             shard.lead(waitingTerm, group, this);
             waitingTerm = 0;
+        } else {
+            shard.standBy();
         }
     }
 
@@ -180,7 +197,7 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
 
     /** Whether it leads, and holds all of the shard's keys. */
     boolean isServing() {
-        return leading != null && mayServe.test(store.marks());
+        return leading != null && !store.marks().inDoubt() && mayServe.test(store.marks());
     }
 
     /** Empty unless it leads. */
@@ -190,7 +207,11 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
 
     /** Blocks until it is applied here. */
     <A> A carryOut(ShardOrder<A> order) throws IOException {
-        return store.forget(this, InstantSource.system(), FORGET_STEP_BYTES).carryOut(order);
+        A answer = store.forget(this, calendar, FORGET_STEP_BYTES).carryOut(order);
+        if (order instanceof ShardOrder.Resume) {
+            reconsider();
+        }
+        return answer;
     }
 
     @Override

@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 final class StripeGrowth implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StripeGrowth.class);
     private static final long PAGE_BYTES = 8 << 20;
+    private static final String NOT_YET = "A new stripe is not in use yet";
 
     private final CoordinatorConfig config;
     private final Stripes stripes;
@@ -47,11 +48,11 @@ final class StripeGrowth implements AutoCloseable {
     void fill() {
         if (!isInUse()) {
             Leaders leaders = leaders();
-            threads.add(new Repeater("await-use", () -> awaitUse(leaders)));
+            threads.add(new Repeater("await-use", NOT_YET, () -> awaitUse(leaders)));
             for (int shard : stripes.shardsOf(stripe)) {
                 Filler filler = new Filler(shard, leaders(), () -> inUse, () -> copyOf(shard));
                 fillers.put(shard, filler);
-                threads.add(new Repeater("fill-" + shard, filler));
+                threads.add(new Repeater("fill-" + shard, NOT_YET, filler));
             }
         }
     }
@@ -60,7 +61,7 @@ final class StripeGrowth implements AutoCloseable {
     void finishWith(ControlMember control) {
         if (stripes.count() > 1) {
             Leaders leaders = leaders();
-            threads.add(new Repeater("finish-growth", () -> finish(control, leaders)));
+            threads.add(new Repeater("finish-growth", NOT_YET, () -> finish(control, leaders)));
         }
     }
 
@@ -69,16 +70,8 @@ final class StripeGrowth implements AutoCloseable {
     }
 
     /** Whether a shard's leader may tell hubs that a key is absent. */
-    boolean mayServe(int shard, Marks marks) {
-        boolean filled = stripe == 0 || marks.ticket() > 0;
-        if (isInUse() && !filled) {
-            LOG.error(
-                    "Shard {} does not serve, because stripe {} is in use and yet its folders are all new."
-                            + " Start its machines on the folders that they had.",
-                    shard,
-                    stripe + 1);
-        }
-        return isInUse() && filled;
+    boolean mayServe(Marks marks) {
+        return isInUse() && (stripe == 0 || marks.ticket() > 0);
     }
 
     Optional<Growth.Progress> progress(int shard) {

@@ -125,8 +125,8 @@ abstract class Scenario {
     void startCoordinators(@TempDir Path dir) throws IOException {
         store = ResultStore.open(dir, recentBytes());
         for (Address address : COORDINATORS) {
-            Supplier<Status.Coordinator> host =
-                    () -> new Status.Coordinator(address.host(), address.toString(), true, false, freeDisk, 100L << 30);
+            Supplier<Status.Coordinator> host = () -> new Status.Coordinator(
+                    address.host(), address.toString(), true, false, freeDisk, 100L << 30, List.of());
             ControlConfig config = new ControlConfig(address.host(), Stripes.single(COORDINATORS, 1), 256 << 20);
             shards.add(network.listen(
                     address, 0, loop -> new Shard(loop, 0, 1, host, InstantSource.fixed(Instant.EPOCH))));

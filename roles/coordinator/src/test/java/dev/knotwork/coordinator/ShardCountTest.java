@@ -43,7 +43,7 @@ class ShardCountTest extends Scenario {
 
     @Test
     void aShardHangsUpOnAKeyThatIsNotItsOwn() {
-        Status.Coordinator host = new Status.Coordinator("stray", "stray:1", true, false, 1, 1);
+        Status.Coordinator host = new Status.Coordinator("stray", "stray:1", true, false, 1, 1, List.of());
         network.listen(STRAY, 0, loop -> new Shard(loop, 0, 2, () -> host, InstantSource.system()));
         Probe hub = (Probe) network.start(loop -> new Probe(loop, STRAY, new Hello(Hello.Role.HUB, "h0", 0))).endpoint;
         network.run(2);

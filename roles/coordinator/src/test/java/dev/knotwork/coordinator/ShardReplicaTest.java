@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -64,7 +65,8 @@ class ShardReplicaTest {
 
     /** It never leads, so it needs no loop and no shard. */
     private ShardReplica open() throws IOException {
-        return new ShardReplica(ResultStore.open(dir, 1 << 20), new Failures(), null, null, _ -> true);
+        return new ShardReplica(
+                ResultStore.open(dir, 1 << 20), new Failures(), null, null, _ -> true, InstantSource.system());
     }
 
     private final class Failures implements Group {

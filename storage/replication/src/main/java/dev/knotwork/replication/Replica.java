@@ -55,6 +55,12 @@ public interface Replica extends AutoCloseable {
     }
 
     /**
+     * Stands for an entry, where the log goes on from the best copy left after a majority lost data. Entries that were
+     * committed after this place are gone.
+     */
+    default void resumed(long index) throws IOException {}
+
+    /**
      * Makes all that is applied durable, as of this index, so that the log up to it can go. It never overlaps
      * {@link #apply}, and may repeat the last index.
      *

@@ -159,8 +159,7 @@ public final class ResultStore implements Closeable {
     public byte @Nullable [] content(Key key) throws IOException {
         guard.beginRead();
         try {
-            byte[] value = index.find(key, log.floor());
-            return value != null && key.equals(Key.ofContent(value)) ? value : null;
+            return retirement.content(key);
         } finally {
             guard.endRead();
         }

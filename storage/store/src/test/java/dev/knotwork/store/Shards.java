@@ -7,6 +7,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.store.base.Limits;
 import dev.knotwork.store.forget.Forget;
 import dev.knotwork.store.forget.Forgetting;
+import dev.knotwork.store.forget.Mending;
 import dev.knotwork.store.forget.ShardOrder;
 import dev.knotwork.store.log.Batch;
 import dev.knotwork.values.Key;
@@ -29,7 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /** Real stores behind a made-up Raft, and the chunks in them as a hub with a perfect cache serves them. */
-final class Shards implements Forgetting.Cluster, ChunkStore, AutoCloseable {
+final class Shards implements Forgetting.Cluster, Mending.Cluster, ChunkStore, AutoCloseable {
     static final int COUNT = 3;
 
     /** Something that happens in the middle of a forgetting. It may throw, to stop that. */
@@ -211,6 +212,36 @@ final class Shards implements Forgetting.Cluster, ChunkStore, AutoCloseable {
             cache.clear();
         }
         return epoch == ticket ? Optional.of(held) : Optional.empty();
+    }
+
+    @Override
+    public Forgetting.Epochs epochs() {
+        return new Forgetting.Epochs(epoch, epoch);
+    }
+
+    @Override
+    public void beginEpoch(long ticket) {
+        epoch = ticket;
+        cache.clear();
+    }
+
+    /** Mends the shards if they need it, and returns how many values that ended. */
+    long mend() throws IOException {
+        Mending.Survey survey = Mending.Survey.of(this);
+        return survey.needsMending() ? Mending.run(this, survey) : 0;
+    }
+
+    int entries(int shard) {
+        return logs.get(shard).size();
+    }
+
+    /** The shard goes on from a backup that has so many of its entries. */
+    void restore(int shard, int entries) throws IOException {
+        stores[shard].close();
+        Samples.delete(root.resolve("" + shard));
+        logs.get(shard).subList(entries, entries(shard)).clear();
+        elect(shard);
+        apply(shard, Mending.doubt(stores[shard].marks()));
     }
 
     @Override

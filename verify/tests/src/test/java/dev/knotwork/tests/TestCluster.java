@@ -2,6 +2,7 @@ package dev.knotwork.tests;
 
 import static org.awaitility.Awaitility.await;
 
+import dev.knotwork.Cluster;
 import dev.knotwork.cli.local.ClusterShape;
 import dev.knotwork.cli.local.LocalCluster;
 import dev.knotwork.cli.local.LocalNode;
@@ -13,8 +14,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -27,6 +30,7 @@ public final class TestCluster implements AutoCloseable {
     private final LocalCluster cluster;
     private final PortLease ports;
     private final List<Command> commands = new ArrayList<>();
+    private final Map<String, ProcessHandle> byHand = new HashMap<>();
 
     private TestCluster(LocalCluster cluster, PortLease ports) {
         this.cluster = cluster;
@@ -53,6 +57,10 @@ public final class TestCluster implements AutoCloseable {
                 cluster.address(),
                 Credentials.VARIABLE,
                 cluster.credentials().path().toString());
+    }
+
+    public Cluster connect() {
+        return Cluster.connect(cluster.address(), cluster.credentials().path());
     }
 
     /** Starts a {@code knotwork} command against this cluster. It is killed, at the latest, with the cluster. */
@@ -131,6 +139,17 @@ public final class TestCluster implements AutoCloseable {
         cluster.up(ClusterShape.of(options));
     }
 
+    /** Kills a coordinator or a hub, and starts it as it was but for these variables. */
+    public void restartWith(String name, Map<String, String> variables) throws IOException {
+        String[] words = Files.readString(Path.of("/proc/" + process(name).pid(), "cmdline"))
+                .split("\0");
+        kill(name);
+        Map<String, String> all = new HashMap<>(environment());
+        all.putAll(variables);
+        commands.add(Command.start(all, List.of(words)));
+        byHand.put(name, commands.getLast().process().toHandle());
+    }
+
     @Override
     public void close() throws IOException {
         commands.forEach(Command::close);
@@ -145,7 +164,10 @@ public final class TestCluster implements AutoCloseable {
     }
 
     private ProcessHandle process(String name) {
-        return node(name).process().orElseThrow(() -> new AssertionError(name + " is not running"));
+        return Optional.ofNullable(byHand.get(name))
+                .filter(ProcessHandle::isAlive)
+                .or(node(name)::process)
+                .orElseThrow(() -> new AssertionError(name + " is not running"));
     }
 
     private void signal(String signal, String name) throws IOException, InterruptedException {

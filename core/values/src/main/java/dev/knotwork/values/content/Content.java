@@ -67,6 +67,12 @@ public final class Content {
         return names.isEmpty() ? Manifest.listedIn(saved) : names;
     }
 
+    /** The same without those chance keys, at the price of a digest. */
+    public static List<Key> namedBy(Key key, byte[] saved) {
+        List<Key> names = namedBy(saved);
+        return !names.isEmpty() && key.equals(Key.ofContent(saved)) ? Manifest.listedIn(saved) : names;
+    }
+
     /** Whether these are the bytes that the key names. They must never change. */
     public static boolean matches(Key key, byte[] chunk) {
         return key.equals(VERIFIED.get(chunk, Key::ofContent));

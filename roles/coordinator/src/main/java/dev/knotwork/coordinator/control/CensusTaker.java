@@ -5,12 +5,15 @@ import dev.knotwork.protocol.NodeMessage.Census;
 import dev.knotwork.protocol.NodeMessage.Counted;
 import dev.knotwork.protocol.NodeMessage.Epoch;
 import dev.knotwork.protocol.NodeMessage.Holding;
+import dev.knotwork.store.forget.Forget;
 import dev.knotwork.values.Key;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,6 +97,26 @@ final class CensusTaker {
             }
         });
         return next.result;
+    }
+
+    /** Begins an epoch with no census, so that every process drops the names that it holds. */
+    CompletableFuture<Boolean> impose(long number, Function<Change, CompletableFuture<Boolean>> write) {
+        fail("the shards are being mended");
+        if (number < latest) {
+            return CompletableFuture.failedFuture(new IOException(Forget.OVERTAKEN));
+        }
+        latest = number;
+        return write.apply(new Change.Epoch(number)).thenApply(_ -> {
+            epoch = number;
+            fleet.tellAll(new Epoch(epoch));
+            return true;
+        });
+    }
+
+    /** Notes that every shard has a ticket, so that one without is known to have lost its data. */
+    CompletableFuture<Boolean> noteFirstTickets(Function<Change, CompletableFuture<Boolean>> write) {
+        latest = Math.max(latest, 1);
+        return write.apply(new Change.CensusBegun(latest));
     }
 
     void hubOpened() {

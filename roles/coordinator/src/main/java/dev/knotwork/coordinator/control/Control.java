@@ -9,6 +9,7 @@ import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Leading;
 import dev.knotwork.protocol.NodeMessage.Polled;
 import dev.knotwork.replication.Group;
+import dev.knotwork.store.forget.Forgetting.Epochs;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +43,30 @@ public final class Control extends MemberEndpoint<ControlLeader> {
     /** See {@link CensusTaker#take}. It is empty unless this member leads. Call it on the loop's thread. */
     public Optional<CompletableFuture<CensusResult>> takeCensus(long number) {
         return Optional.ofNullable(leader()).map(leader -> leader.census().take(number, loop.now()));
+    }
+
+    /** The answer comes after a write, so it is never that of a deposed leader. Call it on the loop's thread. */
+    public Optional<CompletableFuture<Epochs>> epochs() {
+        return Optional.ofNullable(leader())
+                .map(leader -> leader.write(new Change.StripesInUse(1))
+                        .thenApply(_ -> new Epochs(
+                                leader.census().epoch(), leader.census().latest())));
+    }
+
+    /** See {@link CensusTaker#impose}. It is empty unless this member leads. Call it on the loop's thread. */
+    public Optional<CompletableFuture<Boolean>> beginEpoch(long number) {
+        return Optional.ofNullable(leader()).map(leader -> leader.census().impose(number, leader::write));
+    }
+
+    /** See {@link CensusTaker#noteFirstTickets}. It is empty unless this member leads. Call it on the loop's thread. */
+    public Optional<CompletableFuture<Boolean>> noteFirstTickets() {
+        return Optional.ofNullable(leader()).map(leader -> leader.census().noteFirstTickets(leader::write));
+    }
+
+    /** Whether shards wait to be mended, or for first tickets. It is empty unless this member leads. Call it on the loop's thread. */
+    public Optional<Boolean> shardsNeedCare() {
+        return Optional.ofNullable(leader())
+                .map(leader -> leader.stripesInUse() == config.stripes().count() && coordinators.needCare());
     }
 
     /** How long results are kept, if that is limited and this member leads. Call it on the loop's thread. */

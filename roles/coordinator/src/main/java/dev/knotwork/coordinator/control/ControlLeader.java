@@ -28,6 +28,7 @@ import dev.knotwork.protocol.WorkMessage.Tasks;
 import dev.knotwork.protocol.peer.Roster;
 import dev.knotwork.protocol.relay.Polls;
 import dev.knotwork.replication.Group;
+import dev.knotwork.store.forget.Forgetting.Epochs;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,6 +77,7 @@ final class ControlLeader implements Endpoint {
         this.ledger = ledger;
         coordinators.keepNames(ledger.names(), name -> writer.writeLazily(name, loop.now()));
         this.census = new CensusTaker(ledger, writer, fleet, runs, loop.now() + FailureTimes.REPEAT_RUNS_NANOS);
+        coordinators.compareWith(() -> new Epochs(ledger.epoch(), ledger.latestCensus()));
     }
 
     CensusTaker census() {

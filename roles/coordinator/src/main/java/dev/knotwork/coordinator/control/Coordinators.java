@@ -6,12 +6,14 @@ import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.Epoch;
 import dev.knotwork.protocol.NodeMessage.Heat;
 import dev.knotwork.protocol.NodeMessage.Poll;
 import dev.knotwork.protocol.NodeMessage.ShardReport;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Stripes;
 import dev.knotwork.protocol.relay.CoordinatorDialer;
+import dev.knotwork.store.forget.Forgetting.Epochs;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +41,7 @@ final class Coordinators implements Endpoint {
     private final DiskForecast disks = new DiskForecast();
     private final Loop loop;
     private Consumer<Change.Name> onNewName = _ -> {};
+    private Supplier<Epochs> epochs = () -> new Epochs(0, 0);
     private long nextPoll;
 
     Coordinators(Loop loop, String name, Stripes stripes) {
@@ -63,6 +67,30 @@ final class Coordinators implements Endpoint {
         onNewName = onNew;
     }
 
+    /** Tells it where the control group stands, which every shard must agree with. */
+    void compareWith(Supplier<Epochs> control) {
+        epochs = control;
+    }
+
+    /** Whether every shard has a leader, and either one of them may not serve or they have yet to get first tickets. */
+    boolean needCare() {
+        List<ShardReport> leaders = reports.values().stream()
+                .filter(report -> report.withheld() || !report.shard().leader().isEmpty())
+                .toList();
+        return leaders.stream()
+                                .map(report -> report.shard().number())
+                                .distinct()
+                                .count()
+                        == dialers.size()
+                && (epochs.get().latestCensus() == 0 || !leaders.stream().allMatch(this::serves));
+    }
+
+    /** Hubs use no shard whose epoch is ahead of the control group's. */
+    private boolean serves(ShardReport report) {
+        return !report.shard().leader().isEmpty()
+                && report.epoch() <= epochs.get().epoch();
+    }
+
     int stripes() {
         return stripes.count();
     }
@@ -74,6 +102,7 @@ final class Coordinators implements Endpoint {
     @Override
     public void opened(Link link) {
         links.add(link);
+        link.send(new Epoch(epochs.get().latestCensus()), 0);
         nextPoll = 0;
     }
 
@@ -101,7 +130,10 @@ final class Coordinators implements Endpoint {
     public long tick(long now) {
         if (now >= nextPoll) {
             nextPoll = now + POLL_NANOS;
-            links.forEach(link -> link.send(new Poll(0), 0));
+            for (Link link : links) {
+                link.send(new Epoch(epochs.get().latestCensus()), 0);
+                link.send(new Poll(0), 0);
+            }
         }
         long next = nextPoll;
         for (CoordinatorDialer dialer : dialers) {
@@ -129,7 +161,8 @@ final class Coordinators implements Endpoint {
         for (Address address : stripes.machines()) {
             all.put(
                     address,
-                    new Status.Coordinator(names.getOrDefault(address, ""), address.toString(), false, false, 0, 0));
+                    new Status.Coordinator(
+                            names.getOrDefault(address, ""), address.toString(), false, false, 0, 0, List.of()));
         }
         reports.forEach((link, report) -> all.replace(dialer(link).addressOf(link), report.coordinator()));
         return List.copyOf(all.values());
@@ -139,9 +172,9 @@ final class Coordinators implements Endpoint {
     List<Status.Shard> shards() {
         return IntStream.range(0, dialers.size())
                 .mapToObj(number -> reports.values().stream()
+                        .filter(this::serves)
                         .map(ShardReport::shard)
-                        .filter(shard ->
-                                shard.number() == number && !shard.leader().isEmpty())
+                        .filter(shard -> shard.number() == number)
                         .max(Comparator.comparingLong(Status.Shard::results))
                         .orElse(new Status.Shard(number, "", 0, 0, 0)))
                 .toList();

@@ -9,6 +9,7 @@ import dev.knotwork.protocol.NodeMessage.Reply;
 import dev.knotwork.protocol.Stripes;
 import dev.knotwork.store.forget.Forget;
 import dev.knotwork.store.forget.Forgetting;
+import dev.knotwork.store.forget.Mending;
 import dev.knotwork.store.forget.ShardOrder;
 import dev.knotwork.values.Key;
 import java.io.IOException;
@@ -24,7 +25,12 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /** Takes orders, such as those of a {@link Forgetting}, to whichever coordinators lead. It belongs to one thread. */
-public final class Leaders implements Forgetting.Cluster {
+public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
+    // The verbs of the control leader's part in a mending.
+    public static final String EPOCHS = "epochs";
+    public static final String BEGIN_EPOCH = "begin-epoch";
+    public static final String TICKETS_GIVEN = "tickets-given";
+
     private static final ObjectMapper JSON = new ObjectMapper();
 
     /** Covers several elections. */
@@ -84,6 +90,16 @@ public final class Leaders implements Forgetting.Cluster {
     @Override
     public <A> A give(int shard, ShardOrder<A> order) throws IOException {
         return askShard(shard, order.getClass().getSimpleName(), order, order.answerType());
+    }
+
+    @Override
+    public Forgetting.Epochs epochs() throws IOException {
+        return askControl(EPOCHS, Forgetting.Epochs.class);
+    }
+
+    @Override
+    public void beginEpoch(long ticket) throws IOException {
+        ask(CONTROL, stripes.controlMembers(), BEGIN_EPOCH, List.of("" + ticket));
     }
 
     public Stripes stripes() {

@@ -10,6 +10,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +41,8 @@ public final class RetentionRule implements AutoCloseable {
     private Duration age = Duration.ZERO;
     private long dueAt;
     private boolean deferred;
+    private int unswept;
+    private volatile @Nullable String trouble;
 
     /** @param rule gives the age, if one is set and this coordinator leads the control group */
     public RetentionRule(Supplier<Optional<Duration>> rule, Leaders leaders) {
@@ -48,15 +51,23 @@ public final class RetentionRule implements AutoCloseable {
         var _ = thread.scheduleWithFixedDelay(this::check, 1, 1, TimeUnit.SECONDS);
     }
 
+    /** What to tell an operator, if the rule is this coordinator's to carry out and is not working. */
+    public Optional<String> trouble() {
+        return Optional.ofNullable(trouble);
+    }
+
     private void check() {
         try {
             Duration before = age;
             age = rule.get().orElse(Duration.ZERO);
-            if (!age.isZero() && (!age.equals(before) || System.nanoTime() - dueAt >= 0)) {
+            if (age.isZero()) {
+                trouble = null;
+            } else if (!age.equals(before) || System.nanoTime() - dueAt >= 0) {
                 pass();
             }
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | RuntimeException | Error e) {
             LOG.warn("The retention rule could not be carried out, and will be tried again: {}", e.toString());
+            trouble = "could not carry out the retention rule, and will try again: " + e;
             pause(RETRY);
         }
     }
@@ -71,6 +82,9 @@ public final class RetentionRule implements AutoCloseable {
         if (!outcome.swept()) {
             LOG.warn("The retention rule freed results but no content, because {}", leaders.obstacle());
         }
+        // One census may fail by the chance of a worker coming or going.
+        unswept = outcome.swept() ? 0 : unswept + 1;
+        trouble = unswept > 1 ? "frees no content under the retention rule, because " + leaders.obstacle() + "." : null;
         pause(Duration.ofMillis(
                 Math.clamp(age.toMillis() / PASSES_PER_AGE, LEAST_PAUSE.toMillis(), MOST_PAUSE.toMillis())));
     }

@@ -24,11 +24,12 @@ public final class Repeater implements AutoCloseable {
 
     private volatile boolean closed;
 
-    public Repeater(String name, Step step) {
-        Thread.ofPlatform().daemon().name(name).start(() -> repeat(step));
+    /** @param effect what a failure means, for the log */
+    public Repeater(String name, String effect, Step step) {
+        Thread.ofPlatform().daemon().name(name).start(() -> repeat(effect, step));
     }
 
-    private void repeat(Step step) {
+    private void repeat(String effect, Step step) {
         for (Next next = Next.NOW; next != Next.DONE && !closed; ) {
             try {
                 next = step.take();
@@ -36,7 +37,7 @@ public final class Repeater implements AutoCloseable {
                     LockSupport.parkNanos(PAUSE.toNanos());
                 }
             } catch (IOException | RuntimeException e) {
-                LOG.warn("A new stripe is not in use yet: {}", e.toString());
+                LOG.warn("{}: {}", effect, e.toString());
                 LockSupport.parkNanos(PAUSE_AFTER_FAILURE.toNanos());
             }
         }

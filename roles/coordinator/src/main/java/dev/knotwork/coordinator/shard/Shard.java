@@ -10,6 +10,7 @@ import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.protocol.NodeMessage.Census;
 import dev.knotwork.protocol.NodeMessage.Counted;
+import dev.knotwork.protocol.NodeMessage.Epoch;
 import dev.knotwork.protocol.NodeMessage.Leading;
 import dev.knotwork.protocol.NodeMessage.Poll;
 import dev.knotwork.protocol.NodeMessage.Polled;
@@ -18,10 +19,12 @@ import dev.knotwork.protocol.Status;
 import dev.knotwork.replication.Group;
 import dev.knotwork.store.Sighting;
 import dev.knotwork.store.forget.Marks;
+import dev.knotwork.store.forget.Mending;
 import java.io.UncheckedIOException;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +36,16 @@ public final class Shard extends MemberEndpoint<ShardLeader> {
     private final int count;
     private final Supplier<Status.Coordinator> host;
     private final InstantSource calendar;
-    private Runnable leadAfresh = () -> {};
+
+    /** Null unless this member leads its group. */
+    private @Nullable Lead lead;
+
+    private boolean unfilled;
+
+    /** The last census that the control leader says has begun. A shard whose ticket is lower has lost data. */
+    private long latestCensus;
+
+    private record Lead(long term, Group group, Results results) {}
 
     /**
      * @param count how many shards the cluster has
@@ -50,8 +62,42 @@ public final class Shard extends MemberEndpoint<ShardLeader> {
 
     /** Starts to lead, with all that was committed applied to {@code results}. Call it on the loop's thread. */
     public void lead(long term, Group group, Results results) {
-        leadAfresh = () -> lead(term, group, results);
-        begin(term, new ShardLeader(loop, group, results, calendar, gracePeriod(FailureTimes.RECLAIM_NANOS)));
+        lead = new Lead(term, group, results);
+        unfilled = false;
+        super.follow();
+        reconsider();
+    }
+
+    /** Notes that this member leads a store that lacks some of the shard's keys. Call it on the loop's thread. */
+    public void standBy() {
+        unfilled = true;
+    }
+
+    @Override
+    public void follow() {
+        lead = null;
+        unfilled = false;
+        super.follow();
+    }
+
+    /** A leader serves unless it waits for a {@link Mending}. Call it on the loop's thread. */
+    public void reconsider() {
+        if (lead == null) {
+            return;
+        }
+        Marks marks = lead.results.marks();
+        if (marks.inDoubt() || marks.ticket() < latestCensus) {
+            super.follow();
+        } else if (leader() == null) {
+            serveAfresh(lead);
+        }
+    }
+
+    private void serveAfresh(Lead current) {
+        begin(
+                current.term,
+                new ShardLeader(
+                        loop, current.group, current.results, calendar, gracePeriod(FailureTimes.RECLAIM_NANOS)));
     }
 
     /**
@@ -59,11 +105,13 @@ public final class Shard extends MemberEndpoint<ShardLeader> {
      * reported what theirs name, so as a rule nothing happens. Call it on the loop's thread.
      */
     public void shutOutOldHubs() {
+        reconsider();
         ShardLeader leader = leader();
-        if (leader != null
+        if (lead != null
+                && leader != null
                 && (leader.mayHoldOrphans()
                         || !linksBefore(leader.marks().epoch()).isEmpty())) {
-            leadAfresh.run();
+            serveAfresh(lead);
         }
     }
 
@@ -91,6 +139,9 @@ public final class Shard extends MemberEndpoint<ShardLeader> {
             if (message instanceof Poll poll) {
                 link.send(report(), 0);
                 link.send(new Polled(poll.id()), 0);
+            } else if (message instanceof Epoch latest && link.hello().role() == Hello.Role.COORDINATOR) {
+                latestCensus = latest.number();
+                reconsider();
             } else if (message instanceof Census census) {
                 count(link, census);
             } else if (message instanceof KeyMessage about && about.key().shard(count) != number) {
@@ -141,10 +192,11 @@ public final class Shard extends MemberEndpoint<ShardLeader> {
         Status.Coordinator coordinator = host.get();
         ShardLeader leader = leader();
         if (leader == null) {
-            return new ShardReport(coordinator, new Status.Shard(number, "", 0, 0, 0), List.of());
+            return new ShardReport(
+                    coordinator, new Status.Shard(number, "", 0, 0, 0), lead != null || unfilled, 0, List.of());
         }
         Status.Shard shard =
                 new Status.Shard(number, coordinator.name(), leader.results(), leader.requests(), leader.size());
-        return new ShardReport(coordinator, shard, leader.hotKeys());
+        return new ShardReport(coordinator, shard, false, leader.marks().epoch(), leader.hotKeys());
     }
 }

@@ -76,6 +76,9 @@ final class ReplicaDriver {
                             LogFiles.dataOffset(entry));
                 }
                 idleCheckpointsDue.set(IDLE_CHECKPOINTS);
+            } else if (entry.index > openedAt && entry.position().era() > applied.era()) {
+                // Every term begins with an empty entry.
+                replica.resumed(entry.index);
             }
             applied = entry.position();
             bytesSinceCheckpoint += entry.size;

@@ -1,16 +1,22 @@
 package dev.knotwork.store.forget;
 
 import dev.knotwork.store.forget.ShardOrder.Step;
+import dev.knotwork.store.log.Batch;
 import dev.knotwork.store.log.Log;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Content;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Gatherers;
 
 /**
- * Carries out the {@link ShardOrder}s of a {@link Forgetting} at one shard's leader. All changes go through the log, so they
+ * Carries out the {@link ShardOrder}s of a {@link Forgetting} or a {@link Mending} at one shard's leader. All changes go through the log, so they
  * are alike on every replica. Each order begins by appending, which shows that this replica is not behind.
  */
 public final class Forget {
@@ -62,6 +68,11 @@ public final class Forget {
             case ShardOrder.Trace trace -> trace(trace);
             case ShardOrder.Keep keep -> keep(keep);
             case ShardOrder.Cut cut -> cut(cut);
+            case ShardOrder.Doubt doubt -> doubt(doubt.ticket());
+            case ShardOrder.ListNamings list -> listNamings(list);
+            case ShardOrder.Seek seek -> seek(seek);
+            case ShardOrder.End end -> end(end);
+            case ShardOrder.Resume resume -> resume(resume.ticket());
         };
         return order.answerType().cast(answer);
     }
@@ -87,12 +98,70 @@ public final class Forget {
     private ShardOrder.Page trace(ShardOrder.Trace order) throws IOException {
         confirm(order.ticket());
         long start = retirement.keepsFirstAnswers() ? log.floor() : retirement.end();
-        ShardOrder.Place from = order.from().batch() < start ? new ShardOrder.Place(start, 0) : order.from();
-        Tracer tracer = new Tracer(retirement, stepBytes, Math.toIntExact(1 + stepBytes / STEP_BYTES_PER_NAME));
-        ShardOrder.Page page = tracer.page(log, from, retirement.traceTo());
+        Set<Key> names = new LinkedHashSet<>();
+        Tracer.Stop stop = page(order.from(), start, (key, value, position) -> {
+            if (position >= retirement.end() || retirement.stands(key, value)) {
+                names.addAll(Content.namedBy(value));
+            }
+            return names.size();
+        });
         // Another forgetting may have cut what this one had yet to read.
         requireHeld(order.ticket());
-        return page;
+        return new ShardOrder.Page(List.copyOf(names), stop.next(), stop.last());
+    }
+
+    private Tracer.Stop page(ShardOrder.Place from, long start, Tracer.Visitor visitor) throws IOException {
+        return new Tracer(stepBytes, Math.toIntExact(1 + stepBytes / STEP_BYTES_PER_NAME), visitor)
+                .page(log, from.batch() < start ? new ShardOrder.Place(start, 0) : from, retirement.traceTo());
+    }
+
+    private ShardOrder.State doubt(long ticket) throws IOException {
+        append(Directive.retire(ticket, retirement.marks().retiredBefore()));
+        return fence(ticket);
+    }
+
+    private ShardOrder.Namings listNamings(ShardOrder.ListNamings order) throws IOException {
+        confirm(order.ticket());
+        List<ShardOrder.Naming> namings = new ArrayList<>();
+        AtomicInteger count = new AtomicInteger();
+        Tracer.Stop stop = page(order.from(), log.floor(), (key, value, _) -> {
+            List<Key> names = Content.namedBy(key, value);
+            if (!names.isEmpty() && Arrays.equals(value, retirement.readable(key))) {
+                namings.add(new ShardOrder.Naming(key, names));
+                count.addAndGet(names.size());
+            }
+            return count.get();
+        });
+        return new ShardOrder.Namings(namings, stop.next(), stop.last());
+    }
+
+    private ShardOrder.Missing seek(ShardOrder.Seek order) throws IOException {
+        confirm(order.ticket());
+        List<Key> missing = new ArrayList<>();
+        for (Key chunk : order.chunks()) {
+            if (retirement.readable(chunk) == null) {
+                missing.add(chunk);
+            }
+        }
+        return new ShardOrder.Missing(missing);
+    }
+
+    private ShardOrder.State end(ShardOrder.End order) throws IOException {
+        confirm(order.ticket());
+        Batch tombstones = new Batch();
+        order.keys().forEach(key -> tombstones.add(key, Tombstone.of(key)));
+        leader.append(tombstones.finish(calendar.millis()));
+        return state();
+    }
+
+    /** Only the shard's own ticket may end its doubt, since it may have lost data again since this mending began. */
+    private ShardOrder.State resume(long ticket) throws IOException {
+        long next = Tickets.afterDoubt(ticket);
+        if (look().marks().ticket() == ticket) {
+            append(Directive.retire(next, retirement.marks().retiredBefore()));
+        }
+        requireHeld(next);
+        return state();
     }
 
     private ShardOrder.State keep(ShardOrder.Keep order) throws IOException {

@@ -38,13 +38,29 @@ import java.util.stream.Gatherers;
  * kept, and each is copied just before its part of the log is cut.
  */
 public final class Forgetting {
-    /** The cluster, as an operator reaches it. */
-    public interface Cluster {
+    /** What the control group knows: the last census that succeeded, and the last that began. */
+    public record Epochs(long epoch, long latestCensus) {}
+
+    /** The leaders of a cluster. */
+    public interface Shards {
         int shards();
 
         /** Has the shard's leader carry out an order, through a {@link Forget}. */
         <A> A give(int shard, ShardOrder<A> order) throws IOException;
 
+        Epochs epochs() throws IOException;
+
+        default List<State> giveAll(ShardOrder<State> order) throws IOException {
+            List<State> states = new ArrayList<>();
+            for (int shard = 0; shard < shards(); shard++) {
+                states.add(give(shard, order));
+            }
+            return states;
+        }
+    }
+
+    /** The cluster, as an operator reaches it. */
+    public interface Cluster extends Shards {
         /** Takes a census. Gives the names that are in use, or nothing unless it is known to have succeeded. */
         Optional<List<Key>> takeCensus(long ticket) throws IOException;
 
@@ -74,10 +90,14 @@ public final class Forgetting {
         this.ticket = ticket;
     }
 
-    /** Forgets what is older than this by every leader's clock, and whatever an unfinished forgetting has retired. */
+    /** Forgets what is older than this by a majority of the clocks in every stripe, and whatever an unfinished forgetting has retired. */
     public static Outcome run(Cluster cluster, Duration age, FirstAnswers firstAnswers, RandomGenerator random)
             throws IOException {
-        List<State> states = giveAll(cluster, new ShardOrder.Look());
+        Mending.Survey survey = Mending.Survey.of(cluster);
+        if (survey.needsMending()) {
+            throw new IOException("A shard has lost data, and the cluster has yet to mend that");
+        }
+        List<State> states = survey.shards();
         long now = states.stream().mapToLong(State::now).min().orElseThrow();
         long asked = now - age.toMillis();
         long retired = highest(states, Marks::retiredBefore);
@@ -88,7 +108,7 @@ public final class Forgetting {
     }
 
     private Outcome forget(long before) throws IOException {
-        List<State> states = giveAll(cluster, new ShardOrder.Retire(ticket, before));
+        List<State> states = cluster.giveAll(new ShardOrder.Retire(ticket, before));
         if (states.stream().allMatch(state -> state.retiredBytes() == 0)) {
             return new Outcome(before, true, Step.NONE);
         }
@@ -96,12 +116,12 @@ public final class Forgetting {
         Optional<List<Key>> held = cluster.takeCensus(ticket);
         while (held.isEmpty() && cluster.pauseToRetry(Duration.ofNanos(System.nanoTime() - start))) {
             // Some processes may have answered the census that failed, so the next needs another number.
-            states = giveAll(cluster, new ShardOrder.Retire(++ticket, before));
+            states = cluster.giveAll(new ShardOrder.Retire(++ticket, before));
             held = cluster.takeCensus(ticket);
         }
         boolean swept = held.isPresent();
         if (swept) {
-            giveAll(cluster, new ShardOrder.Fence(ticket));
+            cluster.giveAll(new ShardOrder.Fence(ticket));
             for (List<Key> some : held.get().stream()
                     .gather(Gatherers.windowFixed(NAMES_PER_ORDER))
                     .toList()) {
@@ -144,15 +164,7 @@ public final class Forgetting {
         }
     }
 
-    private static List<State> giveAll(Cluster cluster, ShardOrder<State> order) throws IOException {
-        List<State> states = new ArrayList<>();
-        for (int shard = 0; shard < cluster.shards(); shard++) {
-            states.add(cluster.give(shard, order));
-        }
-        return states;
-    }
-
-    private static long highest(List<State> states, ToLongFunction<Marks> mark) {
+    static long highest(List<State> states, ToLongFunction<Marks> mark) {
         return states.stream().map(State::marks).mapToLong(mark).max().orElseThrow();
     }
 }

@@ -11,4 +11,9 @@ package dev.knotwork.store.forget;
  */
 public record Marks(long ticket, long retiredBefore, long epoch, long sweptBefore) {
     public static final Marks NONE = new Marks(0, 0, 0, 0);
+
+    /** Whether the shard must not serve until a {@link Mending} has ended. */
+    public boolean inDoubt() {
+        return Tickets.isInDoubt(ticket);
+    }
 }

@@ -8,6 +8,7 @@ import dev.knotwork.store.log.Batch;
 import dev.knotwork.store.log.Frame;
 import dev.knotwork.store.log.Log;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Content;
 import dev.knotwork.values.content.Recomputable;
 import java.io.IOException;
 import java.util.Arrays;
@@ -73,18 +74,48 @@ public final class Retirement {
     /** The key's value, unless it has none or that counts as absent. The caller holds the guard. */
     public byte @Nullable [] find(Key key) throws IOException {
         long retiredTo = end;
-        byte[] live = index.find(key, retiredTo);
+        byte[] live = lastRecord(key, retiredTo);
         // A cut waits for readers, so a first answer that is copied meanwhile is still among the retired.
-        return live != null ? live : standing(key, retiredTo);
+        return live == null ? standing(key, retiredTo) : Tombstone.is(key, live) ? null : live;
+    }
+
+    /** The chunk of content with this key, retired or not. The caller holds the guard. */
+    public byte @Nullable [] content(Key key) throws IOException {
+        byte[] value = lastRecord(key, log.floor());
+        return value != null && key.equals(Key.ofContent(value)) ? value : null;
+    }
+
+    /** What a reader of the key would get, be it a result or content. */
+    byte @Nullable [] readable(Key key) throws IOException {
+        guard.beginRead();
+        try {
+            byte[] value = find(key);
+            return value != null ? value : content(key);
+        } finally {
+            guard.endRead();
+        }
     }
 
     /** Whether a new record loses to an earlier one. A retired first answer lets only its own copy pass. For the writer. */
     public boolean beats(Key key, byte[] value) throws IOException {
-        if (index.find(key, end) != null) {
-            return true;
+        byte[] live = lastRecord(key, end);
+        if (Tombstone.is(key, value)) {
+            return live != null && !mayBeFollowed(key, live);
+        } else if (live != null) {
+            return !Tombstone.is(key, live);
         }
         byte[] first = standing(key, end);
         return first != null && !Arrays.equals(first, value);
+    }
+
+    /** The index gives any of a key's records, which for most values is the only one. */
+    private byte @Nullable [] lastRecord(Key key, long from) throws IOException {
+        byte[] value = index.find(key, from);
+        return value != null && mayBeFollowed(key, value) ? index.findNewest(key, from, log.end()) : value;
+    }
+
+    private static boolean mayBeFollowed(Key key, byte[] value) {
+        return Tombstone.is(key, value) || !Content.namedBy(value).isEmpty();
     }
 
     private byte @Nullable [] standing(Key key, long retiredTo) throws IOException {
@@ -105,7 +136,8 @@ public final class Retirement {
                 end = log.firstSince(time);
             }
             log.expectCutAt(end);
-            marks = new Marks(ticket, time, old.epoch(), old.sweptBefore());
+            // The copies that a sweep made may be among what was lost.
+            marks = new Marks(ticket, time, old.epoch(), Tickets.isInDoubt(ticket) ? 0 : old.sweptBefore());
         } else if (ticket == old.ticket()) {
             switch (directive.kind()) {
                 case FENCE -> {

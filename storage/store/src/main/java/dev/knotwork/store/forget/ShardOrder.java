@@ -3,7 +3,7 @@ package dev.knotwork.store.forget;
 import dev.knotwork.values.Key;
 import java.util.List;
 
-/** What a {@link Forgetting} asks of a shard's leader, and the type of the answer. Each is safe to repeat. */
+/** What a {@link Forgetting} or a {@link Mending} asks of a shard's leader, and the type of the answer. Each is safe to repeat. */
 public sealed interface ShardOrder<A> {
     Class<A> answerType();
 
@@ -15,8 +15,11 @@ public sealed interface ShardOrder<A> {
         }
     }
 
+    /** An order that a shard takes even while it does not serve. */
+    interface ForMending {}
+
     /** Changes nothing. */
-    record Look() implements Plain {}
+    record Look() implements Plain, ForMending {}
 
     /** Takes the shard over from any lower ticket, and retires what was saved before a time. */
     record Retire(long ticket, long before) implements Plain {}
@@ -43,7 +46,38 @@ public sealed interface ShardOrder<A> {
         }
     }
 
-    /** @param now the leader's wall clock */
+    /** Takes the shard over for a mending, makes the ticket its epoch, and stops it serving. */
+    record Doubt(long ticket) implements Plain, ForMending {}
+
+    /** Lists some of the values that can be read and that name content, going on from a place. */
+    record ListNamings(long ticket, Place from) implements ShardOrder<Namings>, ForMending {
+        @Override
+        public Class<Namings> answerType() {
+            return Namings.class;
+        }
+    }
+
+    /** Asks which of these chunks the shard lacks. */
+    record Seek(long ticket, List<Key> chunks) implements ShardOrder<Missing>, ForMending {
+        @Override
+        public Class<Missing> answerType() {
+            return Missing.class;
+        }
+    }
+
+    /** Ends the values of these keys. */
+    record End(long ticket, List<Key> keys) implements Plain, ForMending {}
+
+    /** Ends a mending, so that the shard serves again. */
+    record Resume(long ticket) implements Plain, ForMending {}
+
+    record Naming(Key key, List<Key> names) {}
+
+    record Namings(List<Naming> namings, Place next, boolean last) {}
+
+    record Missing(List<Key> keys) {}
+
+    /** @param now a time that a majority of the leader's peers have reached */
     record State(Marks marks, long now, long retiredBytes) {}
 
     /** A record in the log: the position of its batch, and its offset there. */

@@ -10,12 +10,27 @@ import java.util.random.RandomGenerator;
  */
 final class Tickets {
     private static final long KEEPS_FIRST_ANSWERS = 1L << 31;
+    private static final long LOW_HALF = (1L << Integer.SIZE) - 1;
 
     private Tickets() {}
 
     static long after(long highest, Forgetting.FirstAnswers firstAnswers, RandomGenerator random) {
         long keeps = firstAnswers == Forgetting.FirstAnswers.KEEP ? KEEPS_FIRST_ANSWERS : 0;
         return ((highest >> Integer.SIZE) + 1) << Integer.SIZE | keeps | random.nextInt(1 << 30);
+    }
+
+    /** That of a {@link Mending}. Its low half is full, which counting up never reaches. */
+    static long inDoubt(long highest) {
+        return ((highest | LOW_HALF) + 1) | LOW_HALF;
+    }
+
+    static boolean isInDoubt(long ticket) {
+        return (ticket & LOW_HALF) == LOW_HALF;
+    }
+
+    /** The ticket that ends a mending. */
+    static long afterDoubt(long ticket) {
+        return (ticket + 1) | KEEPS_FIRST_ANSWERS;
     }
 
     static boolean keepsFirstAnswers(long ticket) {

@@ -88,7 +88,7 @@ public final class Index implements Closeable {
         return value;
     }
 
-    /** The value of the key's last record between two positions. A key has several only while some are retired. */
+    /** The value of the key's last record between two positions. A key has several only if some are retired or ended. */
     public byte @Nullable [] findNewest(Key key, long from, long before) throws IOException {
         long hash = Hashes.of(key);
         TreeSet<Long> positions = new TreeSet<>();

@@ -219,8 +219,8 @@ public final class World {
     }
 
     private void startShard(Node node, int number) {
-        Status.Coordinator host =
-                new Status.Coordinator(node.name, node.machine.address.toString(), true, false, 1L << 40, 1L << 40);
+        Status.Coordinator host = new Status.Coordinator(
+                node.name, node.machine.address.toString(), true, false, 1L << 40, 1L << 40, List.of());
         node.start(number, loop -> {
             Shard shard = new Shard(loop, number, stripes.shards(), () -> host, InstantSource.fixed(Instant.EPOCH));
             ShardLog log = shardLogs.get(number);

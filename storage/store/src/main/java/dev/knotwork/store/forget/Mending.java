@@ -1,0 +1,115 @@
+package dev.knotwork.store.forget;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.knotwork.store.forget.ShardOrder.Naming;
+import dev.knotwork.store.forget.ShardOrder.Place;
+import dev.knotwork.store.forget.ShardOrder.State;
+import dev.knotwork.values.Key;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Makes the shards fit together again, after one has gone on from a backup or from nothing. Results and manifests in the
+ * others may then name content that is gone, and the shards' forgettings may be out of step with the control group's.
+ *
+ * <ol>
+ *   <li>Every shard is put in doubt, durably, and stops serving. So nobody can store or read anything meanwhile.
+ *   <li>An epoch begins with no census, which shuts out every process that may hold a name.
+ *   <li>Whatever names missing content gets a {@link Tombstone}, until nothing does. Only a shard's own leader says that
+ *       a chunk is missing, so what is merely out of reach is waited for.
+ *   <li>The shards serve again.
+ * </ol>
+ *
+ * <p>It may stop at any point, since a shard that is left in doubt causes another.
+ */
+public final class Mending {
+    /** The cluster, as its control leader reaches it. */
+    public interface Cluster extends Forgetting.Shards {
+        /** Makes this the epoch, durably, with no census. */
+        void beginEpoch(long ticket) throws IOException;
+    }
+
+    private final Cluster cluster;
+    private final long ticket;
+
+    private Mending(Cluster cluster, long ticket) {
+        this.cluster = cluster;
+        this.ticket = ticket;
+    }
+
+    /** What the shards and the control group say, asked in an order that no forgetting can make look unsound. */
+    public record Survey(long latestCensus, List<State> shards, long epoch) {
+        public static Survey of(Forgetting.Shards cluster) throws IOException {
+            long latest = cluster.epochs().latestCensus();
+            List<State> states = cluster.giveAll(new ShardOrder.Look());
+            return new Survey(latest, states, cluster.epochs().epoch());
+        }
+
+        /** Every shard retires before a census begins, and is fenced only after one has succeeded. */
+        public boolean needsMending() {
+            return shards.stream()
+                    .map(State::marks)
+                    .anyMatch(marks -> marks.inDoubt() || marks.ticket() < latestCensus || marks.epoch() > epoch);
+        }
+    }
+
+    /** Returns how many results and manifests it ended. */
+    public static long run(Cluster cluster, Survey survey) throws IOException {
+        long highest = Math.max(survey.latestCensus(), Forgetting.highest(survey.shards(), Marks::ticket));
+        return new Mending(cluster, Tickets.inDoubt(highest)).mend();
+    }
+
+    /** The entry that a shard applies where its log goes on after a loss. */
+    public static byte[] doubt(Marks marks) {
+        return Directive.retire(Tickets.inDoubt(marks.ticket()), marks.retiredBefore())
+                .toEntry();
+    }
+
+    private long mend() throws IOException {
+        cluster.giveAll(new ShardOrder.Doubt(ticket));
+        cluster.beginEpoch(ticket);
+        long total = 0;
+        for (long ended; (ended = endDangling()) > 0; ) {
+            total += ended;
+        }
+        cluster.giveAll(new ShardOrder.Resume(ticket));
+        return total;
+    }
+
+    private long endDangling() throws IOException {
+        long ended = 0;
+        for (int shard = 0; shard < cluster.shards(); shard++) {
+            for (Place place = Place.START; place != null; ) {
+                ShardOrder.Namings page = cluster.give(shard, new ShardOrder.ListNamings(ticket, place));
+                Set<Key> missing = missing(page.namings());
+                List<Key> dangling = page.namings().stream()
+                        .filter(naming -> naming.names().stream().anyMatch(missing::contains))
+                        .map(Naming::key)
+                        .toList();
+                if (!dangling.isEmpty()) {
+                    cluster.give(shard, new ShardOrder.End(ticket, dangling));
+                }
+                ended += dangling.size();
+                place = page.last() ? null : page.next();
+            }
+        }
+        return ended;
+    }
+
+    private Set<Key> missing(List<Naming> namings) throws IOException {
+        Map<Integer, List<Key>> homes = namings.stream()
+                .flatMap(naming -> naming.names().stream())
+                .distinct()
+                .collect(groupingBy(name -> name.shard(cluster.shards())));
+        Set<Key> missing = new HashSet<>();
+        for (var home : homes.entrySet()) {
+            missing.addAll(cluster.give(home.getKey(), new ShardOrder.Seek(ticket, home.getValue()))
+                    .keys());
+        }
+        return missing;
+    }
+}

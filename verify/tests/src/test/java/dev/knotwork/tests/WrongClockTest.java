@@ -1,0 +1,76 @@
+package dev.knotwork.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.knotwork.Cluster;
+import dev.knotwork.Knot;
+import dev.knotwork.protocol.Status;
+import dev.knotwork.web.Health;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The one shard's leader has a wrong clock, and its two peers have right ones. */
+@Tag("heavy")
+class WrongClockTest {
+    private static final String WRONG = "coordinator-1";
+
+    static final class Functions {
+        @Knot
+        static int twice(int number) {
+            return 2 * number;
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"+30d", "-30d"})
+    void resultsAreForgottenByTheirTrueAge(String error) throws Exception {
+        Optional<Path> library = fakeTime();
+        assumeTrue(library.isPresent(), "libfaketime is not installed");
+        try (TestCluster cluster = TestCluster.start("--coordinators", "3", "--shards", "1", "--workers", "1")) {
+            cluster.restartWith(
+                    WRONG,
+                    Map.of(
+                            "LD_PRELOAD",
+                            library.get().toString(),
+                            "FAKETIME",
+                            error,
+                            "FAKETIME_DONT_FAKE_MONOTONIC",
+                            "1",
+                            "FAKETIME_FORCE_MONOTONIC_FIX",
+                            "0"));
+            cluster.awaitStatus(status -> status.shards().getFirst().leader().equals(WRONG));
+            try (Cluster client = cluster.connect()) {
+                assertThat(client.call(() -> Functions.twice(21))).isEqualTo(42);
+            }
+            assertThat(forget(cluster, "1h")).contains("Forgot 0 results");
+            Status status = cluster.status();
+
+            cluster.kill(WRONG);
+
+            assertThat(forget(cluster, "1h")).contains("Forgot 0 results");
+            assertThat(forget(cluster, "0s")).contains("Forgot 1 results");
+            assertThat(Health.of(status).problems())
+                    .anyMatch(problem -> problem.startsWith(WRONG) && problem.contains("has a clock"));
+        }
+    }
+
+    private static String forget(TestCluster cluster, String age) throws Exception {
+        return cluster.knotwork("forget", "--older-than", age).await().output();
+    }
+
+    private static Optional<Path> fakeTime() throws IOException {
+        try (Stream<Path> folders = Files.list(Path.of("/usr/lib"))) {
+            return folders.map(folder -> folder.resolve("faketime/libfaketimeMT.so.1"))
+                    .filter(Files::exists)
+                    .findAny();
+        }
+    }
+}
