@@ -1,5 +1,6 @@
 package dev.knotwork.replication.raft;
 
+import java.util.stream.Stream;
 import static dev.knotwork.replication.raft.HardState.NO_CLUSTER;
 
 import dev.knotwork.replication.raft.Message.Envelope;
@@ -36,6 +37,9 @@ import java.util.random.RandomGenerator;
  * raises the seat's number above either. So a member hears a greater number than its own from any peer that knows of a
  * start as late as its present one, and is then in doubt.
  *
+ * <p>If a majority have lost data, committed entries may be gone for good. Whoever sees that begins a new {@linkplain
+ * Position#era era}.
+ *
  * <p>A new cluster is the same case. All members are blank and all answer, so the floor is the empty log.
  */
 final class Admission {
@@ -61,6 +65,7 @@ final class Admission {
     private long highestTerm;
     private long askAt;
     private boolean admitted;
+    private boolean askedAgain;
 
     private record Answer(Envelope envelope, Report report, long at) {}
 
@@ -216,9 +221,18 @@ final class Admission {
         long cluster = isVouchedFor() ? clusterToJoin() : NO_CLUSTER;
         if (cluster != NO_CLUSTER) {
             raiseFloor(cluster);
+            boolean loss = hasMajorityLostData();
+            if (loss && !askedAgain) {
+                // The reports may be from before a new cluster's first election. Those to a new incarnation are not.
+                askedAgain = true;
+                reincarnate();
+                onRestart.accept(local.seat);
+                return;
+            }
             HardState state = local.state();
             // A peer's checkpoint can be from a term that this member never saw.
             long term = Math.max(highestTerm, local.log.last().term());
+            term = loss ? Position.firstOfNextEra(Math.max(term, state.term())) : term;
             if (term > state.term() || state.vote() == Raft.NOBODY) {
                 // It may have voted in that term, so it spends the vote on itself.
                 state = state.withVote(Math.max(term, state.term()), local.seat);
@@ -226,6 +240,16 @@ final class Admission {
             local.save(state.admittedTo(cluster));
             admitted = true;
         }
+    }
+
+    private boolean hasMajorityLostData() {
+        long notIntact = Stream.concat(
+                        Stream.of(local.state().standing()),
+                        answers.values().stream().map(answer -> answer.report.standing()))
+                .filter(standing -> standing != Standing.INTACT)
+                .count();
+        return notIntact >= local.majority
+                && !Position.FOUNDING.reaches(local.state().floor().max(local.log.last()));
     }
 
     /** A blank member takes its peers' cluster id. In a new cluster the first coordinator makes one up. */
