@@ -43,11 +43,17 @@ final class ControlReplica implements Replica {
         this.group = group;
         this.loop = loop;
         this.control = control;
-        List<Long> checkpoints = checkpoints();
-        openedAt = checkpoints.isEmpty() ? -1 : checkpoints.getFirst();
-        if (openedAt >= 0) {
-            load(file(openedAt));
+        openedAt = load(dir, ledger);
+    }
+
+    /** Applies the latest checkpoint in a folder, and returns its index, or -1 if there is none. */
+    static long load(Path dir, Ledger ledger) throws IOException {
+        List<Long> checkpoints = checkpoints(dir);
+        if (checkpoints.isEmpty()) {
+            return -1;
         }
+        read(file(dir, checkpoints.getFirst()), ledger);
+        return checkpoints.getFirst();
     }
 
     @Override
@@ -72,10 +78,10 @@ final class ControlReplica implements Replica {
             out.writeInt(END);
         }
         sync(draft);
-        Path file = Files.move(draft, file(index), StandardCopyOption.ATOMIC_MOVE);
+        Path file = Files.move(draft, file(dir, index), StandardCopyOption.ATOMIC_MOVE);
         sync(dir);
-        for (long old : checkpoints().stream().skip(1).toList()) {
-            Files.delete(file(old));
+        for (long old : checkpoints(dir).stream().skip(1).toList()) {
+            Files.delete(file(dir, old));
         }
         return List.of(new Part(file, Files.size(file)));
     }
@@ -93,7 +99,7 @@ final class ControlReplica implements Replica {
     @Override
     public void close() {}
 
-    private void load(Path file) throws IOException {
+    private static void read(Path file, Ledger ledger) throws IOException {
         try (DataInputStream in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
             for (int length = in.readInt(); length != END; length = in.readInt()) {
                 if (length < 0 || length > Group.MAX_ENTRY_BYTES) {
@@ -107,7 +113,7 @@ final class ControlReplica implements Replica {
     }
 
     /** Their indexes, latest first. */
-    private List<Long> checkpoints() throws IOException {
+    private static List<Long> checkpoints(Path dir) throws IOException {
         try (Stream<Path> files = Files.list(dir)) {
             return files.map(file -> file.getFileName().toString())
                     .filter(name -> name.matches(PREFIX + "\\d+"))
@@ -117,7 +123,7 @@ final class ControlReplica implements Replica {
         }
     }
 
-    private Path file(long index) {
+    private static Path file(Path dir, long index) {
         return dir.resolve(PREFIX + index);
     }
 

@@ -83,7 +83,7 @@ public final class Coordinator implements AutoCloseable {
     }
 
     /**
-     * Returns once it listens. Its groups join the other coordinators in the background.
+     * Returns once it listens, which for an earlier release's folder is after the {@link UpgradeGate}. Its groups join the other coordinators in the background.
      *
      * @param hubLoop the loop of the hub that shares its port. The caller closes it.
      */
@@ -93,6 +93,7 @@ public final class Coordinator implements AutoCloseable {
                     "This coordinator's address, " + config.advertised() + ", is not among the cluster's, "
                             + config.stripes().machines() + ". Write it the same way in both.");
         }
+        UpgradeGate.pass(config);
         Coordinator coordinator = new Coordinator(config);
         try {
             coordinator.open(hubLoop);
@@ -128,7 +129,7 @@ public final class Coordinator implements AutoCloseable {
             addControl();
         } else {
             addLoop(Hello.CONTROL, "directory", _ -> new DirectoryService(Directory.of(stripes)));
-            addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, stripes, replicas, growth, null));
+            addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, config, replicas, growth, null));
         }
         Map<Integer, SocketLoop> services = new HashMap<>(loops);
         services.put(Hello.HUB, hubLoop);
@@ -185,7 +186,7 @@ public final class Coordinator implements AutoCloseable {
             growth.finishWith(member);
             control.explainWith(this::obstacle);
             groups.put("control", (dir, group) -> new ControlReplica(dir, group, loop, control));
-            addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, stripes, replicas, growth, member));
+            addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, config, replicas, growth, member));
             retention = new RetentionRule(() -> member.read(Control::retention), leaders());
             mender = new Repeater(
                     "mend",

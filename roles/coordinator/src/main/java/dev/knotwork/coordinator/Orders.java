@@ -17,6 +17,7 @@ import dev.knotwork.protocol.Stripes;
 import dev.knotwork.store.forget.ShardOrder;
 import dev.knotwork.values.Key;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,7 @@ final class Orders implements Endpoint {
 
     private final Loop loop;
     private final Stripes stripes;
+    private final Path dir;
     private final StripeGrowth growth;
     private final Map<Integer, ShardReplica> shards;
     private final @Nullable ControlMember member;
@@ -70,12 +72,13 @@ final class Orders implements Endpoint {
     /** @param member null on any stripe but the first */
     Orders(
             Loop loop,
-            Stripes stripes,
+            CoordinatorConfig config,
             Map<Integer, ShardReplica> shards,
             StripeGrowth growth,
             @Nullable ControlMember member) {
         this.loop = loop;
-        this.stripes = stripes;
+        this.stripes = config.stripes();
+        this.dir = config.dir();
         this.growth = growth;
         this.shards = shards;
         this.member = member;
@@ -85,6 +88,8 @@ final class Orders implements Endpoint {
     public void received(Link link, Message message) {
         if (!(message instanceof Query query)) {
             link.close();
+        } else if (query.verb().equals(UpgradeGate.QUESTION)) {
+            link.send(new Reply(query.id(), true, UpgradeGate.stateOfRunning(dir).name()), 0);
         } else if (CONCURRENT.contains(query.verb())) {
             Thread.ofPlatform().daemon().name("order").start(() -> {
                 Reply reply = reply(query);

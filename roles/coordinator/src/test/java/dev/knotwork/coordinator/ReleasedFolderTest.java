@@ -1,5 +1,11 @@
 package dev.knotwork.coordinator;
 
+import static dev.knotwork.coordinator.UpgradeGate.State.CONVERTED;
+import static dev.knotwork.coordinator.UpgradeGate.State.IDLE;
+import static dev.knotwork.coordinator.UpgradeGate.State.SILENT;
+import static dev.knotwork.coordinator.UpgradeGate.State.UNFINISHED;
+import static dev.knotwork.coordinator.UpgradeGate.State.UNKNOWN;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -14,6 +20,15 @@ import dev.knotwork.protocol.Stripes;
 import dev.knotwork.store.ResultStore;
 import dev.knotwork.values.Key;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.attribute.FileTime;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,14 +44,13 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Every build must open what the first release stored. Never make the fixture again with a later build.
+ * Every build must open what each release stored. Never make a fixture again with a later build.
  *
- * <p>It is the folders of three coordinators with two shards. They served one run, stopped cleanly, served another, and
+ * <p>Each is the folders of three coordinators with two shards. They served one run, stopped cleanly, served another, and
  * were killed, so the second run is in their logs alone. {@code results.txt} lists the shard, key and CRC32C of all
  * that the release itself read from them after a restart. Keys are checked as bytes, since a release may change how
  * functions are identified.
@@ -48,9 +62,25 @@ class ReleasedFolderTest {
     @TempDir
     Path root;
 
-    @BeforeEach
-    void unpack() throws IOException {
-        try (ZipInputStream zip = new ZipInputStream(getClass().getResourceAsStream("/released/folder-format-1.zip"))) {
+    enum Release {
+        AT_36BC172("folder-format-1", 131, 0x29a3b06e60d11f60L, 0x1234481037c449a7L),
+        AT_CA269C89("folder-format-2", 106, 0xd03e22f3c81d6332L, 0x216e942c39de48d0L);
+
+        private final String fixture;
+        private final int results;
+        private final long firstRun;
+        private final long secondRun;
+
+        Release(String fixture, int results, long firstRun, long secondRun) {
+            this.fixture = fixture;
+            this.results = results;
+            this.firstRun = firstRun;
+            this.secondRun = secondRun;
+        }
+    }
+
+    private void unpack(String fixture) throws IOException {
+        try (ZipInputStream zip = new ZipInputStream(getClass().getResourceAsStream("/released/" + fixture + ".zip"))) {
             for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
                 if (entry.isDirectory()) {
                     Files.createDirectories(root.resolve(entry.getName()));
@@ -61,16 +91,52 @@ class ReleasedFolderTest {
         }
     }
 
-    @Test
-    void itOpensWithAllItsResultsAndRuns() throws IOException {
+    @ParameterizedTest
+    @EnumSource
+    void itOpensWithAllItsResultsAndRuns(Release release) throws IOException {
+        unpack(release.fixture);
         for (int start = 0; start < 2; start++) {
             runUntilCaughtUp(1);
-            assertAllIsThere();
+            assertAllIsThere(release);
         }
+    }
+
+    /** This fixture was stopped while a detached run had 40 calls waiting for a worker. */
+    @Test
+    void oneWithUnfinishedCallsIsRefusedAndLeftAsItWas() throws IOException {
+        unpack("unfinished-format-2");
+        Map<Path, FileTime> before = changeTimes();
+
+        assertThatThrownBy(() -> runUntilCaughtUp(1))
+                .hasMessageContainingAll("accepted calls that have not finished", "cancel them");
+
+        assertThat(changeTimes()).isEqualTo(before);
+    }
+
+    @Test
+    void aMajorityDecidesWhetherCallsAreUnfinished() {
+        assertThat(UpgradeGate.mayConvert(List.of(UNFINISHED, IDLE, IDLE))).isTrue();
+        assertThat(UpgradeGate.mayConvert(List.of(UNFINISHED, CONVERTED, SILENT))).isTrue();
+        assertThat(UpgradeGate.mayConvert(List.of(IDLE, UNKNOWN, UNKNOWN))).isTrue();
+        assertThat(UpgradeGate.mayConvert(List.of(IDLE, UNKNOWN, SILENT))).isFalse();
+        assertThat(UpgradeGate.mayConvert(List.of(IDLE, UNKNOWN, UNFINISHED))).isFalse();
+    }
+
+    private Map<Path, FileTime> changeTimes() throws IOException {
+        Map<Path, FileTime> times = new TreeMap<>();
+        for (String name : NAMES) {
+            try (Stream<Path> files = Files.walk(root.resolve(name))) {
+                for (Path file : files.toList()) {
+                    times.put(file, (FileTime) Files.getAttribute(file, "unix:ctime"));
+                }
+            }
+        }
+        return times;
     }
 
     @Test
     void soItDoesWithATornLogALostTermAndAConversionThatWasCutShort() throws IOException {
+        unpack(Release.AT_36BC172.fixture);
         Path tail = find("coordinator-1/shard-0", "log_inprogress_");
         Files.write(tail, Arrays.copyOf(Files.readAllBytes(tail), 100));
         Files.write(find("coordinator-2/shard-1", "raft-meta"), new byte[0]);
@@ -79,11 +145,13 @@ class ReleasedFolderTest {
                         .resolve("log_9"),
                 "half");
         runUntilCaughtUp(1);
-        assertAllIsThere();
+        assertAllIsThere(Release.AT_36BC172);
     }
 
-    @Test
-    void itGainsStripesWithAllItsResults() throws IOException {
+    @ParameterizedTest
+    @EnumSource
+    void itGainsStripesWithAllItsResults(Release release) throws IOException {
+        unpack(release.fixture);
         for (int count = 2; count <= 4; count *= 2) {
             Stripes stripes = runUntilCaughtUp(count);
             for (String line : Files.readAllLines(root.resolve("results.txt"))) {
@@ -113,13 +181,15 @@ class ReleasedFolderTest {
                 .mapToObj(host -> new Address(subnet + host, 9500))
                 .toList();
         Stripes stripes = new Stripes(all, count, SHARDS);
-        List<Coordinator> coordinators = new ArrayList<>();
+        List<Coordinator> coordinators = new CopyOnWriteArrayList<>();
         try (SocketLoop hub = SocketLoop.start("hub", credentials, _ -> new NoHub())) {
-            for (Address own : all) {
-                String name = Stripes.name(coordinators.size() % NAMES.size(), stripes.stripeOf(own));
-                coordinators.add(Coordinator.start(
-                        new CoordinatorConfig(name, own, own, stripes, root.resolve(name), credentials), hub));
-            }
+            // An earlier release's coordinator does not start until it has heard the others.
+            CompletableFuture.allOf(all.stream()
+                            .map(own -> CompletableFuture.runAsync(
+                                    () -> coordinators.add(start(own, stripes, credentials, hub)),
+                                    Thread.ofPlatform().daemon()::start))
+                            .toArray(CompletableFuture[]::new))
+                    .join();
             await().atMost(Duration.ofSeconds(60))
                     .until(() -> coordinators.stream()
                             .noneMatch(each -> each.status().catchingUp()));
@@ -136,11 +206,21 @@ class ReleasedFolderTest {
         }
     }
 
-    private void assertAllIsThere() throws IOException {
+    private Coordinator start(Address own, Stripes stripes, Credentials credentials, SocketLoop hub) {
+        String name = Stripes.name(stripes.machines().indexOf(own) % NAMES.size(), stripes.stripeOf(own));
+        try {
+            return Coordinator.start(
+                    new CoordinatorConfig(name, own, own, stripes, root.resolve(name), credentials), hub);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void assertAllIsThere(Release release) throws IOException {
         List<String[]> expected = Files.readAllLines(root.resolve("results.txt")).stream()
                 .map(line -> line.split(" "))
                 .toList();
-        assertThat(expected).hasSize(131);
+        assertThat(expected).hasSize(release.results);
         for (String name : NAMES) {
             for (String shard : List.of("shard-0", "shard-1")) {
                 assertShardHas(
@@ -148,7 +228,7 @@ class ReleasedFolderTest {
                         expected.stream().filter(row -> row[0].equals(shard)).toList());
             }
             String ledger = Files.readString(find(name + "/control/state", "ledger-"), ISO_8859_1);
-            for (long run : new long[] {0x29a3b06e60d11f60L, 0x1234481037c449a7L}) {
+            for (long run : new long[] {release.firstRun, release.secondRun}) {
                 assertThat(ledger)
                         .contains(new String(
                                 ByteBuffer.allocate(Long.BYTES).putLong(run).array(), ISO_8859_1));

@@ -78,6 +78,11 @@ public final class Ledger {
                 .map(change -> Change.toEntry(List.of(change)));
     }
 
+    /** Whether any accepted call is unfinished. */
+    public synchronized boolean hasJobs() {
+        return !jobs.isEmpty();
+    }
+
     synchronized List<Change.Salt> salts() {
         return List.copyOf(salts.values());
     }

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** One order to one coordinator's {@link Hello#OPERATOR} service, on a link of its own. */
-final class Order implements Endpoint {
+public final class Order implements Endpoint {
     private final Query query;
     private final CompletableFuture<Reply> reply = new CompletableFuture<>();
 
@@ -22,7 +22,7 @@ final class Order implements Endpoint {
     }
 
     /** Waits for the reply. A link that closes first gives one that is not ok. */
-    static Reply give(Address coordinator, Credentials credentials, String verb, List<String> arguments) {
+    public static Reply give(Address coordinator, Credentials credentials, String verb, List<String> arguments) {
         Order order = new Order(new Query(0, verb, arguments));
         Hello hello = new Hello(Hello.Role.COORDINATOR, System.getProperty("user.name"), Hello.OPERATOR);
         try (SocketLoop loop = SocketLoop.start("order", credentials, _ -> order, order.reply::completeExceptionally)) {
