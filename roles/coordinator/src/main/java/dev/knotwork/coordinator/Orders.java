@@ -89,7 +89,8 @@ final class Orders implements Endpoint {
         if (!(message instanceof Query query)) {
             link.close();
         } else if (query.verb().equals(UpgradeGate.QUESTION)) {
-            link.send(new Reply(query.id(), true, UpgradeGate.stateOfRunning(dir).name()), 0);
+            link.send(
+                    new Reply(query.id(), true, UpgradeGate.stateOfRunning(dir).name()), 0);
         } else if (CONCURRENT.contains(query.verb())) {
             Thread.ofPlatform().daemon().name("order").start(() -> {
                 Reply reply = reply(query);

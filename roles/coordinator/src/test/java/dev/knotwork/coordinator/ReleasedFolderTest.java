@@ -5,9 +5,9 @@ import static dev.knotwork.coordinator.UpgradeGate.State.IDLE;
 import static dev.knotwork.coordinator.UpgradeGate.State.SILENT;
 import static dev.knotwork.coordinator.UpgradeGate.State.UNFINISHED;
 import static dev.knotwork.coordinator.UpgradeGate.State.UNKNOWN;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.knotwork.net.Credentials;
@@ -21,23 +21,20 @@ import dev.knotwork.store.ResultStore;
 import dev.knotwork.values.Key;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.attribute.FileTime;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,6 +43,8 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Every build must open what each release stored. Never make a fixture again with a later build.
@@ -116,7 +115,8 @@ class ReleasedFolderTest {
     @Test
     void aMajorityDecidesWhetherCallsAreUnfinished() {
         assertThat(UpgradeGate.mayConvert(List.of(UNFINISHED, IDLE, IDLE))).isTrue();
-        assertThat(UpgradeGate.mayConvert(List.of(UNFINISHED, CONVERTED, SILENT))).isTrue();
+        assertThat(UpgradeGate.mayConvert(List.of(UNFINISHED, CONVERTED, SILENT)))
+                .isTrue();
         assertThat(UpgradeGate.mayConvert(List.of(IDLE, UNKNOWN, UNKNOWN))).isTrue();
         assertThat(UpgradeGate.mayConvert(List.of(IDLE, UNKNOWN, SILENT))).isFalse();
         assertThat(UpgradeGate.mayConvert(List.of(IDLE, UNKNOWN, UNFINISHED))).isFalse();

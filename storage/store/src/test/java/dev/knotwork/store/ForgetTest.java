@@ -104,6 +104,23 @@ class ForgetTest {
         assertThat(shards.get(YOUNG)).isEqualTo(value(1));
     }
 
+    @Test
+    void firstAnswersThatAnInterruptedForgettingWasFreeingDoNotComeBack() throws IOException {
+        Trees trees = new Trees(shards);
+        IntStream.range(0, 12).forEach(number -> shards.save(key(number), trees.firstAnswer(tree(number, List.of()))));
+        shards.beforeEntry = shard -> {
+            if (shard == 1 && shards.store(0).count() == 0) {
+                throw new IOException("interrupted");
+            }
+        };
+        assertThatThrownBy(() -> shards.forget(0, FirstAnswers.FREE)).hasMessage("interrupted");
+        shards.beforeEntry = _ -> {};
+
+        shards.forget(1_000_000);
+
+        assertThat(shards.records()).isZero();
+    }
+
     private void stopAtTheCensus(FirstAnswers firstAnswers) {
         shards.quiet = () -> {
             throw new IllegalStateException("interrupted");

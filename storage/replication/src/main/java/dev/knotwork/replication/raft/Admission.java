@@ -1,6 +1,5 @@
 package dev.knotwork.replication.raft;
 
-import java.util.stream.Stream;
 import static dev.knotwork.replication.raft.HardState.NO_CLUSTER;
 
 import dev.knotwork.replication.raft.Message.Envelope;
@@ -14,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Keeps a member that has just started from breaking promises that it may have forgotten.

@@ -98,6 +98,14 @@ public final class Forgetting {
             throw new IOException("A shard has lost data, and the cluster has yet to mend that");
         }
         List<State> states = survey.shards();
+        long latest = highest(states, Marks::ticket);
+        if (!Tickets.keepsFirstAnswers(latest) && states.stream().anyMatch(state -> state.retiredBytes() > 0)) {
+            // It may have freed the content of first answers that are retired and not yet cut. They must never stand
+            // again.
+            new Forgetting(cluster, Tickets.after(latest, FirstAnswers.FREE, random))
+                    .forget(highest(states, Marks::retiredBefore));
+            states = cluster.giveAll(new ShardOrder.Look());
+        }
         long now = states.stream().mapToLong(State::now).min().orElseThrow();
         long asked = now - age.toMillis();
         long retired = highest(states, Marks::retiredBefore);
