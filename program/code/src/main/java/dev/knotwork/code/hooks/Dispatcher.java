@@ -19,6 +19,19 @@ public interface Dispatcher extends Runner, RunningCall {
     /** This thread takes (+1) or gives up (-1) a lock in the program's code. */
     void locking(int change);
 
+    /** This thread is about to use a field that has {@code @Cache}, or that the program lists as a cache. */
+    default void usingCache() {}
+
+    /** Whether this thread's call may have used such a field. */
+    default boolean mayUseCaches() {
+        return false;
+    }
+
+    /** Whether other calls may be running in this program meanwhile, as they never would in plain Java. */
+    default boolean runsBesideOthers() {
+        return false;
+    }
+
     /** Stands for {@code System.exit}, {@code Runtime.exit} and {@code Runtime.halt}. It does not return. */
     void exit(int status, boolean halt);
 

@@ -5,6 +5,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.code.branch.Branching;
 import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.code.branch.Style;
+import dev.knotwork.code.inputs.InputHandler;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.values.call.LostFields;
 import java.lang.invoke.CallSite;
@@ -17,8 +18,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.locks.StampedLock;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -50,6 +55,7 @@ public final class Hooks {
     private static final Host HOST = (Host) Hooks.class.getClassLoader();
     private static final Dispatcher DISPATCHER = HOST.dispatcher();
     private static final Branching BRANCHING = HOST.branching();
+    private static final BusyLocks BUSY = new BusyLocks(DISPATCHER);
 
     /** The thread-locals that the program's authors have set on this thread, and whether they bound a scoped value. */
     private static final ThreadLocal<Set<ThreadLocal<?>>> LOCALS = ThreadLocal.withInitial(HashSet::new);
@@ -174,11 +180,18 @@ public final class Hooks {
         }
     }
 
-    /** Begins each handler that could catch the JVM's want of memory or stack. */
+    /** Begins each handler, which could hide the JVM's want of memory or stack, or a passing fault. */
     public static void caught(Throwable thrown) {
         if (thrown instanceof VirtualMachineError) {
             DISPATCHER.mishap(thrown);
+        } else {
+            InputHandler.caught(thrown);
         }
+    }
+
+    /** Comes before each use of a field that the program vouches for as a cache. */
+    public static void usingCache() {
+        DISPATCHER.usingCache();
     }
 
     /** Comes before a read of an exception's field, whose value may have been left behind on another machine. */
@@ -202,11 +215,56 @@ public final class Hooks {
     }
 
     public static boolean tryLock(Lock lock) {
-        return took(lock.tryLock());
+        return took(BUSY.tryLock(lock));
     }
 
     public static boolean tryLock(Lock lock, long time, TimeUnit unit) throws InterruptedException {
+        return took(BUSY.tryLock(lock, time, unit));
+    }
+
+    /** A library tries a lock to see whether some other thread is doing its chores. */
+    public static boolean tryLockInLibrary(Lock lock) {
+        return took(lock.tryLock());
+    }
+
+    public static boolean tryLockInLibrary(Lock lock, long time, TimeUnit unit) throws InterruptedException {
         return took(lock.tryLock(time, unit));
+    }
+
+    public static long tryWriteLock(StampedLock lock) {
+        return BUSY.tryWriteLock(lock);
+    }
+
+    public static long tryReadLock(StampedLock lock) {
+        return BUSY.tryReadLock(lock);
+    }
+
+    public static boolean tryAcquire(Semaphore semaphore) {
+        return BUSY.tryAcquire(semaphore, 1);
+    }
+
+    public static boolean tryAcquire(Semaphore semaphore, int permits) {
+        return BUSY.tryAcquire(semaphore, permits);
+    }
+
+    public static int availablePermits(Semaphore semaphore) {
+        BUSY.counting(semaphore);
+        return semaphore.availablePermits();
+    }
+
+    public static boolean isLocked(ReentrantLock lock) {
+        return isTaken(lock.isLocked(), lock.isHeldByCurrentThread());
+    }
+
+    public static boolean isWriteLocked(ReentrantReadWriteLock lock) {
+        return isTaken(lock.isWriteLocked(), lock.isWriteLockedByCurrentThread());
+    }
+
+    private static boolean isTaken(boolean byAnybody, boolean byThisThread) {
+        if (byAnybody && !byThisThread) {
+            BUSY.foundBusy();
+        }
+        return byAnybody;
     }
 
     private static boolean took(boolean locked) {

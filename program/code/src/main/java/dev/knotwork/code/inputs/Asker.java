@@ -44,6 +44,8 @@ record Asker(
             "java.util.logging.",
             "jdk.internal.logger.");
 
+    private static final String WOVEN_HOOKS = "dev.knotwork.code.hooks.Hooks";
+
     private static final List<String> REFLECTION =
             List.of("java.lang.invoke.", "java.lang.reflect.", "jdk.internal.reflect.");
 
@@ -106,7 +108,9 @@ record Asker(
 
     private static boolean isHandler(StackFrame frame) {
         String name = frame.getClassName();
-        return name.startsWith(Asker.class.getPackageName()) || name.startsWith(InputHandler.HOOKS.getName());
+        return name.startsWith(Asker.class.getPackageName())
+                || name.startsWith(InputHandler.HOOKS.getName())
+                || (name.equals(WOVEN_HOOKS) && frame.getMethodName().equals("caught"));
     }
 
     private static boolean isInitializer(StackFrame frame) {

@@ -55,22 +55,33 @@ public final class Faults {
     }
 
     /** A pool's thread no longer shows whose task it ran. The error's trace may, and if not, every program is told. */
-    static void caughtByJdk(@Nullable Machine machine, @Nullable Object thrown) {
-        if (!(thrown instanceof VirtualMachineError error)) {
-            return;
-        }
+    static void exhausted(@Nullable Machine machine, VirtualMachineError error) {
         if (machine != null) {
             machine.call.mishap(error);
             return;
         }
-        List<Machine> all;
-        synchronized (ALL) {
-            all = ALL.stream().map(faults -> faults.machine).toList();
-        }
-        List<Machine> named = all.stream()
+        List<Machine> named = namedIn(error);
+        (named.isEmpty() ? all() : named).forEach(each -> each.call.mishap(error));
+    }
+
+    /** A pool's task has ended in a passing fault, and nobody need ever ask its future. */
+    static void taskFailed(Throwable fault) {
+        Machine likely = Machine.of(Thread.currentThread().getContextClassLoader());
+        List<Machine> named = namedIn(fault);
+        (likely != null && named.contains(likely) ? List.of(likely) : named)
+                .forEach(each -> each.call.mishap(PassingFaults.of(fault, "")));
+    }
+
+    private static List<Machine> namedIn(Throwable thrown) {
+        return all().stream()
                 .filter(each ->
-                        Arrays.stream(error.getStackTrace()).anyMatch(frame -> each.isOwn(frame.getClassName())))
+                        Arrays.stream(thrown.getStackTrace()).anyMatch(frame -> each.isOwn(frame.getClassName())))
                 .toList();
-        (named.isEmpty() ? all : named).forEach(each -> each.call.mishap(error));
+    }
+
+    private static List<Machine> all() {
+        synchronized (ALL) {
+            return ALL.stream().map(faults -> faults.machine).toList();
+        }
     }
 }

@@ -3,7 +3,9 @@ package dev.knotwork.code.inputs;
 import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.guard.runtime.Inputs;
+import dev.knotwork.guard.runtime.Scope;
 import java.io.InputStream;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ public final class InputHandler implements Inputs.Handler {
             // Loading a class can cause a report, so those that come before the check for that are loaded now.
             handler.report(Source.CHARSET.ordinal(), null, null);
             handler.traversing(Source.CHARSET);
+            handler.report(Source.TIMED_WAIT.ordinal(), true, null);
             System.setIn(new InputStream() {
                 @Override
                 public int read() {
@@ -48,6 +51,11 @@ public final class InputHandler implements Inputs.Handler {
         }
     }
 
+    /** One of a program's handlers has caught this. Only a worker takes notice. */
+    public static void caught(Throwable thrown) {
+        var _ = Inputs.report(Source.CAUGHT.ordinal(), thrown, null);
+    }
+
     @Override
     public boolean traversing(Object key) {
         Class<?> type = EnumKeys.enumIn(key);
@@ -62,8 +70,22 @@ public final class InputHandler implements Inputs.Handler {
         Thread thread = Thread.currentThread();
         // A virtual thread serves one program, which saves a walk of the stack. A pool's thread may serve any.
         Machine likely = thread.isVirtual() ? Machine.of(thread.getContextClassLoader()) : null;
-        if (source == Source.CAUGHT) {
-            Faults.caughtByJdk(likely, first);
+        if (source == Source.PARK) {
+            if (likely != null && likely.call.mustStop() && Asker.find() != null) {
+                likely.call.stop();
+            }
+            return PROCEED;
+        }
+        if (source == Source.CAUGHT && first instanceof VirtualMachineError error) {
+            Faults.exhausted(likely, error);
+            return PROCEED;
+        }
+        if (source == Source.FUTURE_EXPIRES) {
+            PassingFaults.expiring(Objects.requireNonNull(first));
+            return PROCEED;
+        }
+        Throwable fault = source == Source.CAUGHT ? PassingFaults.in(first) : null;
+        if (source == Source.CAUGHT ? fault == null : source == Source.TIMED_WAIT && !PassingFaults.hasRunOut(first)) {
             return PROCEED;
         }
         Object known = likely == null ? null : likely.defaults.known(source, first);
@@ -80,7 +102,10 @@ public final class InputHandler implements Inputs.Handler {
         try {
             Asker asker = Asker.find();
             if (asker != null) {
-                return asker.machine().answer(asker, source, first, second);
+                return asker.machine().answer(asker, source, fault == null ? first : fault, second);
+            }
+            if (fault != null && Scope.current() == null) {
+                Faults.taskFailed(fault);
             }
             if (likely != null && source == Source.FAILED_INITIALIZER) {
                 likely.faults.initializerFailed(null, first);

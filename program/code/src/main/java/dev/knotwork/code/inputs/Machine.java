@@ -102,7 +102,19 @@ public final class Machine {
                 faults.classNotFound(asker, first);
                 yield PROCEED;
             }
-            case CAUGHT -> PROCEED;
+            case CAUGHT -> {
+                PassingFaults.caught(asker, (Throwable) Objects.requireNonNull(first));
+                yield PROCEED;
+            }
+            case TIMED_WAIT -> {
+                PassingFaults.ranOut(asker);
+                yield PROCEED;
+            }
+            case FUTURE_LIMIT -> {
+                PassingFaults.limiting(asker, Objects.requireNonNull(first));
+                yield PROCEED;
+            }
+            case PARK, FUTURE_EXPIRES -> PROCEED;
         };
     }
 

@@ -5,6 +5,14 @@ public interface RunningCall {
     /** This thread has met a failure of circumstance that no call threw, and the program may catch it. */
     default void mishap(Throwable failure) {}
 
+    /** Whether this thread, which is about to park, is to {@link #stop} instead. */
+    default boolean mustStop() {
+        return false;
+    }
+
+    /** Unwinds this thread's call. */
+    default void stop() {}
+
     /** Whether its function may read files, the network and the date. */
     default boolean acceptsFirstAnswer() {
         return false;

@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class Classes {
     static final String OBJECT = "java/lang/Object";
 
+    /** The resource that lists the fields which count as having {@code @Cache}. */
+    public static final String VOUCHED = "META-INF/knotwork/caches";
+
     private static final Pattern CLASS_IN_DESCRIPTOR = Pattern.compile("L([^;<>():\\[ ]+)[;<]");
     private static final Set<String> JDK_PACKAGES = jdkPackages();
 
@@ -47,6 +50,8 @@ public final class Classes {
     private final Set<String> authored;
     private final String mainClass;
     private final List<Library> libraries;
+
+    private volatile @Nullable Set<String> vouched;
 
     /** @param libraries in the order in which they are searched */
     public Classes(String mainClass, List<Library> libraries) {
@@ -264,6 +269,29 @@ public final class Classes {
                 .map(type -> declared(type, method.name(), method.descriptor()))
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    /** Whether the program vouches for a field as a cache, by {@code @Cache} or by listing it or its class. */
+    public boolean isCache(Symbol field) {
+        Set<String> listed = vouched();
+        boolean mayBe = authored().contains(field.owner()) || (!listed.isEmpty() && isBundled(field.owner()));
+        FieldModel declared = mayBe ? resolveField(field) : null;
+        if (declared == null) {
+            return false;
+        }
+        String owner = Symbol.of(declared).owner().replace('/', '.');
+        return listed.contains(owner)
+                || listed.contains(owner + "." + field.name())
+                || annotations(declared).anyMatch(mark -> mark.className().equalsString("Ldev/knotwork/Cache;"));
+    }
+
+    /** The fields and classes that the program lists as caches. */
+    public Set<String> vouched() {
+        Set<String> known = vouched;
+        if (known == null) {
+            vouched = known = Set.copyOf(listedIn(VOUCHED));
+        }
+        return known;
     }
 
     /** The declaration of a field. The JVM looks in a class's interfaces before its superclass. */

@@ -2,6 +2,7 @@ package dev.knotwork.code.statics;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.reach.Catalog;
 import java.lang.classfile.MethodModel;
 import java.lang.reflect.AccessFlag;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The checks of one program's static state, in one class loader. Any thread may use it. */
 public final class StaticChecks {
     /** The resource that lists the fields which count as having {@code @Cache}. */
-    public static final String VOUCHED = "META-INF/knotwork/caches";
+    public static final String VOUCHED = Classes.VOUCHED;
 
     /** It comes between a routine's name and a list such as {@code com/acme/Model.rate=3fk2,com/acme/Model.TABLE=9x}. */
     private static final char SEPARATOR = '#';

@@ -40,8 +40,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rewrites one method's code so that its branches, locks, initialization, thread-locals, mishaps and exits go through
- * {@link Hooks}.
+ * Rewrites one method's code so that its branches, locks, initialization, thread-locals, caches, mishaps and exits go
+ * through {@link Hooks}.
  */
 final class Interceptor implements CodeTransform {
     /** What to write in place of one instruction. */
@@ -52,14 +52,6 @@ final class Interceptor implements CodeTransform {
     private static final String LOCK = "java/util/concurrent/locks/Lock";
     private static final String MAP = "java/util/Map";
     private static final String THROWABLE = "java/lang/Throwable";
-
-    /** The types under which a handler could catch the JVM's want of memory or stack. */
-    private static final Set<String> CATCH_ALLS = Set.of(
-            THROWABLE,
-            "java/lang/Error",
-            "java/lang/VirtualMachineError",
-            "java/lang/OutOfMemoryError",
-            "java/lang/StackOverflowError");
 
     /** The types that declare each instance method that {@link Hooks} stands in for, by the method's name. */
     private static final Map<String, String> RECEIVERS = Map.ofEntries(
@@ -80,7 +72,13 @@ final class Interceptor implements CodeTransform {
     /** The same, in the authors' classes alone. */
     private static final Map<String, String> CONTEXTS = Map.of(
             "run", "java/lang/ScopedValue$Carrier",
-            "call", "java/lang/ScopedValue$Carrier");
+            "call", "java/lang/ScopedValue$Carrier",
+            "tryAcquire", "java/util/concurrent/Semaphore",
+            "availablePermits", "java/util/concurrent/Semaphore",
+            "isLocked", "java/util/concurrent/locks/ReentrantLock",
+            "isWriteLocked", "java/util/concurrent/locks/ReentrantReadWriteLock",
+            "tryWriteLock", "java/util/concurrent/locks/StampedLock",
+            "tryReadLock", "java/util/concurrent/locks/StampedLock");
 
     private static final ClassDesc STYLE = Emit.desc(Style.class);
 
@@ -153,10 +151,9 @@ final class Interceptor implements CodeTransform {
             }
         }
         planMonitorExits(code);
+        planCacheUses(code);
         code.handlers.stream()
-                .filter(handler -> handler.catchType()
-                        .filter(type -> CATCH_ALLS.contains(type.asInternalName()))
-                        .isPresent())
+                .filter(handler -> handler.catchType().isPresent())
                 .map(handler -> code.position(handler.handler()))
                 .distinct()
                 .forEach(at -> insertBefore(
@@ -185,7 +182,19 @@ final class Interceptor implements CodeTransform {
     }
 
     private String hookName(Symbol called) {
-        return !authored && THREAD_LOCAL_USES.contains(called.name()) ? called.name() + "InLibrary" : called.name();
+        return !authored
+                        && (THREAD_LOCAL_USES.contains(called.name())
+                                || called.name().equals("tryLock"))
+                ? called.name() + "InLibrary"
+                : called.name();
+    }
+
+    private void planCacheUses(Listing code) {
+        for (int at = 0; at < code.instructions.size(); at++) {
+            if (code.instructions.get(at) instanceof FieldInstruction use && classes.isCache(Symbol.of(use.field()))) {
+                insertBefore(code, at, out -> out.invokestatic(Emit.HOOKS, "usingCache", MethodTypeDesc.of(CD_void)));
+            }
+        }
     }
 
     private boolean readsException(FieldInstruction access) {

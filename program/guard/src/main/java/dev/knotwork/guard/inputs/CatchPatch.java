@@ -1,5 +1,7 @@
 package dev.knotwork.guard.inputs;
 
+import static java.lang.constant.ConstantDescs.CD_Throwable;
+
 import dev.knotwork.guard.jdk.JdkPatch;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
@@ -18,7 +20,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Reports {@link Source#CAUGHT} where the JDK catches the JVM's want of memory or stack, and hands it on as a value. */
+/** Reports {@link Source#CAUGHT} where the JDK catches a want of memory or stack, or an I/O error, and carries on. */
 public final class CatchPatch implements JdkPatch {
     /**
      * The packages that run a caller's code and keep what it throws. Locks are left out: they catch only to clean up,
@@ -30,38 +32,45 @@ public final class CatchPatch implements JdkPatch {
     private static final Pattern WIDE_ENOUGH =
             Pattern.compile("java/lang/(Throwable|(VirtualMachine|OutOfMemory|StackOverflow)?Error)");
 
+    /** These keep an I/O error to themselves, in a flag or in a future that nobody need ask. */
+    private static final Pattern HIDES_IO = Pattern.compile("java/io/Print(Stream|Writer)"
+            + "|java/util/(Scanner|Formatter|concurrent/(FutureTask|CompletableFuture|ForkJoinTask).*)");
+
+    private static final String IO = "java/io/IOException";
     private static final ClassDesc EXHAUSTION = ClassDesc.of(VirtualMachineError.class.getName());
 
     @Override
     public @Nullable ClassTransform transformOf(String className) {
-        if (!PATCHED.matcher(className).matches()) {
+        boolean all = HIDES_IO.matcher(className).matches();
+        if (!all && !PATCHED.matcher(className).matches()) {
             return null;
         }
         return (out, element) -> {
             if (element instanceof MethodModel method
                     && !method.code()
-                            .map(CatchPatch::handlersIn)
+                            .map(code -> handlersIn(code, all))
                             .orElse(Set.of())
                             .isEmpty()) {
-                Set<Label> handlers = handlersIn(method.code().orElseThrow());
-                out.transformMethod(method, MethodTransform.transformingCode(reporting(handlers)));
+                Set<Label> handlers = handlersIn(method.code().orElseThrow(), all);
+                out.transformMethod(method, MethodTransform.transformingCode(reporting(handlers, all)));
             } else {
                 out.with(element);
             }
         };
     }
 
-    private static Set<Label> handlersIn(CodeModel code) {
+    private static Set<Label> handlersIn(CodeModel code, boolean all) {
         return code.exceptionHandlers().stream()
                 .filter(handler -> handler.catchType()
                         .filter(type ->
-                                WIDE_ENOUGH.matcher(type.asInternalName()).matches())
+                                WIDE_ENOUGH.matcher(type.asInternalName()).matches()
+                                        || (all && type.name().equalsString(IO)))
                         .isPresent())
                 .map(ExceptionCatch::handler)
                 .collect(Collectors.toSet());
     }
 
-    private static CodeTransform reporting(Set<Label> handlers) {
+    private static CodeTransform reporting(Set<Label> handlers, boolean all) {
         return new CodeTransform() {
             private boolean atHandler;
 
@@ -72,7 +81,10 @@ public final class CatchPatch implements JdkPatch {
                 } else if (element instanceof Instruction && atHandler) {
                     atHandler = false;
                     Label other = code.newLabel();
-                    code.dup().instanceOf(EXHAUSTION).ifeq(other).dup();
+                    code.dup()
+                            .instanceOf(all ? CD_Throwable : EXHAUSTION)
+                            .ifeq(other)
+                            .dup();
                     Emit.report(code, Source.CAUGHT, () -> code.swap().aconst_null())
                             .pop()
                             .labelBinding(other);

@@ -132,7 +132,17 @@ public enum Source {
 
     MISSING_CLASS("java/lang/NoClassDefFoundError.<init>(Ljava/lang/String;)"),
 
-    /** The JDK has caught a {@code VirtualMachineError}, or a thread has died of any throwable. */
+    /** A virtual thread is about to park or to sleep, or to do so again after it was woken. */
+    PARK("java/lang/VirtualThread.park(", "java/lang/VirtualThread.parkNanos("),
+
+    /** A wait with a time limit has ended. See {@link WaitPatch}. */
+    TIMED_WAIT(),
+
+    /** A {@code CompletableFuture} is given a time limit, and that limit runs out. */
+    FUTURE_LIMIT("java/util/concurrent/CompletableFuture$Timeout.<init>"),
+    FUTURE_EXPIRES(),
+
+    /** A handler has caught something that may be a fault, or a thread has died of any throwable. */
     CAUGHT("java/lang/Thread.dispatchUncaughtException");
 
     final List<String> places;

@@ -4,6 +4,7 @@ import dev.knotwork.guard.inputs.CalendarPatch;
 import dev.knotwork.guard.inputs.CatchPatch;
 import dev.knotwork.guard.inputs.HashPatch;
 import dev.knotwork.guard.inputs.SourcePatch;
+import dev.knotwork.guard.inputs.WaitPatch;
 import java.lang.classfile.ClassTransform;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,8 @@ public interface JdkPatch {
                 new SourcePatch(),
                 new HashPatch(),
                 new CalendarPatch(),
-                new CatchPatch());
+                new CatchPatch(),
+                new WaitPatch());
     }
 
     /**

@@ -2,6 +2,7 @@ package dev.knotwork.worker.call;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.branch.Sequence;
+import dev.knotwork.code.inputs.PassingFault;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Received;
 import dev.knotwork.values.call.Signature;
@@ -12,18 +13,22 @@ import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.slot.Inbox;
 import dev.knotwork.worker.slot.RunLane;
 import dev.knotwork.worker.slot.Tally;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The strand of a granted call: runs the function's own code, and hands in the outcome without waiting for it. */
 final class Body extends UserStrand {
-    /** How often a body is run before it is blamed for a call that came from some other thread. */
-    private static final int ATTEMPTS = 3;
+    /** How often a body is run before it is blamed for a passing fault, or for a call from some other thread. */
+    static final int ATTEMPTS = 3;
 
     private static final byte[] EXHAUSTED =
             Outcomes.failure("A call ran out of memory or stack, with none left to describe it.");
 
     /** How often a body may start over. Each time, one of its lambdas is marked to be run with more care. */
     private static final int MOST_STARTS = 1000;
+
+    /** How many spoiled copies of its program an attempt may leave. */
+    private static final int MOST_TIERS = 10;
 
     /** Unwinds a body, and so frees its locks, to run it again. A pure function cannot tell. */
     static final class StartOver extends KnotworkException {
@@ -66,12 +71,13 @@ final class Body extends UserStrand {
                 if (!frame.isClosed()) {
                     tally.add(strand.slotIndex, Tally.Figure.REQUESTS, -1);
                 }
-                if (function.dispatcher.program.isUnloaded()) {
-                    outcome = Outcome.ABANDONED.bytes;
-                } else if (!Outcomes.isFailure(outcome)) {
-                    outcome = function.toSave(outcome);
+                if (!Outcomes.isFailure(outcome)) {
+                    Function ran = Objects.requireNonNull(strand.function);
+                    outcome = ran.toSave(outcome);
                 }
             }
+        } catch (KnotworkException notLoaded) {
+            outcome = Outcomes.failure(String.valueOf(notLoaded.getMessage()));
         } catch (Error exhausted) {
             strand.tainted(exhausted);
             outcome = EXHAUSTED;
@@ -101,12 +107,54 @@ final class Body extends UserStrand {
     }
 
     /**
-     * Runs a routine's code and encodes how it ended.
+     * Runs a routine's code until it has run undisturbed, and encodes how it ended. Every outcome that is saved or handed
+     * to a caller comes from here. A run is disturbed if it was told to stop, if its copy of the program was spoiled
+     * before it ended, or if it carried on after a passing fault.
+     */
+    static byte[] evaluate(UserStrand strand, Function first, byte[] arguments) {
+        Function function = first;
+        Attempt frame = strand.frame;
+        for (int faults = 0; ; ) {
+            byte[] outcome = run(strand, function, arguments);
+            LoadedProgram program = function.dispatcher.program;
+            Throwable taint = strand.taint;
+            if (taint == null && !frame.mustStop() && !program.isSpoiled()) {
+                return outcome;
+            }
+            if (frame.isClosed()) {
+                return Outcome.ABANDONED.bytes;
+            }
+            if (taint instanceof PassingFault fault) {
+                if (fault.hasEscaped()) {
+                    return outcome;
+                }
+                if (++faults == ATTEMPTS) {
+                    return Outcomes.failure(fault.explain(function.label(), ATTEMPTS));
+                }
+            } else if (taint != null && !(taint instanceof Stopped)) {
+                return outcome; // It is a failure, with a cause of its own.
+            }
+            if (program.isSpoiled()) {
+                if (program.name.tier() == MOST_TIERS) {
+                    return Outcomes.failure(function.label() + " was begun " + (MOST_TIERS + 1) + " times, and each"
+                            + " time a call that used one of its program's caches failed or was stopped. Call it again,"
+                            + " or put a @Knot function in the cache's place.");
+                }
+                function = program.afresh(function, strand.lane);
+                strand.early = null;
+            }
+            strand.taint = null;
+            frame.disturbedIn = null;
+        }
+    }
+
+    /**
+     * Runs a routine's code in one copy of its program. The outcome is a failure if the strand is left with a taint.
      *
      * <p>A call from a thread that is no strand is refused, but nothing says which body started that thread, and the
      * body might swallow the refusal. So a body is run again if its program had such a call meanwhile.
      */
-    static byte[] evaluate(UserStrand strand, Function function, byte[] arguments) {
+    private static byte[] run(UserStrand strand, Function function, byte[] arguments) {
         Signature signature = function.routine.signature();
         UserStrand.useLoader(function.dispatcher.loader);
         strand.function = function;
@@ -121,6 +169,9 @@ final class Body extends UserStrand {
                     result = runToEnd(strand, function, received, scope);
                 } catch (Throwable own) {
                     thrown = own;
+                    if (strand.taint instanceof PassingFault fault) {
+                        fault.leaving(own);
+                    }
                 }
                 if (strand.taint instanceof StartOver && attempt < MOST_STARTS) {
                     strand.taint = null;
@@ -153,6 +204,9 @@ final class Body extends UserStrand {
                 Class<?> order = scope.orderingEnum();
                 if (order != null) {
                     function.orderCheck.confirm(strand, order, new OrderCheck.Ended(arguments, result, outcome));
+                }
+                if (strand.taint != null) {
+                    throw strand.taint;
                 }
                 return outcome;
             }

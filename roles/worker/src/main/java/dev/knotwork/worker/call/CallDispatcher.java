@@ -7,6 +7,8 @@ import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.inputs.Machine;
+import dev.knotwork.code.inputs.PassingFault;
+import dev.knotwork.guard.runtime.CacheWrites;
 import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.values.Key;
@@ -41,6 +43,12 @@ final class CallDispatcher implements Dispatcher {
             UserStrand strand = UserStrand.current();
             if (strand != null && strand.sequence != null) {
                 strand.sequence.beforeWrite(target);
+            }
+        });
+        CacheWrites.listen(() -> {
+            UserStrand strand = UserStrand.current();
+            if (strand != null) {
+                strand.usingCache();
             }
         });
     }
@@ -229,16 +237,57 @@ final class CallDispatcher implements Dispatcher {
         if (strand != null) {
             strand.tainted(failure);
         } else {
-            var _ = stray("A thread inside a @Knot function met " + failure);
+            var _ = stray(
+                    failure instanceof PassingFault fault
+                            ? fault.explain("A thread inside a @Knot function", Body.ATTEMPTS)
+                            : "A thread inside a @Knot function met " + failure);
         }
         Scope scope = Scope.current();
         if (scope != null && scope.kind() == Scope.Kind.INITIALIZER) {
             // Its class would keep whatever it does in place of what failed.
+            if (failure instanceof PassingFault) {
+                program.spoil();
+                return;
+            }
             var _ = Scope.refuse(
                     failure instanceof KnotworkException
                             ? String.valueOf(failure.getMessage())
                             : scope.label() + " met " + failure);
         }
+    }
+
+    @Override
+    public void usingCache() {
+        UserStrand strand = UserStrand.current();
+        if (strand != null) {
+            strand.usingCache();
+            return;
+        }
+        Scope scope = Scope.current();
+        if (scope == null) {
+            program.usingCacheOnOtherThread();
+        }
+    }
+
+    @Override
+    public boolean mayUseCaches() {
+        return program.mayUseCaches(UserStrand.current());
+    }
+
+    @Override
+    public boolean runsBesideOthers() {
+        return true;
+    }
+
+    @Override
+    public boolean mustStop() {
+        UserStrand strand = UserStrand.current();
+        return strand != null && Stopped.isDueAtWait(strand);
+    }
+
+    @Override
+    public void stop() {
+        throw Stopped.in(strand());
     }
 
     @Override

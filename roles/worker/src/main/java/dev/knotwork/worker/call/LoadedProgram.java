@@ -6,6 +6,7 @@ import dev.knotwork.code.deadlock.Suspects;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
 import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.slot.RunLane;
 import java.util.Set;
@@ -14,14 +15,25 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One bundle on this worker, and the runs that use it.
+ * One copy of a bundle on this worker, and the runs that use it.
  *
  * <p>Unloading ends a program's threads, after which its code may misbehave. So a run claims a program before any of its
- * code runs there, and a program is unloaded only while no open run has claimed it. A cancelled run's code may still be
- * going then, and {@link Body} discards what it returns.
+ * code runs there, and a sound program is unloaded only while no open run has claimed it.
+ *
+ * <p>A copy is <em>spoiled</em> once an attempt that has used a cache is stopped or meets a fault. The cache may then
+ * hold a fallback, a failed future, or one that nobody will complete. Nothing says who has seen that, so {@link Body}
+ * accepts no further outcome from the copy, and runs each attempt again in another.
  */
 final class LoadedProgram {
-    final Key bundle;
+    /**
+     * Names a copy.
+     *
+     * @param tier how many spoiled copies its attempts have had to leave. Keeping those apart from new calls, their own
+     *     callees included, lets them end however often new calls are stopped.
+     */
+    record Name(Key bundle, int tier) {}
+
+    final Name name;
     final CallDispatcher dispatcher;
 
     private final Programs programs;
@@ -33,6 +45,10 @@ final class LoadedProgram {
 
     private volatile @Nullable Program program;
     private volatile boolean unloaded;
+    private volatile boolean spoiled;
+
+    /** A cache has been used on a thread that the program started, for an attempt that nobody can name. */
+    private volatile boolean anyMayUseCaches;
 
     /** When it was last seen in use. Only the scheduler's thread uses this and {@link #weighed}. */
     long usedAt;
@@ -42,19 +58,27 @@ final class LoadedProgram {
     /** What its static fields held when it was last weighed. */
     volatile long heapBytes;
 
-    LoadedProgram(Key bundle, Programs programs, KeyCache<Outcome> results) {
-        this.bundle = bundle;
+    LoadedProgram(Name name, Programs programs, KeyCache<Outcome> results) {
+        this.name = name;
         this.programs = programs;
         this.dispatcher = new CallDispatcher(results, this);
     }
 
-    /** One of its functions, or its like in a fresh copy, which will stay loaded while this run is open. */
+    /** One of its functions, or its like in the copy for new calls, which will stay loaded while this run is open. */
     Function claim(Function function, RunLane run) {
-        return claim(run) ? function : programs.again(function, run);
+        return name.tier == 0 && claim(run) ? function : programs.again(function, 0, run);
+    }
+
+    /** The like of one of its functions in a copy of the next tier. */
+    Function afresh(Function function, RunLane run) {
+        return programs.again(function, name.tier + 1, run);
     }
 
     /** Keeps it loaded for as long as a run is open. Returns false if it is too late for that. */
     boolean claim(RunLane run) {
+        if (spoiled) {
+            return false;
+        }
         if (runs.contains(run)) {
             return true;
         }
@@ -74,7 +98,8 @@ final class LoadedProgram {
 
     /** Returns false if a run has just claimed it. */
     synchronized boolean tryUnload() {
-        unloaded = runs.isEmpty();
+        unloaded = spoiled || runs.isEmpty();
+        spoiled |= unloaded;
         return unloaded;
     }
 
@@ -82,12 +107,39 @@ final class LoadedProgram {
         return unloaded;
     }
 
+    /** It is true of an unloaded copy too, in which a cancelled run's code may still be going. */
+    boolean isSpoiled() {
+        return spoiled;
+    }
+
+    synchronized void spoil() {
+        spoiled = true;
+    }
+
+    /** Call it after either of an attempt's two notes has been set, and before the program's code goes on. */
+    void spoilIfLeftHalfMade(Attempt attempt) {
+        if (attempt.disturbedIn == this && (attempt.usesCaches || anyMayUseCaches)) {
+            spoil();
+        }
+    }
+
+    void usingCacheOnOtherThread() {
+        if (!anyMayUseCaches) {
+            anyMayUseCaches = true;
+        }
+    }
+
+    /** Whether this attempt's code may have got hold of something that a cache shares. */
+    boolean mayUseCaches(@Nullable UserStrand strand) {
+        return anyMayUseCaches || (strand != null && strand.frame.usesCaches);
+    }
+
     Program load(ChunkStore chunks) {
         loading.lock();
         try {
             Program known = program;
             if (known == null) {
-                known = Program.load(bundle, chunks, dispatcher);
+                known = Program.load(name.bundle, chunks, dispatcher);
                 dispatcher.loader = known.loader();
                 // Every call passes this lock first, so none of the program's code runs meanwhile.
                 ((BundleLoader) known.loader()).asContext(((Suspects.Owner) known.loader()).suspects()::initialize);

@@ -3,7 +3,6 @@ package dev.knotwork.worker.call;
 import dev.knotwork.code.BundleLoader;
 import dev.knotwork.code.Program;
 import dev.knotwork.protocol.Task;
-import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
 import dev.knotwork.values.content.Abridged;
 import dev.knotwork.values.content.ChunkStore;
@@ -22,8 +21,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The programs that this worker has loaded. Those of open runs always stay. The rest are kept, most recently used first,
- * for as long as their static fields and their classes each fit in {@link Heap#IDLE_PROGRAM_BYTES}.
+ * The programs that this worker has loaded. Those of open runs stay unless they are spoiled. The rest are kept, most
+ * recently used first, for as long as their static fields and their classes each fit in {@link
+ * Heap#IDLE_PROGRAM_BYTES}.
  */
 public final class Programs {
     private static final int MOST_IDLE = 64;
@@ -38,8 +38,8 @@ public final class Programs {
 
     private final Runnable release = results::clear;
 
-    /** What new calls use. */
-    private final Map<Key, LoadedProgram> current = new ConcurrentHashMap<>();
+    /** What calls begin in. */
+    private final Map<LoadedProgram.Name, LoadedProgram> current = new ConcurrentHashMap<>();
 
     /** Those, and any that has been replaced but is still in use. */
     private final Set<LoadedProgram> all = ConcurrentHashMap.newKeySet();
@@ -58,10 +58,10 @@ public final class Programs {
         if (task == null) {
             return new Body(lane, frame);
         }
-        LoadedProgram loaded = claim(task.bundle(), lane);
+        LoadedProgram loaded = claim(new LoadedProgram.Name(task.bundle(), 0), lane);
         if (loaded.dispatcher.reload.isDue(frame.runId())) {
-            current.remove(task.bundle(), loaded);
-            claim(task.bundle(), lane);
+            current.remove(loaded.name, loaded);
+            claim(loaded.name, lane);
         }
         return new TaskStrand(lane, frame, task, this);
     }
@@ -78,7 +78,7 @@ public final class Programs {
 
     /** Finds a task's function, and downloads its program first if need be. */
     Function functionOf(Task task) {
-        LoadedProgram loaded = find(task.bundle());
+        LoadedProgram loaded = find(new LoadedProgram.Name(task.bundle(), 0));
         Function function = last;
         if (function == null
                 || function.dispatcher != loaded.dispatcher
@@ -94,9 +94,9 @@ public final class Programs {
         return Abridged.restore(task.arguments(), chunks);
     }
 
-    /** The same function in a fresh copy of its program. A call that one run began can be left to another. */
-    Function again(Function unloaded, RunLane run) {
-        return functionIn(claim(unloaded.bundle(), run), unloaded.name());
+    /** The same function in another copy of its program. */
+    Function again(Function function, int tier, RunLane run) {
+        return functionIn(claim(new LoadedProgram.Name(function.bundle(), tier), run), function.name());
     }
 
     private Function functionIn(LoadedProgram loaded, String routine) {
@@ -105,22 +105,24 @@ public final class Programs {
         return Function.of(((BundleLoader) program.loader()).asContext(() -> program.routine(routine)));
     }
 
-    private LoadedProgram find(Key bundle) {
-        LoadedProgram loaded = current.get(bundle);
-        return loaded != null
+    private LoadedProgram find(LoadedProgram.Name name) {
+        LoadedProgram loaded = current.get(name);
+        return loaded != null && !loaded.isSpoiled()
                 ? loaded
-                : current.computeIfAbsent(bundle, _ -> {
-                    LoadedProgram made = new LoadedProgram(bundle, this, results);
+                : current.compute(name, (_, known) -> {
+                    if (known != null && !known.isSpoiled()) {
+                        return known;
+                    }
+                    LoadedProgram made = new LoadedProgram(name, this, results);
                     all.add(made);
                     return made;
                 });
     }
 
-    private LoadedProgram claim(Key bundle, RunLane run) {
-        LoadedProgram loaded = find(bundle);
+    private LoadedProgram claim(LoadedProgram.Name name, RunLane run) {
+        LoadedProgram loaded = find(name);
         while (!loaded.claim(run)) {
-            current.remove(bundle, loaded);
-            loaded = find(bundle);
+            loaded = find(name);
         }
         return loaded;
     }
@@ -129,7 +131,7 @@ public final class Programs {
     public void tidy(Set<RunLane> open, long now) {
         List<LoadedProgram> idle = new ArrayList<>();
         for (LoadedProgram loaded : all) {
-            if (!loaded.isIdle(open)) {
+            if (!loaded.isIdle(open) && !loaded.isSpoiled()) {
                 loaded.usedAt = now;
                 loaded.weighed = false;
             } else {
@@ -150,11 +152,12 @@ public final class Programs {
             long bytes = Math.max(heapBytes + loaded.heapBytes, classBytes + loaded.classBytes());
             // The latest stays whatever its size while nothing else runs, since it is likely to be run again.
             boolean fits = bytes <= Heap.IDLE_PROGRAM_BYTES || (i == 0 && idle.size() == all.size());
-            if (fits && i < MOST_IDLE && now - loaded.usedAt < IDLE_NANOS && current.get(loaded.bundle) == loaded) {
+            boolean isUsable = !loaded.isSpoiled() && loaded.name.tier() == 0 && current.get(loaded.name) == loaded;
+            if (fits && i < MOST_IDLE && now - loaded.usedAt < IDLE_NANOS && isUsable) {
                 heapBytes += loaded.heapBytes;
                 classBytes += loaded.classBytes();
             } else if (loaded.tryUnload()) {
-                current.remove(loaded.bundle, loaded);
+                current.remove(loaded.name, loaded);
                 all.remove(loaded);
                 unloader.unload(loaded);
                 any = true;

@@ -32,6 +32,9 @@ abstract class UserStrand extends Strand {
 
     int initializers;
 
+    /** How many of those locks belong to the callers that wait further down its stack. */
+    int callersLocks;
+
     UserStrand(RunLane lane, Attempt frame) {
         super(lane, frame);
     }
@@ -80,6 +83,32 @@ abstract class UserStrand extends Strand {
         if (taint == null) {
             taint = failure;
         }
+        Function running = function;
+        // What a body has learnt by starting over is kept in its copy of the program, so it must stay there.
+        if (running != null && !(failure instanceof Body.StartOver)) {
+            frame.disturbedIn = running.dispatcher.program;
+            running.dispatcher.program.spoilIfLeftHalfMade(frame);
+        }
         return failure;
+    }
+
+    /** Its code is about to use a cache. An initializer runs to its end, whatever becomes of the attempt. */
+    final void usingCache() {
+        Function running = function;
+        if (running != null && initializers == 0 && !frame.usesCaches) {
+            frame.usesCaches = true;
+            running.dispatcher.program.spoilIfLeftHalfMade(frame);
+        }
+    }
+
+    @Override
+    protected final boolean isInSpoiledProgram() {
+        Function running = function;
+        return running != null && running.dispatcher.program.isSpoiled();
+    }
+
+    @Override
+    protected final boolean isInInitializer() {
+        return initializers > 0;
     }
 }

@@ -65,6 +65,9 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
         Function function = strand.function;
         Branches.Turn turn = strand.turn;
         Throwable taint = strand.taint;
+        int callersLocks = strand.callersLocks;
+        ClassLoader loader = Thread.currentThread().getContextClassLoader();
+        strand.callersLocks = strand.locks;
         strand.frame = body;
         strand.turn = null;
         strand.taint = null;
@@ -76,6 +79,8 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
             strand.function = function;
             strand.turn = turn;
             strand.taint = taint;
+            strand.callersLocks = callersLocks;
+            UserStrand.useLoader(loader);
         }
     }
 

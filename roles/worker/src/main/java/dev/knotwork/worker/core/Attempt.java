@@ -73,6 +73,12 @@ public sealed class Attempt permits ChildAttempt {
 
     private volatile boolean mustStop;
 
+    /** Its code has used a cache, and so may have left something there that other attempts see. */
+    public volatile boolean usesCaches;
+
+    /** The copy of its program in which its code has met something that plain Java would not have, if any. */
+    public volatile @Nullable Object disturbedIn;
+
     private volatile boolean outOfMemory;
 
     private volatile @Nullable Set<Seal> seals;

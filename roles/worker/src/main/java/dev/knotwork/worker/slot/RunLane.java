@@ -32,6 +32,9 @@ public final class RunLane implements Lane, FairShare.Contender {
     private final AtomicLong heldBytes = new AtomicLong();
     volatile boolean listed;
 
+    /** Its run has ended. Only the scheduler's thread uses this. */
+    boolean closed;
+
     private final Slots slots;
     private final Queue<Strand> lostTasks = newQueue();
     private final Queue<Attempt> lostBodies = newQueue();
@@ -85,6 +88,15 @@ public final class RunLane implements Lane, FairShare.Contender {
     /** Changes how many of its threads wait for something other than a call. */
     public void countBlocked(int change) {
         blocked.addAndGet(change);
+    }
+
+    void setBlocked(Strand strand, boolean now) {
+        countBlocked(now ? 1 : -1);
+        if (now) {
+            slots.blocked.add(strand);
+        } else {
+            slots.blocked.remove(strand);
+        }
     }
 
     /** Changes how much memory its waiting strands are taken to hold. */
@@ -250,6 +262,7 @@ public final class RunLane implements Lane, FairShare.Contender {
 
     @Override
     public void close() {
+        closed = true;
         owner.closed(this);
     }
 }

@@ -9,6 +9,8 @@ import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -43,6 +45,10 @@ public final class Slots {
     final HeldMemory memory;
 
     private final Slot[] slots;
+
+    /** The strands that wait for something other than a call, such as a lock or a future. */
+    final Set<Strand> blocked = ConcurrentHashMap.newKeySet();
+
     private final int regular;
     private final Witness witness;
     private final Runnable onIdle;

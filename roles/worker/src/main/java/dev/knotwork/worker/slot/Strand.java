@@ -80,12 +80,21 @@ public abstract class Strand {
         }
     }
 
-    /** Any thread may call it. Other waits are left alone, since an interrupt closes a channel that is in use. */
-    final void interruptSleep() {
+    /** Has a sleep or a wait look whether it is to stop. An interrupt would be seen by the program, which may carry on. */
+    final void nudge() {
         StrandThread own = thread;
         if (own != null) {
-            own.interruptSleep();
+            own.nudge();
         }
+    }
+
+    /** Whether what it is running will have to run again, because its copy of the program can no longer be trusted. */
+    protected boolean isInSpoiledProgram() {
+        return false;
+    }
+
+    protected boolean isInInitializer() {
+        return false;
     }
 
     /** The function that it is running, as people know it, or an empty text if it has not said yet. */

@@ -70,10 +70,8 @@ final class StrandThread implements Executor, Runnable {
         } while (!own.leaveSlot());
     }
 
-    void interruptSleep() {
-        if (thread.getState() == Thread.State.TIMED_WAITING) {
-            thread.interrupt();
-        }
+    void nudge() {
+        LockSupport.unpark(thread);
     }
 
     long prefetchToResume() {
@@ -123,7 +121,7 @@ final class StrandThread implements Executor, Runnable {
 
     private void setBlocked(boolean now) {
         blocked = now;
-        strand.lane.countBlocked(now ? 1 : -1);
+        strand.lane.setBlocked(strand, now);
     }
 
     /** The JDK calls this when the thread can run. Virtual threads that user code starts inherit this scheduler. */

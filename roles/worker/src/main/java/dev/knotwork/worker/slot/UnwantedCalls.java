@@ -11,8 +11,11 @@ import java.util.Map;
  *
  * <p>Most such calls end by themselves, or fail at their next call, and stopping one makes the JIT compile the
  * programs again. So each gets a moment first. Then the program's loops and recursions begin to check ({@link
- * StopCheck}), and a sleep is interrupted. What passes no check, such as a loop in the JDK or in native code, ends
- * with the worker's JVM.
+ * StopCheck}), and so does a sleep. What passes no check, such as a loop in the JDK or in native code, ends with the
+ * worker's JVM.
+ *
+ * <p>Code in a spoiled copy of a program is stopped in the same way, and also where it waits, since what it waits for
+ * may never come.
  */
 public final class UnwantedCalls {
     /** These count calls of {@link #look}, so that a pause of the whole worker does not count against a call. */
@@ -35,19 +38,29 @@ public final class UnwantedCalls {
         boolean stopping = false;
         for (Strand strand : slots.carried()) {
             Attempt attempt = strand.frame;
-            if (!attempt.isUnwanted()) {
+            boolean unwanted = attempt.isUnwanted();
+            if (!unwanted && !strand.isInSpoiledProgram()) {
+                continue;
+            }
+            // An open run may well need the class later, and would only begin its initializer again.
+            if (strand.isInInitializer() && !strand.lane.closed) {
                 continue;
             }
             int count = looks.getOrDefault(attempt, 0) + 1;
+            count = attempt.mustStop() ? count : Math.min(count, LOOKS_TO_STOP);
             seen.put(attempt, count);
-            if (count >= LOOKS_TO_RESTART) {
-                Restart.after(Restart.PLANNED);
-            } else if (count >= LOOKS_TO_STOP) {
+            if (count >= LOOKS_TO_STOP) {
                 stopping = true;
-                attempt.stop();
-                strand.interruptSleep();
+                if (unwanted) {
+                    if (count >= LOOKS_TO_RESTART) {
+                        Restart.after(Restart.PLANNED);
+                    }
+                    attempt.stop();
+                }
+                strand.nudge();
             }
         }
+        slots.blocked.stream().filter(Strand::isInSpoiledProgram).forEach(Strand::nudge);
         looks = seen;
         StopCheck.enable(stopping);
         deadlocked.look();
