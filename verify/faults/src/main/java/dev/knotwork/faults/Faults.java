@@ -39,7 +39,8 @@ import picocli.CommandLine.Option;
             RereadCommand.class,
             NoteCommand.class,
             CheckCommand.class,
-            LostCallsCommand.class
+            LostCallsCommand.class,
+            CancelsCommand.class
         })
 public final class Faults implements Callable<Integer> {
     private static final int SLOTS = 12;

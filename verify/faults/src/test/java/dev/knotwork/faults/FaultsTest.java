@@ -26,4 +26,15 @@ class FaultsTest {
                         assertThat(verdict.result()).as(verdict.report()).isEqualTo(Verdict.Result.HELD));
         assertThat(status).isZero();
     }
+
+    @Test
+    void cancelsChangeNoAnswer(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path temp) {
+        assertThat(Faults.commandLine()
+                        .execute(
+                                "cancels",
+                                "--seed=1",
+                                "--rounds=4",
+                                temp.resolve("run").toString()))
+                .isZero();
+    }
 }

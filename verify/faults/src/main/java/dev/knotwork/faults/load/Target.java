@@ -14,7 +14,7 @@ public record Target(String addresses, Credentials credentials) {
     /** The name of each of the harness's runs. */
     static final String RUN = "faults";
 
-    Cluster connect(Consumer<String> notices) {
+    public Cluster connect(Consumer<String> notices) {
         return Cluster.at(addresses)
                 .credentials(credentials.path())
                 .name(RUN)
