@@ -90,8 +90,16 @@ public abstract class NodeCommand implements Callable<Integer> {
         return loop;
     }
 
+    /** Closes this and then the parts, unless they are closed already. */
+    final synchronized void stopAfter(AutoCloseable first) {
+        if (!parts.isEmpty()) {
+            parts.push(first);
+            stop();
+        }
+    }
+
     private synchronized void stop() {
-        for (AutoCloseable part : parts) {
+        for (AutoCloseable part; (part = parts.poll()) != null; ) {
             try {
                 part.close();
             } catch (Exception e) {

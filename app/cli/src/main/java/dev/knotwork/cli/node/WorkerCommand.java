@@ -99,7 +99,10 @@ public final class WorkerCommand extends NodeCommand {
                     return worker.join();
                 },
                 Restart::after));
-        keep(() -> drain(worker.join(), loop));
+        // Functions must not run in a JVM that is shutting down, where parts of the JDK throw or are closed. A call
+        // that
+        // ends the JVM itself has no drain: that is a crash, and must leave it suspect.
+        StopSignals.beforeShutdown(() -> stopAfter(() -> drain(worker.join(), loop)));
         Restart.allow();
         EdenToucher.startIfWanted();
         LOG.info("{} has {} slots, and works for {}", config.name(), config.slots(), config.cluster());
@@ -114,15 +117,11 @@ public final class WorkerCommand extends NodeCommand {
     }
 
     private void drain(Worker worker, SocketLoop loop) throws InterruptedException {
-        // A call can end the JVM too, by reflection or from a library. That is a crash, and must leave it suspect.
-        if (Thread.getAllStackTraces().keySet().stream()
-                .anyMatch(thread -> thread.getName().matches("SIG\\w+ handler"))) {
-            Restart.forgo();
-            LOG.info("Finishing its calls, for at most {} s", drain.toSeconds());
-            CountDownLatch left = new CountDownLatch(1);
-            loop.execute(() -> worker.drain(drain, left::countDown));
-            left.await();
-        }
+        Restart.forgo();
+        LOG.info("Finishing its calls, for at most {} s", drain.toSeconds());
+        CountDownLatch left = new CountDownLatch(1);
+        loop.execute(() -> worker.drain(drain, left::countDown));
+        left.await();
     }
 
     @Override

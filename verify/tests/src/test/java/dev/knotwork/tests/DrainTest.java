@@ -1,0 +1,51 @@
+package dev.knotwork.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DrainTest {
+    private static final String SOURCE = """
+            import dev.knotwork.Knot;
+            import java.awt.image.BufferedImage;
+            import java.io.*;
+            import java.nio.file.*;
+            import javax.imageio.ImageIO;
+
+            public class Chart {
+                @Knot(acceptFirstAnswer = true)
+                static boolean draw(String dir) throws Exception {
+                    Files.writeString(Path.of(dir, "begun"), "");
+                    while (!Files.exists(Path.of(dir, "open"))) Thread.sleep(20);
+                    return ImageIO.write(new BufferedImage(2, 2, BufferedImage.TYPE_INT_RGB), "png", new ByteArrayOutputStream());
+                }
+
+                public static void main(String[] args) throws Exception {
+                    System.out.println(draw(args[0]));
+                }
+            }
+            """;
+
+    @Test
+    void aCallThatEndsWhileItsWorkerDrainsDoesNotSeeTheJvmShutDown(@TempDir Path dir) throws Exception {
+        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--workers=1", "--slots=1")) {
+            Command run = cluster.knotwork(
+                    "run", UserProgram.ofSource("Chart", SOURCE).jar(), dir);
+            await().atMost(Command.LIMIT).until(() -> Files.exists(dir.resolve("begun")));
+
+            CompletableFuture<?> gone = cluster.stop("worker-1");
+            Path log = Path.of(cluster.node("worker-1").log());
+            await().atMost(Command.LIMIT).until(() -> Files.readString(log).contains("Finishing its calls"));
+            Files.createFile(dir.resolve("open"));
+            gone.join();
+            cluster.restart();
+
+            assertThat(run.await().output()).isEqualToIgnoringNewLines("true");
+        }
+    }
+}
