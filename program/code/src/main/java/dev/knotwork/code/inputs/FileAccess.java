@@ -4,9 +4,12 @@ import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.knotwork.KnotworkException;
 import dev.knotwork.code.library.CodeCache;
+import dev.knotwork.code.library.Library;
 import dev.knotwork.guard.inputs.Source;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
@@ -86,6 +89,9 @@ final class FileAccess {
         } catch (InvalidPathException _) {
             return PROCEED; // The JDK will say so in its own way.
         }
+        if (path.startsWith(CodeCache.shared().root())) {
+            mend(asker, path);
+        }
         if (asker.inLogger()
                 || (file instanceof Path given && !given.getFileSystem().equals(path.getFileSystem()))) {
             return PROCEED;
@@ -103,6 +109,14 @@ final class FileAccess {
             return PROCEED;
         }
         return machine.outside(asker, (source == Source.LIST_FOLDER ? "lists the folder " : "reads the file ") + path);
+    }
+
+    private void mend(Asker asker, Path path) {
+        try {
+            Library.mend(path);
+        } catch (IOException | KnotworkException e) {
+            machine.call.mishap(PassingFaults.of(e, ", " + asker.place()));
+        }
     }
 
     /** The JDK may use the worker's folder to write a file, but the authors' code may not learn its name. */

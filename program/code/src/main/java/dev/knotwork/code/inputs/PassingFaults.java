@@ -2,6 +2,7 @@ package dev.knotwork.code.inputs;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.knotwork.code.library.CodeCache;
 import dev.knotwork.guard.runtime.Scope;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
@@ -56,6 +57,7 @@ final class PassingFaults {
         StackTraceElement[] trace = failure.getStackTrace();
         String origin = trace.length == 0 ? "" : trace[0].getClassName();
         return isPassing(failure)
+                || failure instanceof CodeCache.DamagedException
                 || (MACHINE.matcher(origin).matches()
                         && !(failure instanceof EOFException && origin.startsWith("java.io.")));
     }

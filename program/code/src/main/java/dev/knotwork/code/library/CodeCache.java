@@ -30,10 +30,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The folder in which one user's processes on a machine keep jars, their indexes and their woven classes.
  *
- * <p>Each entry is a subfolder named by a digest of what it holds, and appears by an atomic rename, so processes need
- * no lock to fill or read it. Removal is the hard part, since a resource's URL names a path that a program may open at
- * any time. So a process that uses an entry holds a shared lock on one byte of the file {@code lock}, chosen by the
- * entry's name, and an entry is removed only under an exclusive lock on that byte. The locks end with their process.
+ * <p>Each entry is a subfolder named by a digest of what it holds. Its files appear by atomic renames, so processes need
+ * no lock to fill or read it, and each is checked before it is used ({@link CheckedFile}, {@link WovenCache}). So that
+ * trimming spares what is in use, a process that uses an entry holds a shared lock on one byte of the file {@code lock},
+ * chosen by the entry's name, and an entry is removed only under an exclusive lock on that byte. The locks end with
+ * their process.
  */
 public final class CodeCache {
     /** Entries that are not in use are removed, least recently used first, while there is more than this. */
@@ -62,7 +63,16 @@ public final class CodeCache {
     }
 
     interface Filler {
-        void fill(Path folder) throws IOException;
+        void fill(Path file) throws IOException;
+    }
+
+    /** A file of the cache is damaged, and could not be mended. */
+    public static final class DamagedException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        DamagedException(Path file) {
+            super(file + " does not match its digest, and no sound copy was at hand. Run the program again");
+        }
     }
 
     private final Path root;
@@ -108,6 +118,7 @@ public final class CodeCache {
             LockSupport.parkNanos(1_000_000);
         }
         CLEANER.register(user, () -> release(entry));
+        remakeRoot();
         var _ = folder(entry).toFile().setLastModified(System.currentTimeMillis());
         return folder(entry);
     }
@@ -144,22 +155,25 @@ public final class CodeCache {
 
     /** A new, empty folder, which the caller must {@link #delete}. */
     Path draft() throws IOException {
+        remakeRoot();
         return Files.createTempDirectory(root, DRAFT);
     }
 
-    /** Makes a folder appear whole, unless it exists. If processes race, they make equal folders and one wins. */
-    void create(Path folder, Filler filler) throws IOException {
-        if (Files.isDirectory(folder)) {
-            return;
+    /** Somebody may have cleared the cache. */
+    private void remakeRoot() throws IOException {
+        if (!Files.isDirectory(root)) {
+            CacheFolder.open(root);
         }
+    }
+
+    /** Makes a file appear whole. If processes race, they make equal files. */
+    void replace(Path file, Filler filler) throws IOException {
         Path draft = draft();
         try {
-            filler.fill(draft);
-            Files.move(draft, folder, StandardCopyOption.ATOMIC_MOVE);
-        } catch (IOException e) {
-            if (!Files.isDirectory(folder)) {
-                throw e;
-            }
+            Path made = draft.resolve("new");
+            filler.fill(made);
+            Files.createDirectories(file.getParent());
+            Files.move(made, file, StandardCopyOption.ATOMIC_MOVE);
         } finally {
             delete(draft);
         }

@@ -27,6 +27,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +61,7 @@ public final class Library {
         /** The JDK's version picks among the files of a multi-release jar. */
         Key entry() {
             return new Digest()
-                    .add(LibraryIndex.VERSION, Runtime.version().feature(), name, isFolder, archive)
+                    .add("library", LibraryIndex.VERSION, Runtime.version().feature(), name, isFolder, archive)
                     .finish();
         }
 
@@ -68,26 +70,33 @@ public final class Library {
         }
     }
 
-    /** Puts a library's archive at a path, and returns its index. */
+    /** Where a library comes from when the cache lacks it, or has it damaged. */
     interface Source {
-        byte[] copyTo(Path archive) throws IOException;
+        void copyTo(Path archive) throws IOException;
+
+        byte[] index(Library library) throws IOException;
     }
+
+    private record OpenJar(JarFile file, CheckedFile.Stamp stamp) {}
 
     private final Id id;
     private final Path entry;
+    private final CheckedFile archive;
+    private final WovenCache indexes;
     private final LibraryIndex index;
+    private volatile Source source;
     private volatile @Nullable Key indexKey;
-    private volatile @Nullable JarFile jar;
+    private volatile @Nullable OpenJar jar;
     private volatile @Nullable URL location;
+    private volatile @Nullable UnpackedFolder unpacked;
 
     private Library(Id id, Source source) throws IOException {
         this.id = id;
-        CodeCache cache = CodeCache.shared();
-        entry = cache.hold(id.entry(), this);
-        cache.create(entry, draft -> {
-            Files.createDirectory(id.archiveIn(draft).getParent());
-            save(new ByteArrayInputStream(source.copyTo(id.archiveIn(draft))), draft.resolve(INDEX));
-        });
+        this.source = source;
+        entry = CodeCache.shared().hold(id.entry(), this);
+        indexes = new WovenCache(id.entry());
+        archive = new CheckedFile(id.archiveIn(entry), in -> Content.keyOf(in).equals(id.archive), this::copyTo);
+        archive.mend();
         index = LibraryIndex.parse(indexBytes());
     }
 
@@ -95,6 +104,8 @@ public final class Library {
     static Library open(Id id, Source source) throws IOException {
         Library library = IN_USE.getIfPresent(id);
         if (library != null) {
+            library.source = source;
+            library.archive.mend();
             return library;
         }
         Library made = new Library(id, source);
@@ -105,10 +116,38 @@ public final class Library {
     public static Library fetch(DataInput in, ChunkStore chunks) throws IOException {
         Id id = new Id(in.readUTF(), in.readBoolean(), Stored.readKey(in));
         Key indexKey = Stored.readKey(in);
-        return open(id, archive -> {
-            save(Content.read(chunks, id.archive), archive);
-            return Content.read(chunks, indexKey).readAllBytes();
+        return open(id, new Source() {
+            @Override
+            public void copyTo(Path archive) throws IOException {
+                save(Content.read(chunks, id.archive), archive);
+            }
+
+            @Override
+            public byte[] index(Library library) throws IOException {
+                return Content.read(chunks, indexKey).readAllBytes();
+            }
         });
+    }
+
+    /** Mends a file or folder of the cache that a program is about to read, by a path that it may have had for long. */
+    public static void mend(Path path) throws IOException {
+        for (Library library : IN_USE.asMap().values()) {
+            UnpackedFolder folder = library.unpacked;
+            if (path.equals(library.archive.path)) {
+                library.jar();
+            } else if (folder != null) {
+                folder.mend(path);
+            }
+        }
+    }
+
+    /** The JDK may have a damaged file open, for the URLs in it. One that has only been removed still reads well. */
+    private void copyTo(Path draft) throws IOException {
+        source.copyTo(draft);
+        URL known = location;
+        if (known != null && !id.isFolder && Files.exists(archive.path)) {
+            closeCachedJar(rootOf(known));
+        }
     }
 
     public void write(DataOutput out) throws IOException {
@@ -138,28 +177,35 @@ public final class Library {
     }
 
     private void upload(ChunkStore chunks) throws IOException {
-        try (InputStream in = new FileInputStream(archive().toFile())) {
+        archive.mend();
+        try (InputStream in = new FileInputStream(archive.path.toFile())) {
             if (!Content.write(chunks, in).equals(id.archive)) {
-                throw new IOException(entry + " is damaged. Delete it, and run again");
+                throw damaged();
             }
         }
         Content.write(chunks, new ByteArrayInputStream(indexBytes()));
     }
 
-    /** The file is synced, so that a power cut cannot leave an entry of the cache with a part missing. */
+    private IOException damaged() {
+        archive.distrust();
+        return new CodeCache.DamagedException(archive.path);
+    }
+
+    /** It uses no channel, which an interrupt would close. */
     static void save(InputStream bytes, Path file) throws IOException {
         try (FileOutputStream out = new FileOutputStream(file.toFile())) {
             bytes.transferTo(out);
-            out.getFD().sync();
         }
     }
 
     private byte[] indexBytes() {
-        try (InputStream in = new FileInputStream(entry.resolve(INDEX).toFile())) {
-            return in.readAllBytes();
-        } catch (IOException e) {
-            throw ClassPath.unreadable(entry, e);
-        }
+        return indexes.get(INDEX, () -> {
+            try {
+                return source.index(this);
+            } catch (IOException e) {
+                throw ClassPath.unreadable(id.name, e);
+            }
+        });
     }
 
     private Key indexKey() {
@@ -222,8 +268,16 @@ public final class Library {
 
     /** The bytes of a file, or null if it has none of that name. */
     public byte @Nullable [] read(String name) {
-        try (InputStream in = open(name)) {
-            return in == null ? null : in.readAllBytes();
+        JarEntry found = find(name);
+        if (found == null) {
+            return null;
+        }
+        try (CheckedInputStream in = new CheckedInputStream(jar().getInputStream(found), new CRC32())) {
+            byte[] bytes = in.readAllBytes();
+            if (in.getChecksum().getValue() != found.getCrc() && !archive.isSound()) {
+                throw damaged();
+            }
+            return bytes;
         } catch (IOException e) {
             throw ClassPath.unreadable(id.name, e);
         }
@@ -237,10 +291,9 @@ public final class Library {
     /** The URL that plain Java would give a file or folder in it, or null if it has none of that name. */
     public @Nullable URL url(String name) throws IOException {
         if (id.isFolder) {
-            Path file = unpacked().resolve(name).normalize();
-            return file.startsWith(unpacked()) && Files.exists(file)
-                    ? urlOf(file, name.isEmpty() || name.endsWith("/"))
-                    : null;
+            UnpackedFolder folder = unpacked();
+            Path file = folder.root.resolve(name).normalize();
+            return folder.mend(file) ? urlOf(file, name.isEmpty() || name.endsWith("/")) : null;
         }
         JarEntry found = find(name);
         if (found == null) {
@@ -258,10 +311,10 @@ public final class Library {
     public URL location() throws IOException {
         URL known = location;
         if (known == null) {
-            location = known = urlOf(id.isFolder ? unpacked() : archive(), id.isFolder);
+            location = known = urlOf(id.isFolder ? unpacked().root : archive.path, id.isFolder);
             if (!id.isFolder) {
-                URL root = URI.create("jar:" + known + "!/").toURL();
-                CLEANER.register(this, () -> closeCachedJar(root));
+                URL root = rootOf(known);
+                CLEANER.register(this, () -> closeUnusedJar(root));
             }
         }
         return known;
@@ -273,14 +326,22 @@ public final class Library {
     }
 
     /** The JDK keeps a jar open for ever once a URL in it has been read, which would be one for each version. */
+    private static void closeUnusedJar(URL root) {
+        if (IN_USE.asMap().values().stream().noneMatch(library -> library.isAt(root))) {
+            closeCachedJar(root);
+        }
+    }
+
     private static void closeCachedJar(URL root) {
         try {
-            if (IN_USE.asMap().values().stream().noneMatch(library -> library.isAt(root))) {
-                ((JarURLConnection) root.openConnection()).getJarFile().close();
-            }
+            ((JarURLConnection) root.openConnection()).getJarFile().close();
         } catch (IOException _) {
             // It is not open, and has been removed.
         }
+    }
+
+    private static URL rootOf(URL jar) throws IOException {
+        return URI.create("jar:" + jar + "!/").toURL();
     }
 
     private boolean isAt(URL root) {
@@ -293,43 +354,27 @@ public final class Library {
         return possible ? jar().getJarEntry(name) : null;
     }
 
-    private Path archive() {
-        return id.archiveIn(entry);
-    }
-
     /** It is opened when first needed, since most programs use few of their jars, and closes when unreachable. */
-    private JarFile jar() {
-        JarFile known = jar;
-        if (known == null) {
-            try {
-                jar = known = openJar(archive());
-            } catch (IOException e) {
-                throw ClassPath.unreadable(entry, e);
+    JarFile jar() {
+        try {
+            CheckedFile.Stamp stamp = archive.mend();
+            OpenJar known = jar;
+            if (known == null || !known.stamp.equals(stamp)) {
+                jar = known = new OpenJar(
+                        new JarFile(archive.path.toFile(), false, ZipFile.OPEN_READ, Runtime.version()), stamp);
             }
+            return known.file;
+        } catch (IOException e) {
+            throw ClassPath.unreadable(id.name, e);
         }
-        return known;
-    }
-
-    static JarFile openJar(Path file) throws IOException {
-        return new JarFile(file.toFile(), false, ZipFile.OPEN_READ, Runtime.version());
     }
 
     /** One thread unpacks it. Otherwise each of thousands of calls that begin together would make a copy. */
-    private synchronized Path unpacked() throws IOException {
-        Path parent = entry.resolve("unpacked");
-        CodeCache.shared().create(parent, draft -> {
-            Path folder = Files.createDirectory(draft.resolve(id.name));
-            for (String name : files()) {
-                Path file = folder.resolve(name).normalize();
-                if (!file.startsWith(folder)) {
-                    throw new IOException(name + " is outside its folder");
-                }
-                Files.createDirectories(file.getParent());
-                try (InputStream in = jar().getInputStream(jar().getJarEntry(name))) {
-                    save(in, file);
-                }
-            }
-        });
-        return parent.resolve(id.name);
+    private synchronized UnpackedFolder unpacked() throws IOException {
+        UnpackedFolder known = unpacked;
+        if (known == null) {
+            unpacked = known = new UnpackedFolder(entry.resolve("unpacked").resolve(id.name), this);
+        }
+        return known;
     }
 }

@@ -6,11 +6,9 @@ import dev.knotwork.values.content.Content;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
-import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
@@ -21,7 +19,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.jar.JarFile;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -51,28 +48,17 @@ final class Snapshots {
      */
     static Library ofJar(Path jar) throws IOException {
         ClassPath.checkSize(jar, Files.size(jar), 0);
-        CodeCache cache = CodeCache.shared();
+        Archiver copier = archive -> Files.copy(jar, archive);
         Key stamp = stampOf(jar);
         if (stamp != null) {
-            try (DataInputStream in =
-                    new DataInputStream(Files.newInputStream(cache.folder(stamp).resolve(DIGEST)))) {
-                cache.hold(stamp, in);
-                return Library.open(new Library.Id(nameOf(jar), false, Stored.readKey(in)), archive -> {
-                    throw new NoSuchFileException(archive.toString());
-                });
-            } catch (NoSuchFileException _) {
-                // It is new, or its copy has been removed.
+            // If the jar changes while it is hashed, this stamp is never seen again.
+            byte[] digest =
+                    new WovenCache(stamp).get(DIGEST, () -> Stored.bytes(out -> Stored.writeKey(out, keyOf(jar))));
+            if (stamp.equals(stampOf(jar))) {
+                return open(jar, false, Stored.readKey(new DataInputStream(new ByteArrayInputStream(digest))), copier);
             }
         }
-        Library library = take(jar, false, archive -> Files.copy(jar, archive));
-        if (stamp != null && stamp.equals(stampOf(jar))) {
-            byte[] digest =
-                    Stored.bytes(out -> Stored.writeKey(out, library.id().archive()));
-            cache.create(
-                    cache.folder(stamp),
-                    draft -> Library.save(new ByteArrayInputStream(digest), draft.resolve(DIGEST)));
-        }
-        return library;
+        return take(jar, false, copier);
     }
 
     /** Null if the file's attributes cannot be trusted to show a change. */
@@ -84,7 +70,7 @@ final class Snapshots {
                 new TreeMap<>(Files.readAttributes(file, "unix:dev,ino,size,ctime,lastModifiedTime"));
         Instant changed = ((FileTime) Objects.requireNonNull(attributes.get("ctime"))).toInstant();
         return changed.isBefore(Instant.now().minus(SETTLED))
-                ? new Digest().add("stamp", file, attributes).finish()
+                ? new Digest().add("stamp of a jar", file, attributes).finish()
                 : null;
     }
 
@@ -115,20 +101,35 @@ final class Snapshots {
         try {
             Path copy = draft.resolve("copy");
             archiver.write(copy);
-            Key key;
-            try (InputStream in = new FileInputStream(copy.toFile())) {
-                key = Content.keyOf(in);
-            }
-            return Library.open(new Library.Id(nameOf(origin), isFolder, key), archive -> {
-                try (FileInputStream moved =
-                                new FileInputStream(Files.move(copy, archive).toFile());
-                        JarFile jar = Library.openJar(archive)) {
-                    moved.getFD().sync();
-                    return LibraryIndex.of(jar, origin).toBytes();
+            return open(origin, isFolder, keyOf(copy), archive -> {
+                if (Files.exists(copy)) {
+                    Files.move(copy, archive);
+                } else {
+                    archiver.write(archive);
                 }
             });
         } finally {
             CodeCache.delete(draft);
+        }
+    }
+
+    private static Library open(Path origin, boolean isFolder, Key key, Archiver archiver) throws IOException {
+        return Library.open(new Library.Id(nameOf(origin), isFolder, key), new Library.Source() {
+            @Override
+            public void copyTo(Path archive) throws IOException {
+                archiver.write(archive);
+            }
+
+            @Override
+            public byte[] index(Library library) throws IOException {
+                return LibraryIndex.of(library.jar(), origin).toBytes();
+            }
+        });
+    }
+
+    private static Key keyOf(Path file) throws IOException {
+        try (InputStream in = Files.newInputStream(file)) {
+            return Content.keyOf(in);
         }
     }
 

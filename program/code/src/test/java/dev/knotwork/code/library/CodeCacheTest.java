@@ -30,7 +30,7 @@ class CodeCacheTest {
         cache.hold(new Key(0, 0), user);
         for (int i = 0; i < 4; i++) {
             Path entry = cache.folder(new Key(0, 8L * i));
-            cache.create(entry, draft -> Files.write(draft.resolve("jar"), new byte[1 << 20]));
+            cache.replace(entry.resolve("jar"), draft -> Files.write(draft, new byte[1 << 20]));
             Files.setLastModifiedTime(entry, FileTime.fromMillis(1000L * i));
         }
         try {
@@ -45,8 +45,8 @@ class CodeCacheTest {
     @Test
     void anEntryThatFailsLeavesNothing() throws IOException {
         CodeCache cache = new CodeCache(folder);
-        assertThatThrownBy(() -> cache.create(cache.folder(new Key(1, 1)), draft -> {
-                    Files.writeString(draft.resolve("half"), "a");
+        assertThatThrownBy(() -> cache.replace(cache.folder(new Key(1, 1)).resolve("jar"), draft -> {
+                    Files.writeString(draft, "a");
                     throw new IOException("No space left");
                 }))
                 .hasMessage("No space left");

@@ -1,0 +1,54 @@
+package dev.knotwork.code.library;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** The files of a {@link Library} that was a folder, each checked against the library's archive. */
+final class UnpackedFolder {
+    final Path root;
+
+    /** For each file or folder, the files at or under it. */
+    private final Map<Path, List<CheckedFile>> files = new HashMap<>();
+
+    UnpackedFolder(Path root, Library library) throws IOException {
+        this.root = root;
+        files.put(root, new ArrayList<>());
+        for (String name : library.files()) {
+            Path path = root.resolve(name).normalize();
+            if (!path.startsWith(root)) {
+                throw new IOException(name + " is outside its folder");
+            }
+            CheckedFile file = new CheckedFile(
+                    path,
+                    in -> Arrays.equals(in.readAllBytes(), library.read(name)),
+                    draft -> Library.save(new ByteArrayInputStream(Objects.requireNonNull(library.read(name))), draft));
+            for (Path above = path; above != null && above.startsWith(root); above = above.getParent()) {
+                files.computeIfAbsent(above, _ -> new ArrayList<>()).add(file);
+            }
+        }
+        mend(root);
+    }
+
+    /** Mends a file, or all in a folder. Returns false if the library has no such thing. */
+    boolean mend(Path path) throws IOException {
+        List<CheckedFile> found = files.get(path);
+        if (found == null) {
+            return false;
+        }
+        for (CheckedFile file : found) {
+            file.mend();
+        }
+        if (found.isEmpty()) {
+            Files.createDirectories(path);
+        }
+        return true;
+    }
+}
