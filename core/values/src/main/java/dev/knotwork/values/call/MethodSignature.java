@@ -1,5 +1,6 @@
 package dev.knotwork.values.call;
 
+import dev.knotwork.Knot;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.Ref;
 import dev.knotwork.values.content.Envelope;
@@ -32,6 +33,10 @@ final class MethodSignature implements Signature {
     private final Method method;
     private final Slot[] parameters;
     private final Slot result;
+
+    /** Saved first answers have keys in which equal parts are not merged. See {@link Received#merged}. */
+    private final boolean mergesEqual;
+
     private final Semaphore unsyncedBytes = new Semaphore(Unsynced.MOST_BYTES, true);
 
     /** Whether it is worth looking its arguments up among the large ones. A stale value costs one more encoding. */
@@ -42,6 +47,8 @@ final class MethodSignature implements Signature {
         this.method = method;
         this.parameters = Signature.argumentTypes(method).stream().map(Slot::of).toArray(Slot[]::new);
         this.result = Slot.of(method.getGenericReturnType());
+        Knot knot = method.getAnnotation(Knot.class);
+        this.mergesEqual = knot == null || !knot.acceptFirstAnswer();
     }
 
     @Override
@@ -60,31 +67,43 @@ final class MethodSignature implements Signature {
             throw new KnotworkException(name() + " takes " + parameters.length + " arguments, not " + arguments.length);
         }
         try {
-            return Depth.walk(() -> writeArguments(arguments, null));
+            return Depth.walk(() -> writeArguments(arguments, null, mergesEqual));
         } catch (RuntimeException e) {
             throw Refusal.explain("Cannot pass the arguments of " + name(), e);
         }
     }
 
+    @Nullable
+    Arguments merged(@Nullable Object[] arguments, byte[] encoded) {
+        if (mergesEqual) {
+            return null;
+        }
+        Arguments merged = Depth.walk(() -> writeArguments(arguments, null, true));
+        // A copy need not encode quite as its original did, so the merging itself must have made the difference.
+        boolean isSame = Arrays.equals(merged.bytes(), encoded)
+                || Arrays.equals(merged.bytes(), pass(arguments).bytes());
+        return isSame ? null : merged;
+    }
+
     /** @param tables null for an encoding that will be sent; or else how to blur one that is only compared */
-    private Arguments writeArguments(@Nullable Object[] arguments, @Nullable IntUnaryOperator tables) {
+    private Arguments writeArguments(@Nullable Object[] arguments, @Nullable IntUnaryOperator tables, boolean merges) {
+        LargeArguments.Fields fields = new LargeArguments.Fields();
+        Encoder out = newEncoder(tables).forArguments(fields).mergingEqual(merges);
         @Nullable
         Ref<?>[] large =
-                hadLarge ? Arrays.stream(arguments).map(values.large::recall).toArray(Ref<?>[]::new) : null;
-        LargeArguments.Fields fields = new LargeArguments.Fields();
-        Encoder out = newEncoder(tables).forArguments(fields);
+                hadLarge ? Arrays.stream(arguments).map(out.large()::recall).toArray(Ref<?>[]::new) : null;
         for (int i = 0; i < arguments.length; i++) {
             try {
                 Object argument = arguments[i];
                 Ref<?> ref = large == null ? null : large[i];
                 long start = out.position();
                 if (ref != null) {
-                    values.large.write(out, ref);
+                    out.large().write(out, ref);
                     continue;
                 }
                 out.write(argument, parameters[i]);
                 ref = argument != null && out.position() - start >= LargeArguments.MIN_BYTES
-                        ? values.large.admit(argument)
+                        ? out.large().admit(argument)
                         : null;
                 if (ref != null) {
                     hadLarge = true;
@@ -93,7 +112,7 @@ final class MethodSignature implements Signature {
                 }
                 if (fields.takeNews() || ref != null) {
                     // Start again, with this one or its field passed by its digest.
-                    out = newEncoder(tables).forArguments(fields);
+                    out = newEncoder(tables).forArguments(fields).mergingEqual(merges);
                     i = -1;
                 }
             } catch (RuntimeException e) {
@@ -182,7 +201,8 @@ final class MethodSignature implements Signature {
     /** The encoding of the first few arguments, with nothing stored. It is empty if they can no longer be encoded. */
     private byte[] digest(@Nullable Object[] arguments, IntUnaryOperator tables) {
         try {
-            return Depth.walk(() -> writeArguments(arguments, tables).bytes());
+            return Depth.walk(
+                    () -> writeArguments(arguments, tables, mergesEqual).bytes());
         } catch (RuntimeException _) {
             return new byte[0];
         }

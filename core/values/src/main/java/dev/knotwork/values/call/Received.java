@@ -27,6 +27,15 @@ public final class Received {
         return values;
     }
 
+    /**
+     * The arguments of the call that answers for this one, or null if its own body is to run. The key of a first answer
+     * shows which equal parts of large arguments are one object. So such calls, unless they have a saved answer, all ask
+     * the one in which those parts are merged.
+     */
+    public @Nullable Arguments merged() {
+        return signature.merged(values, bytes);
+    }
+
     /** Throws if the body has changed one, since in plain Java its caller would see that. */
     public void checkUnchanged() {
         if (numbered != null) {

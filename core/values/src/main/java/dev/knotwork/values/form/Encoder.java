@@ -44,6 +44,14 @@ public final class Encoder extends ByteSink {
 
     private @Nullable List<Abridged.Cut> repeated;
 
+    /** Whether immutable parts that encode alike count as one object. */
+    boolean mergesEqual;
+
+    private @Nullable EqualParts equalParts;
+
+    /** Below this depth it writes only the numbers that {@link EqualParts} gives. */
+    private int outlineDepth = Integer.MAX_VALUE;
+
     /** A count that stands still for as long as all that is written would give the same bytes another time. */
     private int unsettled;
 
@@ -80,6 +88,36 @@ public final class Encoder extends ByteSink {
     public Encoder forArguments(LargeArguments.Fields fields) {
         largeFields = fields;
         return this;
+    }
+
+    /** Has the encoding depend on no immutable object's identity, however large it is. */
+    public Encoder mergingEqual(boolean merges) {
+        mergesEqual = merges;
+        return this;
+    }
+
+    /** How this encoding passes large arguments. */
+    public LargeArguments large() {
+        return mergesEqual ? values.largeMerged : values.large;
+    }
+
+    private EqualParts equalParts() {
+        if (equalParts == null) {
+            equalParts = new EqualParts();
+        }
+        return equalParts;
+    }
+
+    /** The digest of an object in which each of its parts stands for all that are like it. */
+    Key outlineOf(Object value) {
+        Encoder alone = new Encoder(values, null, Envelope.VALUE, Content.MAX_REF_BYTES, depth);
+        alone.equalParts = equalParts();
+        alone.outlineDepth = depth;
+        alone.tables = tables;
+        alone.skipsUnseen = skipsUnseen;
+        alone.write(value, Slot.ANY);
+        var _ = alone.takeUnsynced(); // The encoding itself will wait for that.
+        return Key.ofContent(alone.finish());
     }
 
     /** Has immutable parts that were received written as they came, for an encoding that only shows what has changed. */
@@ -204,6 +242,11 @@ public final class Encoder extends ByteSink {
             return;
         }
         Forms.Binding binding = slot.bind(value.getClass(), values.forms);
+        if (depth > outlineDepth && binding.form().isRemembered(value, Long.MAX_VALUE)) {
+            writeByte(Form.AGAIN);
+            writeNumber(equalParts().numberOf(value, binding, this));
+            return;
+        }
         if (binding.form().nature != Form.Nature.LEAF && writeAsKnown(value, binding.form())) {
             return;
         }
@@ -216,9 +259,18 @@ public final class Encoder extends ByteSink {
             } else {
                 writeWhole(value, binding, slot);
             }
-        } else if (binding.form().nature != Form.Nature.MUTABLE || !writeAsArgument(value)) {
+        } else if (binding.form().nature != Form.Nature.MUTABLE) {
+            writeOnce(mergesEqual ? firstLike(value, binding) : value, binding, slot);
+        } else if (!writeAsArgument(value)) {
             writeOnce(value, binding, slot);
         }
+    }
+
+    /** Through a mutable object, a part can lie inside its like, and must then stay apart from it. */
+    private Object firstLike(Object value, Forms.Binding binding) {
+        Object first = equalParts().firstLike(value, binding, this);
+        boolean isAround = remembered != null && remembered.getOrDefault(first, 0) == UNFINISHED;
+        return isAround || first.getClass() != value.getClass() ? value : first;
     }
 
     /** Writes a field of an object that is copied for each call. */

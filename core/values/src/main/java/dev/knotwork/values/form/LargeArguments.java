@@ -31,7 +31,7 @@ public final class LargeArguments {
         }
 
         void write(Encoder out, Object value, Slot slot) {
-            LargeArguments large = out.values.large;
+            LargeArguments large = out.large();
             Ref<?> ref = found == null ? null : found.get(value);
             ref = ref == null && slot.hadLarge ? large.recall(value) : ref;
             if (ref != null) {

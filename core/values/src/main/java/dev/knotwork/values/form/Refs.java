@@ -111,12 +111,12 @@ final class Refs {
 
     /** Makes a value durable. No declared type is used, so that its digest is the same wherever it is passed. */
     Key store(@Nullable Object content, int depth) {
-        return encode(content, values.store, depth).finishAsContent();
+        return encode(content, values.store, depth, false).finishAsContent();
     }
 
     /** The key that {@link #store} would return. */
     Key digest(@Nullable Object content) {
-        return Depth.walk(() -> encode(content, null, 0).finishAsContent());
+        return Depth.walk(() -> encode(content, null, 0, false).finishAsContent());
     }
 
     Copy fetch(Key key) {
@@ -127,8 +127,9 @@ final class Refs {
         });
     }
 
-    private Encoder encode(@Nullable Object content, @Nullable ChunkStore store, int depth) {
-        Encoder out = new Encoder(values, store, Envelope.VALUE, Content.MAX_REF_BYTES, depth);
+    private Encoder encode(@Nullable Object content, @Nullable ChunkStore store, int depth, boolean mergesEqual) {
+        Encoder out =
+                new Encoder(values, store, Envelope.VALUE, Content.MAX_REF_BYTES, depth).mergingEqual(mergesEqual);
         out.write(content, Slot.ANY);
         return out;
     }
@@ -152,7 +153,8 @@ final class Refs {
         }
         try {
             Object content = ref.get();
-            Encoder out = encode(content, values.store, holder.depth());
+            // The program's own Ref has one digest wherever it goes, and saved first answers depend on that digest.
+            Encoder out = encode(content, values.store, holder.depth(), holder.mergesEqual && !mayChange);
             Storing storing = out.beginStoring();
             // Even what looks immutable may be a view, which its maker can change from behind.
             RefSeal seal = mayChange ? new RefSeal(this, storing.key(), content, out.position()) : null;

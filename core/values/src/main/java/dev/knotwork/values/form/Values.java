@@ -11,7 +11,11 @@ public final class Values {
 
     public final ChunkStore store;
     public final Forms forms;
-    public final LargeArguments large;
+    final LargeArguments large;
+
+    /** The same for encodings in which equal parts are merged, which give other digests. */
+    final LargeArguments largeMerged;
+
     final Refs refs;
     final Pieces pieces;
     final ProgramClasses program;
@@ -36,6 +40,7 @@ public final class Values {
         this.forms = new Forms(this, loader);
         this.refs = new Refs(this);
         this.large = new LargeArguments(this);
+        this.largeMerged = new LargeArguments(this);
     }
 
     /**

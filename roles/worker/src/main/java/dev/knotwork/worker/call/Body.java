@@ -3,6 +3,7 @@ package dev.knotwork.worker.call;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.code.inputs.PassingFault;
+import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Received;
 import dev.knotwork.values.call.Signature;
@@ -89,6 +90,10 @@ final class Body extends UserStrand {
     /** Runs a routine's code, and then waits for the lambdas of its forks, which may be in conflict with it. */
     static @Nullable Object runToEnd(UserStrand strand, Function function, Received received, BodyScope scope)
             throws Throwable {
+        Arguments merged = received.merged();
+        if (merged != null) {
+            return function.dispatcher.call(function.routine, new Object[] {merged});
+        }
         Sequence outer = strand.sequence;
         strand.sequence = null;
         scope.enter();
