@@ -78,4 +78,28 @@ public final class Mains {
     public static void editsADocument() {
         LEDGER.set("rate", "2");
     }
+
+    private static final java.util.Random DICE = new java.util.Random();
+    private static final Map<String, String> QUOTES = new HashMap<>();
+    private static final double[] FACTORS = new double[1];
+
+    static final class Job extends Thread {
+        static double shock;
+    }
+
+    public static void seedsAGenerator() {
+        DICE.setSeed(42);
+    }
+
+    public static void setsAThreadsField() {
+        Job.shock = 0.25;
+    }
+
+    public static void hasALibraryFillItsMap() {
+        org.library.MortgagePool.read("USD", QUOTES);
+    }
+
+    public static void fillsOnAPoolsThread() throws Exception {
+        org.library.MortgagePool.fillElsewhere(FACTORS);
+    }
 }

@@ -286,25 +286,11 @@ public final class Sound {
         return DATED.toString();
     }
 
-    public static Object librarySharesOutItsWork() {
-        return Tables.product(6, 7);
-    }
-
-    public static Object libraryFillsItsMapOften() {
-        return IntStream.range(0, 100).mapToObj(i -> Tables.alias(" " + i)).toList();
-    }
-
-    public static Object librarysOwnLock() {
-        return org.library.Catalog.underLock();
-    }
-
     public static Object ownDirectBuffer() {
         return java.nio.ByteBuffer.allocateDirect(8).asDoubleBuffer().put(0, 2).get(0);
     }
 
-    static final org.library.Ledger LEDGER = new org.library.Ledger();
-
-    public static Object questionsFillAnObjectThatTheProgramKeeps() throws Throwable {
-        return LEDGER.heading("a") + LEDGER.upperCase("b");
+    public static Object unknownLibrarysLazyConstant() {
+        return org.library.MortgagePool.standardTerms();
     }
 }

@@ -5,6 +5,7 @@ import static dev.knotwork.guard.runtime.StaticState.Place.WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.acme.Declared;
+import com.acme.Disguised;
 import com.acme.Loads;
 import com.acme.Mains;
 import com.acme.Routes;
@@ -47,6 +48,13 @@ class BarrierTest {
     }
 
     @Test
+    void nothingIsTrustedForItsNameOrShape() throws IOException {
+        assertThat(Probes.run(WORKER, Disguised.class.getName()))
+                .isNotEmpty()
+                .allSatisfy((name, outcome) -> assertThat(outcome).as(name).startsWith(Probes.REFUSED));
+    }
+
+    @Test
     void soundFunctionsAndLibrariesGiveTheirPlainAnswers() throws Exception {
         Map<String, String> outcomes = Probes.run(WORKER, Sound.class.getName());
 
@@ -73,6 +81,10 @@ class BarrierTest {
                         Map.entry("assigns", "[com.acme.Mains$Settings.scale]"),
                         Map.entry("changesAnAlias", "[com.acme.Mains$Settings.CURVES, com.acme.Mains$Settings.USD]"),
                         Map.entry("configuresALibrary", "[com.acme.Mains.MAPPER]"),
+                        Map.entry("seedsAGenerator", "[com.acme.Mains.DICE]"),
+                        Map.entry("setsAThreadsField", "[com.acme.Mains$Job.shock]"),
+                        Map.entry("hasALibraryFillItsMap", "[com.acme.Mains.QUOTES]"),
+                        Map.entry("fillsOnAPoolsThread", "[com.acme.Mains.FACTORS]"),
                         Map.entry("fillsACache", "[]"),
                         Map.entry("preloadsACache", "[com.acme.Mains.PRELOADED]"),
                         Map.entry("registers", "[org.library.Tables.ENTRIES]"),

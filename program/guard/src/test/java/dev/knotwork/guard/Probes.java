@@ -36,7 +36,10 @@ public final class Probes {
 
         Loader(StaticState.Place place) {
             super(getPlatformClassLoader());
-            state = new StaticState(place, name -> name.startsWith("com.acme."), Set.of("org.library.Tables.lookups"));
+            state = new StaticState(
+                    place,
+                    name -> name.startsWith("com.acme."),
+                    Set.of("org.library.Tables.lookups", "org.library.Catalog.PARSERS"));
         }
 
         @Override

@@ -198,7 +198,7 @@ public final class PatchedJdk {
             digest.update((ownHome() + " " + Runtime.version() + " "
                             + Files.size(ownHome().resolve(MODULES)))
                     .getBytes(UTF_8));
-            ownFiles().forEach((path, bytes) -> digest.update(path.endsWith(".class") ? bytes : new byte[0]));
+            ownFiles().forEach((path, bytes) -> digest.update(path.startsWith("/dev/") ? bytes : new byte[0]));
             return HexFormat.of().formatHex(digest.digest(), 0, 10);
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException(e);

@@ -16,6 +16,8 @@ import java.lang.classfile.CodeBuilder;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.text.Format;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -65,10 +67,15 @@ final class RoutesPatch implements JdkPatch {
                         "arrayElementSetter(",
                         code -> code.invokestatic(
                                 SETTERS, "ofElement", MethodTypeDesc.of(CD_MethodHandle, CD_MethodHandle)));
-            case "java/util/Random", "java/util/SplittableRandom" ->
-                atReturn(
-                        "<init>()V",
-                        code -> code.aload(0).invokestatic(BARRIER, "unseeded", MethodTypeDesc.of(CD_void, CD_Object)));
+            case "java/util/Random" ->
+                atReturn("<init>()V", code -> unseeded(withSeed(code), className))
+                        .andThen(atStart(
+                                "setSeed(",
+                                code -> withSeed(code)
+                                        .invokestatic(
+                                                BARRIER, "seeding", MethodTypeDesc.of(CD_void, CD_Object, CD_Object))));
+            case "java/util/SplittableRandom", "java/security/SecureRandom" ->
+                atReturn("<init>()V", code -> unseeded(code.aload(0).dup(), className));
             case "java/text/NumberFormat",
                     "java/text/DecimalFormat",
                     "java/text/DateFormat",
@@ -81,6 +88,18 @@ final class RoutesPatch implements JdkPatch {
             }
             default -> BUFFERS.matcher(className).matches() ? atStart("put", RoutesPatch::checkBuffer) : null;
         };
+    }
+
+    /** Loads a {@code Random}, and the object that holds its state. */
+    private static CodeBuilder withSeed(CodeBuilder code) {
+        return code.aload(0)
+                .dup()
+                .getfield(ClassDesc.of(Random.class.getName()), "seed", ClassDesc.of(AtomicLong.class.getName()));
+    }
+
+    private static void unseeded(CodeBuilder code, String className) {
+        code.ldc(ClassDesc.ofInternalName(className))
+                .invokestatic(BARRIER, "unseeded", MethodTypeDesc.of(CD_void, CD_Object, CD_Object, CD_Class));
     }
 
     /** A direct buffer's content has no header to mark, so the buffer stands for it, and so does the one that it is a view of. */

@@ -59,9 +59,9 @@ public final class Barrier {
 
     /** A store of a reference in an array, or any store by {@code Unsafe}. */
     @ForceInline
-    public static void element(Object target, @Nullable Object value, int kind) {
+    public static void element(Object target, @Nullable Object value) {
         if (Marks.of(target) != 0) {
-            Rules.unnamed(target, value, kind);
+            Rules.unnamed(target, value);
         }
     }
 
@@ -73,7 +73,7 @@ public final class Barrier {
     @ForceInline
     public static void arrayWithMark(Object target, int mark) {
         if (mark != 0) {
-            Rules.unnamed(target, null, 0);
+            Rules.unnamed(target, null);
         }
     }
 
@@ -88,7 +88,7 @@ public final class Barrier {
     @ForceInline
     public static void arrayCopy(Object target, int length) {
         if (Marks.of(target) != 0 && length != 0) {
-            Rules.unnamed(target, null, target instanceof Object[] ? Store.REFERENCE : 0);
+            Rules.unnamed(target, null);
         }
     }
 
@@ -96,14 +96,14 @@ public final class Barrier {
     @ForceInline
     public static void unsafeStatic(@Nullable Object base, long offset) {
         if (base instanceof Class<?> type && type.getClassLoader() instanceof GuardedLoader) {
-            Rules.staticField(Layout.of(type).staticAt(offset), null, Store.ATOMIC, null);
+            Rules.staticField(Layout.of(type).staticAt(offset), null, 0, null);
         }
     }
 
-    /** A call that stores under a key. It counts as lazy if the key covers all that the value is computed from. */
+    /** A call that stores under a key. */
     @ForceInline
     public static void cacheStore(Object cache, int kind, Class<?> caller) {
-        if (kind != Store.LAZY && Marks.of(cache) != 0) {
+        if (kind != Store.KEYED && Marks.of(cache) != 0) {
             Rules.cacheStore(cache, kind, caller);
         }
     }
@@ -117,7 +117,7 @@ public final class Barrier {
     }
 
     public static void threadLocalSet(ThreadLocal<?> local) {
-        element(local, null, Store.REFERENCE | Store.ATOMIC);
+        element(local, null);
     }
 
     public static void threadLocalStarts(@Nullable Object value, ThreadLocal<?> local) {
@@ -126,9 +126,21 @@ public final class Barrier {
         }
     }
 
-    /** A generator that seeds itself is as random when it is shared as when it is not. */
-    public static void unseeded(Object generator) {
-        Marks.exempt(generator);
+    /** A generator has seeded itself, so anybody may step it. A subclass may have state of its own, and gets no such trust. */
+    public static void unseeded(Object generator, Object state, Class<?> type) {
+        if (generator.getClass() == type) {
+            Marks.setUnseeded(generator, true);
+            Marks.setUnseeded(state, true);
+        }
+    }
+
+    /** A generator is about to be given a seed, after which its steps are changes. */
+    public static void seeding(Object generator, @Nullable Object state) {
+        Rules.seeding(generator);
+        if (state != null) {
+            Marks.setUnseeded(generator, false);
+            Marks.setUnseeded(state, false);
+        }
     }
 
     /** A format keeps its working state in itself. So one that is shared works on a copy, and is then safe to share. */

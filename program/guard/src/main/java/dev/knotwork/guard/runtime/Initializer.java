@@ -1,8 +1,10 @@
 package dev.knotwork.guard.runtime;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +12,10 @@ import org.jspecify.annotations.Nullable;
 final class Initializer extends Scope {
     private final Layout layout;
 
-    /** What it has stored in other classes' state. That is marked at its end, since it may still be building it. */
-    private final Set<Object> stored = identitySet();
+    private record Stored(Object value, int state, @Nullable String library) {}
+
+    /** What it has stored in other classes' caches. That is marked at its end, since it may still be building it. */
+    private final List<Stored> stored = new ArrayList<>();
 
     private Initializer(Class<?> type) {
         super(Kind.INITIALIZER, "The initializer of " + type.getName());
@@ -44,24 +48,21 @@ final class Initializer extends Scope {
 
     private void share() {
         StaticState program = layout.program;
-        if (program == null || layout.isOpaque || !Marks.isStarted()) {
+        if (program == null || !Marks.isStarted()) {
             return;
         }
         program.register(layout);
         Marks.Marking marking = new Marks.Marking(unfinished());
-        layout.forEachStatic((field, value) ->
-                marking.add(value, field.holdsCache(value) || layout.isCache ? Marks.CACHED : Marks.SHARED));
-        stored.forEach(value -> marking.add(value, Marks.CACHED));
+        layout.forEachStatic((field, value) -> marking.addIn(field, value, Marks.SHARED, null));
+        stored.forEach(each -> marking.add(each.value, each.state, each.library));
         marking.finish();
     }
 
-    /** What the program's initializers further up the stack are still building. This class may have kept some of it. */
+    /** What the initializers further up the stack are still building. This class may have kept some of it. */
     private Set<Object> unfinished() {
         Set<Object> found = identitySet();
         ArrayDeque<Object> open = new ArrayDeque<>();
-        for (Scope scope = outer();
-                layout.author == Layout.Author.PROGRAM && scope instanceof Initializer above;
-                scope = scope.outer()) {
+        for (Scope scope = outer(); scope instanceof Initializer above; scope = scope.outer()) {
             above.layout.forEachStatic((_, value) -> open.add(value));
         }
         while (!open.isEmpty()) {
@@ -87,12 +88,11 @@ final class Initializer extends Scope {
         return false;
     }
 
-    /** A library's classes may set each other up, as when each one enters itself in a registry. */
-    static boolean allowsAnything(@Nullable Object value) {
+    /** Whether a library's initializer is running, and will mark this value when it ends. */
+    static boolean marksLater(Object value, int state, @Nullable String library) {
         if (current() instanceof Initializer running && running.layout.author == Layout.Author.LIBRARY) {
-            if (value != null) {
-                running.stored.add(value);
-            }
+            Layout keeper = library == null ? Writer.find().keeper() : null;
+            running.stored.add(new Stored(value, state, keeper == null ? library : keeper.cachesOf));
             return true;
         }
         return false;

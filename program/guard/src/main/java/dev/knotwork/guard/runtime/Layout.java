@@ -36,6 +36,7 @@ final class Layout {
             char type,
             long offset,
             boolean isVouched,
+            boolean isLazy,
             boolean isCache) {
         boolean isReference() {
             return type == 'L' || type == '[';
@@ -50,10 +51,6 @@ final class Layout {
                 case 'Z', 'B' -> Vm.getByte(base, offset) == bits;
                 default -> false;
             };
-        }
-
-        boolean holdsCache(Object value) {
-            return isCache || (owner.author == Author.LIBRARY && Trust.isCacheContainer(value));
         }
 
         @Nullable
@@ -75,11 +72,19 @@ final class Layout {
     final Author author;
     final @Nullable StaticState program;
 
-    /** Its objects are never marked, and its code may write to anything of its own. */
+    /** Its objects are never marked, and anybody may write to the fields that it declares. */
     final boolean isOpaque;
 
-    /** A library's class that calls itself a cache. */
-    final boolean isCache;
+    /** The library whose caches its code may write to, if {@link Trust} lists it so. */
+    final @Nullable String cachesOf;
+
+    /** Whether that library builds its caches from such objects. */
+    final boolean isPart;
+
+    /** Whether each of its objects is a cache. */
+    final boolean isContainer;
+
+    final boolean hasSetter;
 
     private final Map<String, Slot> staticsNamed = new ConcurrentHashMap<>(2);
     private volatile @Nullable List<Slot> declared;
@@ -98,13 +103,34 @@ final class Layout {
         } else if (program != null && program.isOwn.test(name)) {
             author = Author.PROGRAM;
         } else {
-            author = name.startsWith("dev.knotwork.") || (program == null && Trust.isKnotworks(loader))
+            author = name.startsWith("dev.knotwork.") || (program == null && isKnotworks(loader))
                     ? Author.KNOTWORK
                     : Author.LIBRARY;
         }
-        isOpaque = !type.isArray()
-                && (Trust.isOpaque(type, author) || (program != null && program.vouched.contains(name)));
-        isCache = author == Author.LIBRARY && !type.isArray() && Trust.isCacheClass(name);
+        isOpaque = !type.isArray() && (isUnwatched(name) || (program != null && program.vouched.contains(name)));
+        boolean isLibrary = author == Author.LIBRARY && !type.isArray();
+        cachesOf = isLibrary ? Trust.keeperOf(name) : null;
+        isContainer = isLibrary && Trust.libraryOf(Trust.Kind.CONTAINER, name) != null;
+        isPart = isContainer || (isLibrary && Trust.libraryOf(Trust.Kind.PART, name) != null);
+        hasSetter = isLibrary && Trust.hasSetter(name);
+    }
+
+    private static boolean isKnotworks(ClassLoader loader) {
+        return loader.getClass().getName().startsWith("jdk.internal.loader.ClassLoaders");
+    }
+
+    private boolean isUnwatched(String name) {
+        return switch (author) {
+            case KNOTWORK -> !type.getPackageName().equals("dev.knotwork"); // A Ref is entered, for its content.
+            case JDK -> name.startsWith("dev.knotwork.") || Trust.isUnwatched(type, true);
+            case LIBRARY -> Trust.isUnwatched(type, false);
+            case PROGRAM -> false;
+        };
+    }
+
+    /** Whether its objects are parts of the caches that this other class keeps. */
+    boolean isKeptBy(Layout writer) {
+        return isPart && Objects.equals(cachesOf, writer.cachesOf);
     }
 
     static Layout of(Class<?> type) {
@@ -173,7 +199,13 @@ final class Layout {
     /** The field of this class, or of one above it, that an instruction names, as in {@code java.util.HashMap.size}. */
     @Nullable
     Slot fieldNamed(String reference) {
+        Class<?> named = type;
         for (Class<?> above = type; above != null; above = above.getSuperclass()) {
+            if (reference.lastIndexOf('.') == above.getName().length() && reference.startsWith(above.getName())) {
+                named = above; // A subclass may have a field of the same name.
+            }
+        }
+        for (Class<?> above = named; above != null; above = above.getSuperclass()) {
             for (Slot field : of(above).declared()) {
                 int dot = reference.length() - field.name.length() - 1;
                 if (dot > 0 && reference.charAt(dot) == '.' && reference.endsWith(field.name)) {
@@ -267,12 +299,13 @@ final class Layout {
     }
 
     private Slot slot(String name, int modifiers, char descriptor, boolean isAnnotated) {
-        boolean isLibrary = author == Author.LIBRARY;
+        boolean isOthers = author != Author.PROGRAM;
         String fullName = type.getName() + "." + name;
+        String listedName = type.isHidden() ? type.getNestHost().getName() + "$$Lambda." + name : fullName;
         boolean isVouched = isAnnotated
                 || isOpaque
                 || (program != null && program.vouched.contains(fullName))
-                || (isLibrary && Trust.isHarmlessField(fullName, name));
+                || (isOthers && Trust.has(Trust.Kind.UNWATCHED, fullName));
         return new Slot(
                 this,
                 name,
@@ -281,6 +314,7 @@ final class Layout {
                 descriptor,
                 Vm.objectFieldOffset(type, name),
                 isVouched,
-                isLibrary && Trust.isCacheField(name));
+                isOthers && Trust.isLazy(fullName),
+                isOthers && Trust.has(Trust.Kind.CACHE, listedName));
     }
 }

@@ -3,6 +3,7 @@ package dev.knotwork.guard.runtime;
 import dev.knotwork.guard.runtime.Jit.ForceInline;
 import dev.knotwork.guard.runtime.Jit.Stable;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,7 @@ final class Marks {
     /** Reachable from a static field or a {@code Ref}. */
     static final int SHARED = 1 << 7;
 
-    /** Part of a library's cache. The library may write to it, and the program may not. */
+    /** Part of a cache that {@link Trust} lists. The classes that keep it may write to it, and others may not. */
     static final int CACHED = 2 << 7;
 
     /** A JDK object or an array that a library has been seen to use as part of its cache. Nobody asks again who writes. */
@@ -27,8 +28,8 @@ final class Marks {
 
     private static final int STATE = 3 << 7;
 
-    /** It is never marked, and neither is what it holds. */
-    private static final int EXEMPT = 1 << 10;
+    /** A generator that has seeded itself, or its state. It is as random when it is shared as when it is not. */
+    private static final int UNSEEDED = 1 << 10;
 
     /** Until then, the JVM may be too young to use {@code Unsafe}. */
     @Stable
@@ -67,16 +68,20 @@ final class Marks {
         change(object, LENT, lent ? LENT : 0);
     }
 
-    static void exempt(Object object) {
-        if (started) {
-            change(object, STATE, EXEMPT);
+    static void setUnseeded(Object object, boolean unseeded) {
+        if (started && isUnseeded(object) != unseeded) {
+            change(object, UNSEEDED, unseeded ? UNSEEDED : 0);
         }
+    }
+
+    static boolean isUnseeded(Object object) {
+        return (Vm.getInt(object, 0) & UNSEEDED) != 0;
     }
 
     /** Whether it has no mark yet, and could be written to. */
     static boolean isMarkable(@Nullable Object object, boolean evenIfLent) {
         return object != null
-                && (Vm.getInt(object, 0) & (STATE | EXEMPT | (evenIfLent ? 0 : LENT))) == 0
+                && (Vm.getInt(object, 0) & (STATE | (evenIfLent ? 0 : LENT))) == 0
                 && Layout.canChange(object);
     }
 
@@ -88,45 +93,75 @@ final class Marks {
         } while (!Vm.compareAndSetInt(object, 0, header, (header & ~clear) | set));
     }
 
-    static void markAll(@Nullable Object root, int state) {
+    /** @param library whose cache it is, or null for that of the class that is writing */
+    static void markAll(@Nullable Object root, int state, @Nullable String library) {
         if (started && isMarkable(root, true)) {
-            new Marking(Set.of()).add(root, state).finish();
+            new Marking(Set.of()).add(root, state, library).finish();
         }
     }
 
-    /** Marks all that some roots reach. What is reached both through a cache and directly counts as shared. */
+    /**
+     * Marks all that some roots reach. A cache ends at the first object that is neither the JDK's nor one of its library's
+     * parts. What is reached both through a cache and directly counts as shared.
+     */
     static final class Marking {
+        private record Cached(Object object, @Nullable String library) {}
+
         private final ArrayDeque<Object> shared = new ArrayDeque<>();
-        private final ArrayDeque<Object> cached = new ArrayDeque<>();
+        private final ArrayDeque<Cached> cached = new ArrayDeque<>();
         private final Set<Object> spared;
 
         Marking(Set<Object> spared) {
             this.spared = spared;
         }
 
-        Marking add(@Nullable Object object, int state) {
+        Marking add(@Nullable Object object, int state, @Nullable String library) {
             if (object != null && isMarkable(object, true) && (spared.isEmpty() || !spared.contains(object))) {
-                (state == SHARED ? shared : cached).add(object);
+                Layout layout = Layout.of(object.getClass());
+                if (layout.isContainer) {
+                    cached.add(new Cached(object, layout.cachesOf));
+                } else if (state == SHARED) {
+                    shared.add(object);
+                } else if (layout.author == Layout.Author.JDK || layout.type.isArray()) {
+                    cached.add(new Cached(object, library));
+                } else if (layout.isPart && isOf(library, layout)) {
+                    cached.add(new Cached(object, layout.cachesOf));
+                } else {
+                    shared.add(object);
+                }
             }
             return this;
         }
 
-        void addContents(Object object, int state) {
-            Layout.forEachReference(
-                    object, (field, value) -> add(value, field != null && field.holdsCache(value) ? CACHED : state));
+        private static boolean isOf(@Nullable String library, Layout part) {
+            Layout keeper = library == null ? Writer.find().keeper() : null;
+            return keeper != null ? part.isKeptBy(keeper) : Objects.equals(library, part.cachesOf);
+        }
+
+        void addIn(Layout.@Nullable Slot field, Object value, int state, @Nullable String library) {
+            if (field != null && field.isCache()) {
+                add(value, CACHED, field.owner().cachesOf);
+            } else {
+                add(value, state, library);
+            }
         }
 
         void finish() {
             while (!shared.isEmpty() || !cached.isEmpty()) {
-                int state = shared.isEmpty() ? CACHED : SHARED;
-                Object object = (state == SHARED ? shared : cached).removeLast();
-                if (state(object) == 0) {
-                    Layout layout = Layout.of(object.getClass());
-                    state = layout.isCache ? CACHED : state;
-                    layout.watch();
-                    setState(object, state);
-                    addContents(object, state);
+                if (shared.isEmpty()) {
+                    Cached next = cached.removeLast();
+                    mark(next.object, CACHED, next.library);
+                } else {
+                    mark(shared.removeLast(), SHARED, null);
                 }
+            }
+        }
+
+        private void mark(Object object, int state, @Nullable String library) {
+            if (state(object) == 0) {
+                Layout.of(object.getClass()).watch();
+                setState(object, state);
+                Layout.forEachReference(object, (field, value) -> addIn(field, value, state, library));
             }
         }
     }

@@ -3,143 +3,107 @@ package dev.knotwork.guard.runtime;
 import dev.knotwork.guard.runtime.Jit.DontInline;
 import dev.knotwork.guard.runtime.Layout.Author;
 import dev.knotwork.guard.runtime.Layout.Slot;
-import java.lang.reflect.Modifier;
-import java.util.Map;
+import java.security.MessageDigest;
+import java.text.Collator;
+import java.text.Format;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides about a write to a marked object or to a static field.
  *
- * <p>The program's own code may not change shared state, unless the field has {@code @Cache} or is a constant that is
- * computed when first read. Libraries could not live by that rule, since nearly all keep caches. So a library may also
- * fill a lazy field, write inside what it calls a cache, and store objects in a thread-safe way when the program has
- * asked it a question and not for a change. It may not count, step a generator, or keep working state in a shared
- * object. Whatever it stores is marked in turn, so the program cannot change a cached value either.
+ * <p>Nobody may change shared state, unless the program vouches for the field, {@link Trust} lists it, or it is a
+ * constant that is computed when first read. Whatever is stored in the last two is marked in turn, so a cached value
+ * cannot be changed either. Any other write is refused in a function, and recorded in {@code main}.
  *
- * <p>Any other write is refused in a function, and recorded in {@code main}. The cheap tests come first: a stack walk
- * takes microseconds, so most objects that have passed one are marked as part of a cache and not asked about again.
+ * <p>The cheap tests come first. A stack walk takes microseconds, so an array or a container of the JDK that a cache has
+ * been seen to write to is not asked about again.
  */
 final class Rules {
-    private static final int FILLS = Store.LAZY | Store.GETTER | Store.CONSTANT;
-
     private Rules() {}
 
     @DontInline
     static void field(Object target, @Nullable Object value, long bits, String name, int kind, Class<?> writerClass) {
-        if (writerClass.getClassLoader() == null && (kind & Store.GETTER) != 0) {
-            return;
-        }
         int state = Marks.state(target);
-        Author author = Layout.of(writerClass).author;
-        boolean inCache = state == Marks.CACHED && author == Author.LIBRARY && (kind & Store.SETTER) == 0;
-        if (state == Marks.CACHE_PART || (inCache && ((kind & FILLS) != 0 || Layout.of(writerClass).isCache))) {
-            admit(target, value, Marks.CACHED);
+        Layout writer = Layout.of(writerClass);
+        Layout layout = Layout.of(target.getClass());
+        if (state == Marks.CACHE_PART || (state == Marks.CACHED && layout.isKeptBy(writer) && !isSetting(writer))) {
+            admit(target, value, Marks.CACHED, layout.cachesOf);
             return;
         }
-        Slot field = Layout.of(target.getClass()).fieldNamed(name);
-        if (field != null && field.isVouched()) {
+        Slot field = layout.fieldNamed(name);
+        if (Marks.isUnseeded(target) || (field != null && field.isVouched())) {
             return;
         }
         // Libraries reset objects that they never use. For the program this is the first sign of a write that will
         // matter.
-        if (author == Author.LIBRARY && state != 0 && field != null && field.holds(target, value, bits)) {
+        if (writer.author == Author.LIBRARY && state != 0 && field != null && field.holds(target, value, bits)) {
             return;
         }
-        if (inCache) {
-            // What a getter made on demand may be no cache, but a place for state, such as an element's attributes.
-            Writer writer =
-                    Initializer.allowsAnything(value) || (field != null && field.isCache()) ? null : Writer.find();
-            if (writer != null && writer.isAskedForEffect()) {
-                change(target, field, writer);
-            } else {
-                admit(target, value, Marks.CACHED);
+        // A second filling of a lazy field gives an equal value, so another constant of an enum is a change.
+        boolean isListed = field != null
+                && isListed(field, writer)
+                && !(value instanceof Enum && !field.isCache() && field.valueIn(target) != null);
+        if (isListed && writer.author == Author.JDK) {
+            return;
+        }
+        boolean isCache = isListed && field != null && field.isCache();
+        boolean fills = isListed || (kind & Store.CONSTANT) != 0;
+        if (state == 0) {
+            // Lambdas would share a new object, and it has no mark.
+            if (!fills || isCache || Marks.isMarkable(value, false)) {
+                Guard.beforeWrite(target);
             }
-        } else if ((kind & Store.CONSTANT) != 0 || (author != Author.PROGRAM && (kind & Store.GETTER) != 0)) {
-            if (state != 0) {
-                admit(target, value, author == Author.PROGRAM ? Marks.SHARED : Marks.CACHED);
-            } else if (author != Author.JDK && Marks.isMarkable(value, false)) {
-                Guard.beforeWrite(target); // Lambdas would share the new object, and it has no mark.
-            }
-        } else if (state == 0) {
-            Guard.beforeWrite(target);
-        } else if (author == Author.LIBRARY
-                && ((kind & (Store.LAZY | Store.GIVEN)) == Store.LAZY
-                        || (field != null && (field.isCache() || notesKind(field, target, value, kind))))) {
-            admit(target, value, Marks.CACHED);
+        } else if (fills) {
+            admit(target, value, isCache ? Marks.CACHED : Marks.SHARED, field == null ? null : field.owner().cachesOf);
         } else {
-            judge(target, value, field, author == Author.JDK ? kind & Store.REFERENCE : kind);
+            judge(target, value, field);
         }
     }
 
     /** A write to an array, or by a route that does not name the field. */
     @DontInline
-    static void unnamed(Object target, @Nullable Object value, int kind) {
+    static void unnamed(Object target, @Nullable Object value) {
         int state = Marks.state(target);
         if (state == Marks.CACHE_PART) {
-            admit(target, value, Marks.CACHED);
-        } else if (Layout.of(target.getClass()).author == Author.KNOTWORK) {
+            admit(target, value, Marks.CACHED, null);
+        } else if (Marks.isUnseeded(target) || Layout.of(target.getClass()).author == Author.KNOTWORK) {
             return; // A Ref notes where it was stored.
         } else if (state != 0) {
-            judge(target, value, null, kind);
+            judge(target, value, null);
         } else if (Loan.isLent(target)) {
             Guard.beforeWrite(target);
         }
     }
 
-    private static void judge(Object target, @Nullable Object value, @Nullable Slot field, int kind) {
-        if (Initializer.allowsAnything(value)) {
-            return;
+    /** A seed is a change, even to a generator that anybody may step. */
+    static void seeding(Object generator) {
+        if (Marks.state(generator) != 0) {
+            change(generator, null, Writer.find());
+        } else if (Loan.isLent(generator)) {
+            Guard.beforeWrite(generator);
         }
-        Writer writer = Writer.find();
-        if (writer.isJdkQuestion()) {
-            return;
-        }
-        boolean isAllowed = Marks.state(target) == Marks.SHARED
-                ? ((kind & Store.LAZY) != 0 && writer.isLibrary()) || writer.isFillingCache(kind, isVolatile(field))
-                : writer.isLibrary() && !writer.isCommanded();
-        isAllowed = isAllowed && !writer.isAskedToStoreIn(target) && !isData(target, value, field, kind, writer);
-        isAllowed |= (kind & Store.SETTER) != 0 && writer.isWithinLibrary() && Trust.schedulesWork(target);
-        if (isAllowed || writer.isHousekeeping()) {
-            Class<?> type = target.getClass();
-            if (type.isArray() && type.componentType().isPrimitive()) {
-                Marks.exempt(target);
-            } else if (Trust.mayHoldSettings(target) && !writer.isInCache()) {
-                // A getter has filled it, but a command may yet change it, so later writes are looked at too.
-                if (Layout.of(type).author == Author.JDK) {
-                    Marks.setState(target, Marks.CACHED);
-                }
-            } else if (type.isArray()
-                    || Layout.of(type).author == Author.JDK
-                    || (Marks.state(target) == Marks.CACHED && field == null)) {
-                Marks.setState(target, Marks.CACHE_PART);
-            }
-            admit(target, value, Marks.CACHED);
-            return;
-        }
-        change(target, field, writer);
     }
 
-    /**
-     * Whether a write that has the shape of filling a cache is a change to data after all. No cache replaces an entry
-     * that an initializer made. And an object that the program keeps, such as a document or a portfolio, is trusted less
-     * than the library's own: it may not keep what one caller gave it, or take entries from a command, however deep.
-     */
-    private static boolean isData(
-            Object target, @Nullable Object value, @Nullable Slot field, int kind, Writer writer) {
-        if (Marks.state(target) != Marks.SHARED || writer.isInCache()) {
-            return false;
-        }
-        if (target instanceof Map.Entry<?, ?> entry && field != null && field.owner().author == Author.JDK) {
-            Object old = field.valueIn(target);
-            if (old != null && old != value && old == entry.getValue()) {
-                return true;
+    private static void judge(Object target, @Nullable Object value, @Nullable Slot field) {
+        Writer writer = Writer.find();
+        if (writer.isQuestion() || writer.isJdksOwnWork(target)) {
+            if (target instanceof Future) {
+                admit(target, value, Marks.state(target), null); // Its result is as shared as it is.
             }
+            return;
         }
-        boolean isSuspect = (kind & Store.LAZY) != 0
-                ? (kind & Store.GIVEN) != 0 && writer.isNearArguments()
-                : writer.isAskedForChange(kind, isVolatile(field));
-        StaticState program = isSuspect ? writer.program() : null;
-        return program != null && !program.belongsToLibrary(target);
+        Layout keeper = Marks.state(target) > Marks.SHARED ? writer.keeper() : null;
+        Layout layout = Layout.of(target.getClass());
+        boolean isPlain = layout.author == Author.JDK || layout.type.isArray();
+        if (keeper == null || !(isPlain || layout.isKeptBy(keeper))) {
+            change(target, field, writer);
+            return;
+        }
+        if (!keeper.hasSetter) {
+            Marks.setState(target, Marks.CACHE_PART);
+        }
+        admit(target, value, Marks.CACHED, keeper.cachesOf);
     }
 
     private static void change(Object target, @Nullable Slot field, Writer writer) {
@@ -148,7 +112,13 @@ final class Rules {
             Guard.beforeWrite(null);
             program.recordChanged(target, writer.place());
         } else if (!isRuntime()) {
-            throw refuse(program, Wording.ofObject(target, field, writer));
+            Slot blamed = program == null ? null : program.fieldBehind(target, field);
+            if (program == null || blamed == null || !program.survey.lets(blamed, writer)) {
+                throw refuse(program, Wording.ofObject(target, field, writer), blamed);
+            }
+            if (!blamed.equals(field)) {
+                Marks.setState(target, 0); // Each further write would cost another search.
+            }
         }
     }
 
@@ -158,96 +128,80 @@ final class Rules {
         if (field == null || program == null || field.isVouched() || Initializer.isRunning(field.owner().type)) {
             return;
         }
-        if ((kind & Store.CONSTANT) != 0) {
-            Scope scope = Scope.current();
-            if (scope != null && scope.hasReadOutside && field.owner().author == Author.PROGRAM) {
-                throw refuse(program, Wording.ofKeptInput(field, Writer.find()));
-            }
-            checkNotKeepingInput(program, field);
-            program.register(field.owner());
-            Marks.markAll(value, field.owner().author == Author.PROGRAM ? Marks.SHARED : Marks.CACHED);
-            return;
-        }
         boolean isMain = program.isMainWriting();
         if (isMain && program.isAssigned(field)) {
             Guard.beforeWrite(null);
-            return;
-        }
-        boolean isLibrarys = field.owner().author == Author.LIBRARY
-                && (writerClass == null || Layout.of(writerClass).author == Author.LIBRARY);
-        if (isLibrarys && Initializer.allowsAnything(value)) {
-            return;
-        }
-        Writer writer = isLibrarys && (field.isCache() || field.owner().isCache) && (kind & Store.SETTER) == 0
-                ? null
-                : Writer.find();
-        boolean fills = (kind & Store.LAZY) != 0
-                || ((kind & Store.SETTER) == 0 && value != null && field.valueIn(field.owner().type) == null);
-        if (writer == null
-                || writer.isHousekeeping()
-                || (isLibrarys
-                        && ((fills && !writer.isCommanded())
-                                || writer.isFillingCache(
-                                        kind | (field.isReference() ? Store.REFERENCE : 0), isVolatile(field))))) {
-            checkNotKeepingInput(program, field);
+        } else if ((kind & Store.CONSTANT) != 0 || (writerClass != null && isListed(field, Layout.of(writerClass)))) {
+            Scope scope = Scope.current();
+            Writer keeper = scope != null && scope.hasReadOutside && field.owner().author == Author.PROGRAM
+                    ? Writer.find()
+                    : keeperOfInput();
+            if (keeper != null) {
+                throw refuse(program, Wording.ofKeptInput(field, keeper), null);
+            }
             program.register(field.owner());
-            Marks.markAll(value, Marks.CACHED);
+            mark(value, field.isCache() ? Marks.CACHED : Marks.SHARED, field.owner().cachesOf);
         } else if (isMain) {
             Guard.beforeWrite(null);
-            program.recordAssigned(field, writer.place());
+            program.recordAssigned(field, Writer.find().place());
         } else if (!isRuntime()) {
-            throw refuse(program, Wording.ofStatic(field, writer));
+            Writer writer = Writer.find();
+            if (!program.survey.lets(field, writer)) {
+                throw refuse(program, Wording.ofStatic(field, writer), field);
+            }
         }
+    }
+
+    private static boolean isListed(Slot field, Layout writer) {
+        return (field.isLazy() || field.isCache()) && writer.author == field.owner().author && !isSetting(writer);
+    }
+
+    private static boolean isSetting(Layout writer) {
+        return writer.hasSetter && Writer.find().isInSetter();
     }
 
     /** A library's cache is trusted to keep its entries straight, but the program chooses the keys and the values. */
     @DontInline
     static void cacheStore(Object cache, int kind, Class<?> caller) {
-        Layout user = Layout.of(caller);
-        StaticState program = user.program;
-        if (program == null || user.author != Author.PROGRAM || Marks.state(cache) != Marks.CACHED) {
+        StaticState program = userOf(cache, caller);
+        if (program == null) {
             return;
         }
         if (program.isMainWriting()) {
             Guard.beforeWrite(null);
             program.recordChanged(cache, Writer.find().place());
-        } else if ((kind & Store.LAZY) == 0) {
-            throw refuse(program, Wording.ofCacheStore(program.pathTo(cache), Writer.find()));
-        }
-    }
-
-    /** A thread's own copy outlives the call in plain Java, so for the program it is static state like any other. */
-    static void threadLocalStarts(ThreadLocal<?> local, Object value) {
-        if (Trust.isScratch(value) || !Marks.isMarkable(value, true)) {
-            return;
-        }
-        Writer writer = Writer.find();
-        StaticState program = writer.program();
-        if (writer.isLibrary()) {
-            Marks.setState(local, Marks.CACHE_PART);
-        } else if (program != null) {
-            program.recordThreadCopy(local, value);
-            Marks.markAll(value, Marks.SHARED);
+        } else if ((kind & Store.KEYED) == 0) {
+            throw refuse(program, Wording.ofCacheStore(program.pathTo(cache), Writer.find()), null);
         }
     }
 
     /** A cache's size and order depend on which calls this worker has run. */
     @DontInline
     static void cacheLook(Object cache, Class<?> caller) {
-        Layout user = Layout.of(caller);
-        StaticState program = user.program;
-        if (program != null
-                && user.author == Author.PROGRAM
-                && Layout.of(cache.getClass()).isCache
-                && !program.isMainWriting()) {
-            throw refuse(program, Wording.ofCacheLook(program.pathTo(cache), Writer.find()));
+        StaticState program = userOf(cache, caller);
+        if (program != null && !program.isMainWriting()) {
+            throw refuse(program, Wording.ofCacheLook(program.pathTo(cache), Writer.find()), null);
         }
     }
 
-    private static void checkNotKeepingInput(StaticState program, Slot field) {
-        Writer keeper = keeperOfInput();
-        if (keeper != null) {
-            throw refuse(program, Wording.ofKeptInput(field, keeper));
+    /** The program, if this is a shared cache and the caller is not one that the list answers for. */
+    private static @Nullable StaticState userOf(Object cache, Class<?> caller) {
+        Layout user = Layout.of(caller);
+        return Marks.state(cache) > Marks.SHARED && user.cachesOf == null && Layout.of(cache.getClass()).isPart
+                ? user.program
+                : null;
+    }
+
+    /** A thread's own copy outlives the call in plain Java, so it is static state like any other. */
+    static void threadLocalStarts(ThreadLocal<?> local, Object value) {
+        // These are kept for each thread because they are not thread-safe, and they forget each use.
+        boolean isScratch = value instanceof Format || value instanceof Collator || value instanceof MessageDigest;
+        StaticState program = isScratch || !Marks.isMarkable(value, true)
+                ? null
+                : Writer.find().program();
+        if (program != null) {
+            program.recordThreadCopy(local, value);
+            Marks.markAll(value, Marks.SHARED, null);
         }
     }
 
@@ -261,31 +215,28 @@ final class Rules {
         return writer.isStoringFor(scope.readers) ? writer : null;
     }
 
-    private static Refusal refuse(@Nullable StaticState program, String message) {
+    /** @param blamed the field that the program would have to vouch for */
+    private static Refusal refuse(@Nullable StaticState program, String message, @Nullable Slot blamed) {
         Refusal refusal = Scope.refuse(message);
+        refusal.isLibrarys = blamed != null && blamed.owner().author == Author.LIBRARY;
         if (program != null && Scope.current() == null) {
             program.lastStray = refusal;
         }
         return refusal;
     }
 
-    private static void admit(Object target, @Nullable Object value, int state) {
+    private static void admit(Object target, @Nullable Object value, int state, @Nullable String library) {
         Writer keeper = value == null ? null : keeperOfInput();
         if (keeper != null) {
-            throw refuse(keeper.program(), Wording.ofKeptInput(target, keeper));
+            throw refuse(keeper.program(), Wording.ofKeptInput(target, keeper), null);
         }
-        if (value != null && Marks.isMarkable(value, true) && !Initializer.allowsAnything(value)) {
-            Marks.markAll(value, state);
-        }
+        mark(value, state, library);
     }
 
-    /** Filling an empty field with a constant of an enum. A different constant later on is refused. */
-    private static boolean notesKind(Slot field, Object target, @Nullable Object value, int kind) {
-        return value instanceof Enum && (kind & Store.SETTER) == 0 && field.valueIn(target) == null;
-    }
-
-    private static boolean isVolatile(@Nullable Slot field) {
-        return field != null && Modifier.isVolatile(field.modifiers());
+    private static void mark(@Nullable Object value, int state, @Nullable String library) {
+        if (value != null && Marks.isMarkable(value, true) && !Initializer.marksLater(value, state, library)) {
+            Marks.markAll(value, state, library);
+        }
     }
 
     private static boolean isRuntime() {

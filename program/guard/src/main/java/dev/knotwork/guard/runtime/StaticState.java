@@ -36,6 +36,11 @@ public final class StaticState {
     /** How many threads' copies of thread-locals are remembered on a worker, where they only serve to word errors. */
     private static final int THREAD_COPIES = 256;
 
+    /** The program whose {@code main} this process runs, if any. */
+    static volatile @Nullable StaticState ofMain;
+
+    public final Survey survey = new Survey();
+
     final Place place;
     final Predicate<String> isOwn;
     final Set<String> vouched;
@@ -51,7 +56,6 @@ public final class StaticState {
     private final ArrayDeque<Map.Entry<Object, Object>> threadCopies = new ArrayDeque<>();
     private final Map<String, Slot> assigned = new ConcurrentHashMap<>();
     private final IdentityHashMap<Object, String> untraced = new IdentityHashMap<>();
-    private final Set<Object> libraryObjects = Initializer.identitySet();
     private final List<Object> changedObjects = new ArrayList<>();
     private final Map<String, String> changed = new TreeMap<>();
     private volatile @Nullable Map<String, String> published = Map.of();
@@ -65,6 +69,9 @@ public final class StaticState {
         this.isOwn = isOwn;
         this.vouched = vouched;
         Marks.start();
+        if (place == Place.MAIN) {
+            ofMain = this;
+        }
     }
 
     /**
@@ -116,7 +123,9 @@ public final class StaticState {
         List<Slot> path = new ArrayList<>();
         for (Object at = target; at != null && edges.containsKey(at); ) {
             Edge edge = edges.get(at).getFirst();
-            if (edge.field != null && edge.field.owner().author != Layout.Author.JDK) {
+            if (edge.field != null
+                    && edge.field.owner().author != Layout.Author.JDK
+                    && !edge.field.owner().type.isHidden()) {
                 path.addFirst(edge.field);
             }
             at = edge.holder;
@@ -124,16 +133,14 @@ public final class StaticState {
         return path;
     }
 
-    /** Whether only a library's static fields lead to an object. The search is slow, so a yes is remembered. */
-    synchronized boolean belongsToLibrary(Object target) {
-        if (!libraryObjects.contains(target)) {
-            List<Slot> path = pathTo(target);
-            if (path.isEmpty() || path.getFirst().owner().author == Layout.Author.PROGRAM) {
-                return false;
-            }
-            libraryObjects.add(target);
+    /** The field outside the JDK that is written, or else the nearest that leads to the object. */
+    @Nullable
+    Slot fieldBehind(Object target, @Nullable Slot written) {
+        if (written != null && written.owner().author != Layout.Author.JDK) {
+            return written;
         }
-        return true;
+        List<Slot> path = pathTo(target);
+        return path.isEmpty() ? null : path.getLast();
     }
 
     /** The references to each object that static fields reach, breadth first and with the program's own fields first. */

@@ -1,216 +1,137 @@
 package dev.knotwork.guard.runtime;
 
-import java.io.File;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
-import java.io.FileWriter;
-import java.io.PrintStream;
-import java.lang.ref.ReferenceQueue;
-import java.lang.ref.SoftReference;
-import java.lang.reflect.Modifier;
-import java.net.URI;
-import java.net.URL;
-import java.nio.charset.Charset;
-import java.nio.file.FileSystem;
-import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.Provider;
-import java.security.SecureRandom;
-import java.text.Collator;
-import java.text.Format;
-import java.util.Calendar;
-import java.util.Collection;
-import java.util.Currency;
-import java.util.Date;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.ResourceBundle;
-import java.util.Set;
-import java.util.Timer;
-import java.util.WeakHashMap;
-import java.util.concurrent.ConcurrentMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.locks.AbstractOwnableSynchronizer;
-import java.util.regex.Pattern;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** Everything that the barrier takes on trust from a type or a name. None of it applies to the program's own classes. */
-final class Trust {
-    /** Values that only fill in their own details, and machinery that holds no part of an answer. */
-    private static final List<Class<?>> OPAQUE_TYPES = List.of(
-            Class.class,
-            ClassLoader.class,
-            ClassValue.class,
-            Module.class,
-            ModuleLayer.class,
-            Package.class,
-            Thread.class,
-            ThreadGroup.class,
-            ThreadFactory.class,
-            Executor.class,
-            Timer.class,
-            Throwable.class,
-            AbstractOwnableSynchronizer.class,
-            ReferenceQueue.class,
-            Locale.class,
-            Currency.class,
-            Charset.class,
-            Pattern.class,
-            ResourceBundle.class,
-            Provider.class,
-            URL.class,
-            URI.class,
-            Path.class,
-            FileSystem.class,
-            File.class,
-            FileDescriptor.class,
-            PrintStream.class,
-            FileOutputStream.class,
-            FileWriter.class,
-            SecureRandom.class,
-            ThreadLocalRandom.class,
-            ScopedValue.class,
-            Runtime.class);
+/**
+ * The fields, classes and methods of the JDK and of well-known libraries whose writes cannot change an answer. Each is
+ * listed by its full name, with its reason, in a resource beside this class. Nothing else is taken on trust.
+ *
+ * <p>A resource has three kinds of line: {@code [Library]}, then {@code kind: reason}, then indented names.
+ */
+public final class Trust {
+    /** What an entry permits. */
+    enum Kind {
+        /** A field that is filled on first use, and would be filled alike if it were null or zero again. What it holds is watched. */
+        LAZY,
+        /**
+         * A field that its library may assign. Its class may also change the arrays, the JDK's containers and the
+         * {@link #PART parts} that only this field leads to. Other objects in there are watched.
+         */
+        CACHE,
+        /** A class with its nested classes, or a package, that its library builds caches from. It is trusted only inside one. */
+        PART,
+        /** A class with its nested classes, whose objects are caches wherever they are found. The program chooses their entries. */
+        CONTAINER,
+        /** A method that uses a listed field to keep a setting. What it writes is a change after all. */
+        SETTER,
+        /** A method that fills a listed cache with no lock. The weaver makes it synchronized. */
+        LOCKED,
+        /**
+         * A field or a class that is not watched, and neither is what it holds. A type of the JDK stands for its subtypes
+         * in the JDK too, but not for the fields that anybody else's subclass adds.
+         */
+        UNWATCHED,
+        /** The package of a logger. Its classes are not watched. */
+        LOGGER,
+        /** A method that writes to its object only to work out an answer. */
+        QUESTION
+    }
 
-    private static final Set<Class<?>> BOXES = Set.of(
-            Object.class,
-            Boolean.class,
-            Byte.class,
-            Character.class,
-            Short.class,
-            Integer.class,
-            Long.class,
-            Float.class,
-            Double.class);
+    /** For each kind, the library of each name. */
+    private static final Map<Kind, Map<String, String>> ENTRIES = new EnumMap<>(Kind.class);
 
-    private static final List<String> OPAQUE_PACKAGES = List.of(
-            "java.lang.invoke.",
-            "java.lang.reflect.",
-            "java.lang.constant.",
-            "java.lang.ref.Cleaner",
-            "java.math.",
-            "java.time.",
-            "java.net.http.",
-            "java.nio.channels.",
-            "java.util.logging.",
-            "java.util.concurrent.locks.",
-            "java.util.jar.",
-            "java.util.zip.ZipFile",
-            "javax.management.",
-            "jdk.internal.loader.",
-            "jdk.internal.logger.",
-            "jdk.internal.reflect.",
-            "jdk.internal.ref.",
-            "jdk.internal.net.",
-            "sun.reflect.",
-            "sun.invoke.",
-            "sun.misc.",
-            "sun.util.",
-            "sun.nio.ch.",
-            "sun.management.",
-            "sun.security.jca.",
-            "dev.knotwork.");
+    /** The library of each top-level class that has a cache. */
+    private static final Map<String, String> KEEPERS = new HashMap<>();
 
-    private static final Set<String> LOGGING_PACKAGES =
-            Set.of("slf4j", "log4j", "logback", "logging", "tinylog", "flogger");
+    /** The library of each top-level class that has a setter. */
+    private static final Map<String, String> SETTABLE = new HashMap<>();
 
-    /** Counters that number a library's objects for its own use, and notes that it leaves on constants and never reads. */
-    private static final Set<String> KNOWN_FIELDS = Set.of(
-            "com.fasterxml.jackson.databind.module.SimpleModule.MODULE_ID_SEQ",
-            "org.apache.poi.ss.formula.ptg.Ptg.ptgClass",
-            "net.finmath.montecarlo.automaticdifferentiation.backward.RandomVariableDifferentiableAAD.indexOfNextRandomVariable",
-            "net.finmath.montecarlo.automaticdifferentiation.forward.RandomVariableDifferentiableAD.indexOfNextRandomVariable");
-
-    /** The lock and the spare cursors of a document of XMLBeans, on which POI is built. Its nodes are still checked. */
-    private static final String XML_BEANS_LOCK = "org.apache.xmlbeans.impl.store.Locale";
-
-    private static final Set<String> CACHE_WORDS = Set.of(
-            "cache",
-            "caches",
-            "cached",
-            "caching",
-            "memo",
-            "memoized",
-            "memoizing",
-            "memoizer",
-            "interner",
-            "interned",
-            "canonicalizer",
-            "lazy",
-            "lru");
-
-    private static final Set<String> NUMBER_WORDS =
-            Set.of("next", "id", "sequence", "seed", "unique", "generate", "name", "number");
-
-    private static final Set<String> POOL_WORDS = Set.of("pool", "pools", "recycler", "recyclers");
-
-    /** A method whose name starts with one of these was called for the sake of the change. */
-    private static final Set<String> COMMANDS = Set.of(
-            "set",
-            "put",
-            "add",
-            "register",
-            "unregister",
-            "remove",
-            "clear",
-            "reset",
-            "next",
-            "increment",
-            "decrement",
-            "inc",
-            "dec",
-            "update",
-            "configure",
-            "enable",
-            "disable",
-            "push",
-            "pop",
-            "offer",
-            "poll",
-            "accept",
-            "record",
-            "install",
-            "mark",
-            "append",
-            "insert",
-            "accumulate",
-            "define",
-            "use");
-
-    /** A collection's method with one of these anywhere in its name, such as {@code getIfAbsentPut}, is a command too. */
-    private static final Set<String> STORING_WORDS = Set.of("put", "add", "compute", "merge", "replace", "update");
-
-    private static final Pattern WORD_BREAK =
-            Pattern.compile("[^A-Za-z]+|(?<=[a-z])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z])");
+    static {
+        for (Kind kind : Kind.values()) {
+            ENTRIES.put(kind, new HashMap<>());
+        }
+        for (String resource : List.of("trusted-jdk.txt", "trusted-libraries.txt")) {
+            try (InputStream in = Objects.requireNonNull(Trust.class.getResourceAsStream(resource), resource)) {
+                read(new String(in.readAllBytes(), UTF_8));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
 
     private Trust() {}
 
-    static boolean isOpaque(Class<?> type, Layout.Author author) {
-        String name = type.getName();
-        if (author == Layout.Author.KNOTWORK) {
-            return !type.getPackageName().equals("dev.knotwork"); // A Ref is entered, for its content.
+    private static void read(String text) {
+        String library = "";
+        Kind kind = null;
+        for (String line : text.split("\n", -1)) {
+            if (line.startsWith("[")) {
+                library = line;
+                kind = null;
+            } else if (line.startsWith(" ")) {
+                String name = line.strip();
+                named(Objects.requireNonNull(kind, name)).put(name, library);
+                if (kind == Kind.CACHE || kind == Kind.SETTER) {
+                    (kind == Kind.CACHE ? KEEPERS : SETTABLE)
+                            .put(topLevel(name.substring(0, name.lastIndexOf('.'))), library);
+                }
+            } else if (!line.isEmpty() && !line.startsWith("#")) {
+                kind = Kind.valueOf(line.substring(0, line.indexOf(':')).toUpperCase(Locale.ROOT));
+            }
         }
-        if (author == Layout.Author.JDK && (BOXES.contains(type) || startsWithAny(name, OPAQUE_PACKAGES))) {
+    }
+
+    /**
+     * Whether a copy of an object may leave this field null or zero, since it is filled again on first use.
+     *
+     * @param field by the class that declares it, such as {@code org.locationtech.jts.geom.Geometry.envelope}
+     */
+    public static boolean isLazy(String field) {
+        return has(Kind.LAZY, field);
+    }
+
+    /** Whether what this field holds is listed as no part of any answer, so that it may differ between two processes. */
+    public static boolean isHarmless(String field) {
+        String owner = field.substring(0, Math.max(0, field.lastIndexOf('.')));
+        return isLazy(field)
+                || has(Kind.UNWATCHED, field)
+                || (has(Kind.CACHE, field) && !hasSetter(owner))
+                || has(Kind.UNWATCHED, owner)
+                || isLogger(owner);
+    }
+
+    /** @param method such as {@code org.lib.Table.row} */
+    public static boolean needsLock(String method) {
+        return has(Kind.LOCKED, method);
+    }
+
+    static boolean has(Kind kind, String name) {
+        return named(kind).containsKey(name);
+    }
+
+    static boolean isUnwatched(Class<?> type, boolean isJdks) {
+        if (!isJdks) {
+            return has(Kind.UNWATCHED, type.getName()) || isLogger(type.getName());
+        }
+        Class<?> above = type.getSuperclass();
+        if (type == Object.class
+                || has(Kind.UNWATCHED, type.getName())
+                || (above != null && above != Object.class && isUnwatched(above, true))) {
             return true;
         }
-        if (author == Layout.Author.LIBRARY
-                && (hasWord(type.getPackageName().split("\\."), LOGGING_PACKAGES)
-                        || hasWord(words(simple(name)), POOL_WORDS)
-                        || name.endsWith("Mutex")
-                        || name.equals(XML_BEANS_LOCK))) {
-            return true;
-        }
-        if (author != Layout.Author.JDK && Throwable.class.isAssignableFrom(type)) {
-            return false; // Its own fields are state like any other. Those that it inherits from the JDK stay opaque.
-        }
-        for (Class<?> opaque : OPAQUE_TYPES) {
-            if (opaque.isAssignableFrom(type) && (author != Layout.Author.PROGRAM || !opaque.isInterface())) {
+        for (Class<?> implemented : type.getInterfaces()) {
+            if (isUnwatched(implemented, true)) {
                 return true;
             }
         }
@@ -218,115 +139,43 @@ final class Trust {
     }
 
     static boolean isLogging(Class<?> type) {
-        return hasWord(type.getPackageName().split("\\."), LOGGING_PACKAGES);
+        return isLogger(type.getName());
     }
 
-    static boolean isKnotworks(ClassLoader loader) {
-        return loader.getClass().getName().startsWith("jdk.internal.loader.ClassLoaders");
+    private static boolean isLogger(String type) {
+        return libraryOf(Kind.LOGGER, type) != null;
     }
 
-    static boolean isCacheClass(String name) {
-        return hasWord(words(name), CACHE_WORDS);
+    static boolean hasSetter(String type) {
+        return SETTABLE.containsKey(topLevel(type));
     }
 
-    /** A library has no other use for what may vanish, or for a concurrent map of its own make. */
-    static boolean isCacheContainer(Object value) {
-        return value instanceof SoftReference
-                || value instanceof WeakHashMap
-                || (value instanceof ConcurrentMap && value.getClass().getClassLoader() != null);
+    /** The library whose caches this class may write to, if any. */
+    static @Nullable String keeperOf(String type) {
+        String library = KEEPERS.get(topLevel(type));
+        library = library != null ? library : libraryOf(Kind.PART, type);
+        return library != null ? library : libraryOf(Kind.CONTAINER, type);
     }
 
-    static boolean isCacheField(String name) {
-        return hasWord(words(name), CACHE_WORDS);
-    }
-
-    /** What is in a pool belongs to whoever has taken it out. */
-    static boolean isHarmlessField(String fullName, String name) {
-        return KNOWN_FIELDS.contains(fullName) || hasWord(words(name), POOL_WORDS);
-    }
-
-    /** Whether some of this class's methods are {@link #isQuestion questions}. */
-    static boolean takesQuestions(Class<?> type) {
-        return isQuestion(type, "get") || isQuestion(type, "new");
-    }
-
-    /** Methods of the JDK that write to their object only to work out an answer, and leave it meaning the same. */
-    static boolean isQuestion(Class<?> type, String method) {
-        if ("java.xml".equals(type.getModule().getName()) && type.getName().contains("Factory")) {
-            return method.startsWith("new") || method.startsWith("create");
-        }
-        return (type == Date.class || Calendar.class.isAssignableFrom(type) || Collator.class.isAssignableFrom(type))
-                && (method.startsWith("get")
-                        || method.startsWith("compare")
-                        || method.startsWith("to")
-                        || method.equals("equals"));
-    }
-
-    static boolean isCounter(Class<?> type) {
-        return type == AtomicInteger.class || type == AtomicLong.class || type == LongAdder.class;
-    }
-
-    static boolean handsOutNumbers(String method) {
-        return hasWord(words(method), NUMBER_WORDS);
-    }
-
-    static boolean isCommand(String method) {
-        String[] words = words(method);
-        return method.startsWith("getAnd") || (words.length > 0 && COMMANDS.contains(words[0]));
-    }
-
-    /** A library's collection is no more a cache than the JDK's is: the program decides what goes into it. */
-    static boolean storesInCollection(Class<?> type, String method) {
-        return (Map.class.isAssignableFrom(type) || Iterable.class.isAssignableFrom(type))
-                && hasWord(words(method), STORING_WORDS);
-    }
-
-    /** The places where a library may keep a setting or a registry, as well as a cache. */
-    static boolean mayHoldSettings(Object target) {
-        return target instanceof Map
-                || target instanceof Map.Entry[]
-                || target instanceof Collection
-                || target instanceof AtomicReference;
-    }
-
-    /** An object that hands work to an executor. Its settings say how the work is shared out, and not what it is. */
-    static boolean schedulesWork(Object target) {
-        for (Layout.Slot field : Layout.of(target.getClass()).declared()) {
-            if (!Modifier.isStatic(field.modifiers()) && field.valueIn(target) instanceof Executor) {
-                return true;
+    /** The library that lists this class, a class around it, or a package around it. Packages end in a dot. */
+    static @Nullable String libraryOf(Kind kind, String type) {
+        Map<String, String> names = named(kind);
+        String library = names.get(type);
+        for (int end = type.length() - 1; library == null && end > 0; end--) {
+            char next = type.charAt(end);
+            if (next == '$' || next == '.') {
+                library = names.get(type.substring(0, next == '$' ? end : end + 1));
             }
         }
-        return false;
+        return library;
     }
 
-    /** Objects that are kept for each thread because they are not thread-safe, and that forget each use. */
-    static boolean isScratch(Object value) {
-        return value instanceof Format || value instanceof Collator || value instanceof MessageDigest;
+    private static Map<String, String> named(Kind kind) {
+        return Objects.requireNonNull(ENTRIES.get(kind));
     }
 
-    private static String simple(String className) {
-        return className.substring(className.lastIndexOf('.') + 1);
-    }
-
-    private static String[] words(String name) {
-        return WORD_BREAK.split(name, -1);
-    }
-
-    private static boolean hasWord(String[] words, Set<String> sought) {
-        for (String word : words) {
-            if (sought.contains(word.toLowerCase(Locale.ROOT))) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private static boolean startsWithAny(String name, List<String> prefixes) {
-        for (String prefix : prefixes) {
-            if (name.startsWith(prefix)) {
-                return true;
-            }
-        }
-        return false;
+    private static String topLevel(String type) {
+        int nested = type.indexOf('$');
+        return nested < 0 ? type : type.substring(0, nested);
     }
 }

@@ -1,6 +1,7 @@
 package dev.knotwork.guard.weave;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -10,8 +11,12 @@ import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.LookupSwitchInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TableSwitchInsnNode;
+import org.objectweb.asm.tree.TryCatchBlockNode;
 import org.objectweb.asm.tree.VarInsnNode;
 import org.objectweb.asm.tree.analysis.Analyzer;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
@@ -23,9 +28,6 @@ import org.objectweb.asm.tree.analysis.Value;
 
 /** Where the operands of each instruction in one method came from. Sets are masks, in which members may share a bit. */
 final class Flow {
-    /** Stands for the elements of all arrays of objects, where a field's name is expected. */
-    static final String ELEMENTS = "[]";
-
     private static final int SEEN = -1;
 
     private static final Set<String> ARITHMETIC =
@@ -100,6 +102,38 @@ final class Flow {
     Operand operand(int at, int depth) {
         Frame<Operand> frame = Objects.requireNonNull(frames[at]);
         return frame.getStack(frame.getStackSize() - 1 - depth);
+    }
+
+    /** The instructions that may run next, or handle what this one throws. */
+    List<Integer> successors(int at) {
+        AbstractInsnNode instruction = code[at];
+        List<AbstractInsnNode> next = new ArrayList<>();
+        int opcode = instruction.getOpcode();
+        switch (instruction) {
+            case JumpInsnNode jump -> next.add(jump.label);
+            case TableSwitchInsnNode table -> {
+                next.addAll(table.labels);
+                next.add(table.dflt);
+            }
+            case LookupSwitchInsnNode lookup -> {
+                next.addAll(lookup.labels);
+                next.add(lookup.dflt);
+            }
+            default -> {}
+        }
+        boolean ends = opcode == Opcodes.GOTO
+                || opcode == Opcodes.ATHROW
+                || (opcode >= Opcodes.RET && opcode <= Opcodes.RETURN);
+        if (!ends) {
+            next.add(code[at + 1]);
+        }
+        List<AbstractInsnNode> all = Arrays.asList(code);
+        for (TryCatchBlockNode block : method.tryCatchBlocks) {
+            if (all.indexOf(block.start) <= at && at < all.indexOf(block.end)) {
+                next.add(block.handler);
+            }
+        }
+        return next.stream().map(all::indexOf).toList();
     }
 
     /** Whether it runs other code, which might mark an object. */
@@ -271,7 +305,6 @@ final class Flow {
                             -1,
                             fields | fieldBit.applyAsLong(((FieldInsnNode) instruction).name),
                             parameters);
-                case Opcodes.AALOAD -> new Operand(1, SEEN, 0, -1, fields | fieldBit.applyAsLong(ELEMENTS), parameters);
                 default -> new Operand(type.getSize(), SEEN, 0, -1, fields, parameters);
             };
         }

@@ -178,8 +178,7 @@ final class MethodChecks {
             check.add(new VarInsnNode(ASTORE, value));
             add(check, DUP2, POP);
             check.add(new VarInsnNode(ALOAD, value));
-            check.add(new IntInsnNode(SIPUSH, owner.watchesStatics() ? idioms.ofElement(at) : Store.REFERENCE));
-            check.add(barrier("element", "(" + OBJECT + OBJECT + "I)V"));
+            check.add(barrier("element", "(" + OBJECT + OBJECT + ")V"));
             check.add(new VarInsnNode(ALOAD, value));
             return;
         }
@@ -256,8 +255,7 @@ final class MethodChecks {
                 }
                 boolean isReference = types[last].getSort() == Type.OBJECT;
                 check.add(isReference ? new VarInsnNode(ALOAD, base + 2 * last) : new InsnNode(ACONST_NULL));
-                check.add(new IntInsnNode(SIPUSH, isReference ? Store.REFERENCE | Store.ATOMIC : 0));
-                check.add(barrier("element", "(" + OBJECT + OBJECT + "I)V"));
+                check.add(barrier("element", "(" + OBJECT + OBJECT + ")V"));
             } else {
                 check.add(barrier("array", "(" + OBJECT + ")V"));
             }
@@ -300,7 +298,8 @@ final class MethodChecks {
         long key = flow.operand(at, types.length - 1).parameters();
         long value = flow.operand(at, types.length - 2).parameters();
         boolean isTally = call.name.equals("merge") || call.name.equals("compute");
-        int kind = (isTally || (value & ~key) != 0 ? 0 : Store.LAZY) | (call.name.startsWith("put") ? Store.SETTER : 0);
+        int kind =
+                (isTally || (value & ~key) != 0 ? 0 : Store.KEYED) | (call.name.startsWith("put") ? Store.REPLACES : 0);
         int base = scratch(types.length);
         for (int i = types.length - 1; i >= 0; i--) {
             check.add(new VarInsnNode(types[i].getOpcode(ISTORE), base + i));

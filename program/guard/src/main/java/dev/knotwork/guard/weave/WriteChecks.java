@@ -3,6 +3,7 @@ package dev.knotwork.guard.weave;
 import static org.objectweb.asm.Opcodes.ACC_INTERFACE;
 import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.ATHROW;
@@ -19,6 +20,7 @@ import static org.objectweb.asm.Opcodes.V1_6;
 
 import dev.knotwork.guard.runtime.Barrier;
 import dev.knotwork.guard.runtime.Store;
+import dev.knotwork.guard.runtime.Trust;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -107,6 +109,10 @@ public final class WriteChecks {
         for (MethodNode method : List.copyOf(type.methods)) {
             boolean isInitializer = method.name.equals("<clinit>");
             changed |= (checksInitializer || !isInitializer) && MethodChecks.weave(this, method);
+            if (watchesStatics() && Trust.needsLock(String.join(".", type.name.replace('/', '.'), method.name))) {
+                method.access |= ACC_SYNCHRONIZED;
+                changed = true;
+            }
             if (watchesStatics() && isInitializer) {
                 bracketInitializer(method);
                 changed = true;
