@@ -11,13 +11,17 @@ import collections
 import concurrent.futures
 import dataclasses
 import datetime
+import decimal
+import io
 import itertools
 import json
 import os
+import queue
 import shutil
 import subprocess
 import threading
 import uuid
+import weakref
 
 __all__ = ["CallError", "KnotworkError", "Program"]
 
@@ -44,7 +48,7 @@ class CallError(KnotworkError):
 
 
 class Program:
-    """A jar, loaded in one knotwork process. Any number of threads may share it.
+    """A jar, loaded in one knotwork process. Any number of threads may share it, and a forked child starts its own.
 
     `cluster` is "host:port[,host:port...]". Without it or KNOTWORK_CLUSTER, a temporary cluster runs until `close`.
     `command` is the path of the knotwork command, or a list of words that starts it.
@@ -53,26 +57,21 @@ class Program:
     def __init__(self, jar, cluster=None, command=None):
         command = command or _find_command()
         words = [command] if isinstance(command, (str, os.PathLike)) else list(command)
-        words += ["call", "--stream", *(["--cluster", cluster] if cluster else []), "--", jar]
-        # In a session of its own, it outlives a Ctrl-C that only interrupts one call.
-        self._process = subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True)
-        self._ids = itertools.count()
-        self._writing = threading.Lock()
+        self._words = [*words, "call", "--stream", *(["--cluster", cluster] if cluster else []), "--", jar]
+        self._folder = os.getcwd()
         self._lock = threading.Lock()
-        self._open = {}
-        self._ended = False
-        self._reader = threading.Thread(target=self._read, daemon=True)
-        ready = self._open[None] = concurrent.futures.Future()
-        self._reader.start()
+        self._process = None
+        self._closed = False
+        _programs.add(self)
         try:
-            ready.result()
+            self._own_process().ready.result()
         except BaseException:
             self.close()
             raise
 
     def call(self, function, *arguments):
         """Returns the result of a function, such as "com.acme.Model.value"."""
-        return self._send(function, arguments).result()
+        return self._own_process().send(function, arguments).result()
 
     def map(self, function, *iterables):
         """Like the built-in map, but in parallel. Returns a list, or raises the first failure in order."""
@@ -86,23 +85,30 @@ class Program:
                 error.index = len(results)
                 raise
 
-        for arguments in zip(*iterables):
+        def sent():
+            try:
+                for arguments in zip(*iterables):
+                    yield self._own_process().send(function, arguments)
+            except Exception as error:
+                # It comes after the failures of earlier items, as it would in a loop.
+                failed = concurrent.futures.Future()
+                failed.set_exception(error)
+                yield failed
+
+        for future in sent():
+            waiting.append(future)
             if len(waiting) == _WINDOW:
                 take()
-            waiting.append(self._send(function, arguments))
         while waiting:
             take()
         return results
 
     def close(self):
         """Ends the process, and cancels any calls that are still under way."""
-        if self._open:
-            self._process.terminate()
-        try:
-            self._process.stdin.close()
-        except BrokenPipeError:
-            pass
-        self._reader.join()
+        with self._lock:
+            self._closed = True
+        if self._process:
+            self._process.close()
 
     def __enter__(self):
         return self
@@ -110,27 +116,86 @@ class Program:
     def __exit__(self, *exception):
         self.close()
 
-    def _send(self, function, arguments):
+    def _own_process(self):
+        with self._lock:
+            if self._process is None:
+                if self._closed:
+                    raise KnotworkError("The Program is closed.")
+                self._process = _Process(self._words, self._folder)
+            return self._process
+
+    def _forked(self):
+        """The parent's process, threads and locks are not this child's. It starts its own if it makes a call."""
+        self._lock = threading.Lock()
+        if self._process:
+            self._process.disown()
+            self._process = None
+
+
+_programs = weakref.WeakSet()
+os.register_at_fork(after_in_child=lambda: [program._forked() for program in _programs])
+
+
+class _Process:
+    """One `knotwork call --stream`, with a thread for each of its pipes."""
+
+    def __init__(self, words, folder):
+        # In a session of its own, it outlives a Ctrl-C that only interrupts one call.
+        self._process = subprocess.Popen(
+            words, cwd=folder, bufsize=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True
+        )
+        self._ids = itertools.count()
+        self._lock = threading.Lock()
+        self.ready = concurrent.futures.Future()
+        self._open = {None: self.ready}
+        self._ended = False
+        self._lines = queue.SimpleQueue()
+        self._reader = threading.Thread(target=self._read, daemon=True)
+        self._reader.start()
+        threading.Thread(target=self._write, daemon=True).start()
+
+    def send(self, function, arguments):
         number = next(self._ids)
         line = json.dumps({"id": number, "function": function, "arguments": arguments}, default=_plain)
         future = concurrent.futures.Future()
+        written = threading.Event()
         with self._lock:
             if self._ended:
                 raise self._end_error()
             self._open[number] = future
-        with self._writing:
-            try:
-                self._process.stdin.write(line.encode() + b"\n")
-                self._process.stdin.flush()
-            except (BrokenPipeError, ValueError):
-                pass  # The process is ending, and the reader will fail the future.
+            self._lines.put((line.encode() + b"\n", written))
+        written.wait()
         return future
+
+    def close(self):
+        if self._open:
+            self._process.terminate()
+        self._lines.put((None, threading.Event()))
+        self._reader.join()
+
+    def disown(self):
+        """Closes a forked child's copies of the pipes, which would keep the process from seeing its input end."""
+        self._process.stdin.close()
+        self._process.stdout.close()
+
+    def _write(self):
+        """Ctrl-C never reaches this thread, so it cannot leave half a line in the pipe."""
+        for line, written in iter(self._lines.get, None):
+            try:
+                if line is None:
+                    self._process.stdin.close()
+                while line:
+                    line = memoryview(line)[self._process.stdin.write(line) :]
+            except (BrokenPipeError, ValueError):
+                pass  # The process is ending, and the reader will fail the call.
+            written.set()
 
     def _read(self):
         try:
-            with self._process.stdout as lines:
+            with io.BufferedReader(self._process.stdout) as lines:
                 for line in lines:
-                    self._settle(json.loads(line))
+                    # int() refuses a text of over 4,300 digits.
+                    self._settle(json.loads(line, parse_int=lambda digits: int(decimal.Decimal(digits))))
         except BaseException:
             self._process.terminate()
             raise
@@ -138,6 +203,8 @@ class Program:
             self._process.wait()
             with self._lock:
                 self._ended = True
+                self._lines.put((None, threading.Event()))
+                self._lines.put(None)
                 while self._open:
                     self._open.popitem()[1].set_exception(self._end_error())
 

@@ -3,12 +3,24 @@
 import concurrent.futures
 import datetime
 import math
+import multiprocessing
+import os
+import signal
 import sys
+import tempfile
+import threading
 import unittest
 
 import knotwork
 
 JAR, *COMMAND = sys.argv[1:]
+
+
+def within_limit(work):
+    """Turns a hang into a failure."""
+    outcome = concurrent.futures.Future()
+    threading.Thread(target=lambda: outcome.set_result(work()), daemon=True).start()
+    return outcome.result(timeout=100)
 
 
 class ProgramTest(unittest.TestCase):
@@ -57,6 +69,42 @@ class ProgramTest(unittest.TestCase):
         with concurrent.futures.ThreadPoolExecutor(8) as threads:
             answers = list(threads.map(lambda i: self.desk.call("Desk.rate", i), range(40, 140)))
         self.assertEqual(answers, list(range(80, 280, 2)))
+
+    def test_map_raises_an_earlier_failure_before_that_of_a_bad_item(self):
+        with self.assertRaises(knotwork.CallError):
+            self.desk.map("Desk.rate", [37, object()])
+
+    def test_a_forked_child_gets_its_own_answers_and_does_not_hold_up_close(self):
+        fork = multiprocessing.get_context("fork")
+        answers, done = fork.Queue(), fork.Event()
+        desk = knotwork.Program(JAR, command=COMMAND)
+
+        def work():
+            answers.put(desk.map("Desk.rate", range(1000, 1200)))
+            desk.close()
+            done.wait()
+
+        children = [fork.Process(target=task, daemon=True) for task in (work, done.wait)]
+        for child in children:
+            child.start()
+            self.addCleanup(child.kill)
+        self.assertEqual(within_limit(lambda: desk.map("Desk.rate", range(200, 400))), list(range(400, 800, 2)))
+        self.assertEqual(within_limit(answers.get), list(range(2000, 2400, 2)))
+        self.assertEqual(within_limit(lambda: desk.call("Desk.rate", 5)), 10)
+        within_limit(desk.close)
+
+    def test_ctrl_c_in_the_middle_of_a_request_harms_no_later_one(self):
+        with tempfile.NamedTemporaryFile("r") as pid:
+            desk = knotwork.Program(JAR, command=["sh", "-c", 'echo $$ >"$0"; exec "$@"', pid.name, *COMMAND])
+            self.addCleanup(desk.close)
+            server = int(pid.read())
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        os.kill(server, signal.SIGSTOP)
+        with self.assertRaises(KeyboardInterrupt):
+            signal.alarm(1)
+            desk.call("Desk.total", [{"id": 1, "note": "x" * 1_000_000}])
+        os.kill(server, signal.SIGCONT)
+        self.assertEqual(within_limit(lambda: desk.call("Desk.rate", 6)), 12)
 
     def test_a_process_that_cannot_start_is_an_exception(self):
         with self.assertRaisesRegex(knotwork.KnotworkError, "status 1"):

@@ -121,10 +121,11 @@ public final class Cluster implements AutoCloseable {
      *
      * @return a new mutable list of the results, in the order of the items
      */
+    @SuppressWarnings("unchecked")
     public <T extends @Nullable Object, R extends @Nullable Object, E extends Exception> List<R> map(
             Collection<? extends T> items, ItemWork<? super T, ? extends R, E> work) throws E {
         List<R> results = new ArrayList<>(items.size());
-        this.<T, R, E>map(items, work, (_, result) -> results.add(result));
+        caller.<T>stream(items, work, patient, (_, result) -> results.add((R) result), true);
         return results;
     }
 
@@ -139,7 +140,7 @@ public final class Cluster implements AutoCloseable {
             ItemWork<? super T, ? extends R, E> work,
             BiConsumer<? super T, ? super R> results)
             throws E {
-        caller.<T>stream(items, work, patient, (item, result) -> results.accept(item, (R) result));
+        caller.<T>stream(items, work, patient, (item, result) -> results.accept(item, (R) result), false);
     }
 
     /** The id by which {@code knotwork runs}, {@code attach}, {@code logs} and {@code cancel} know this run. */

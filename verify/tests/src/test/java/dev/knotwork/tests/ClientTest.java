@@ -2,6 +2,7 @@ package dev.knotwork.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.knotwork.Cluster;
 import dev.knotwork.Knot;
@@ -15,9 +16,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -115,6 +118,52 @@ class ClientTest {
         List<Long> seen = new ArrayList<>();
         client.map(IntStream.range(0, 10_000).boxed().toList(), i -> table[i], (_, value) -> seen.add(value));
         assertThat(seen).isEqualTo(Arrays.stream(table, 0, 10_000).boxed().toList());
+    }
+
+    @Test
+    void largeCapturedValuesKeepTheirObjects() {
+        List<int[]> all = Stream.generate(() -> new int[1]).limit(400).toList();
+        List<int[]> some = new ArrayList<>(all.subList(2, 6));
+        List<Integer> places = List.of(0, 1, 2, 3);
+
+        assertThat(client.<int[], Integer, RuntimeException>map(some, book -> all.indexOf(book)))
+                .containsExactly(2, 3, 4, 5);
+        assertThat(client.<Integer, Integer, RuntimeException>map(places, i -> all.indexOf(some.get(i))))
+                .containsExactly(2, 3, 4, 5);
+        assertThat(client.<Integer, int[], RuntimeException>map(places, i -> all.get(i)))
+                .isEqualTo(all.subList(0, 4));
+    }
+
+    @Test
+    void aMapHandsOverNoResultOfACallThatWouldNowBeAnother() {
+        long[] table = new long[1000];
+        List<Long> seen = new ArrayList<>();
+        Throwable byConsumer = catchThrowable(() -> client.map(List.of(0, 1, 2, 3), _ -> table[0], (_, value) -> {
+            seen.add(value);
+            table[0]++;
+        }));
+        assertThat(seen).isEqualTo(List.of(0L, 1L, 2L, 3L).subList(0, byConsumer == null ? 4 : seen.size()));
+
+        int[] reused = new int[1];
+        Iterable<int[]> books = () -> Stream.generate(() -> reused)
+                .limit(4)
+                .peek(book -> book[0]++)
+                .iterator();
+        Throwable byIterator = catchThrowable(() -> client.map(
+                books, book -> book[0], (book, limit) -> assertThat(limit).isEqualTo(book[0])));
+        assertThat(Stream.of(byConsumer, byIterator).filter(Objects::nonNull))
+                .allSatisfy(error -> assertThat(error).hasMessageContaining("changed something during the map"));
+    }
+
+    @Test
+    void anIteratorsFailureComesAfterTheEarlierResults() {
+        Iterable<Integer> items = () -> Stream.of(1, 2, 0).map(i -> 2 / i).iterator();
+        List<Long> seen = new ArrayList<>();
+
+        assertThatThrownBy(() -> client.map(items, i -> Functions.twice(i), (_, value) -> seen.add(value)))
+                .isInstanceOf(ArithmeticException.class);
+
+        assertThat(seen).containsExactly(4L, 2L);
     }
 
     @Test

@@ -1,0 +1,107 @@
+package dev.knotwork.client;
+
+import dev.knotwork.values.form.Survey;
+import dev.knotwork.values.form.Values;
+import java.lang.reflect.Array;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the lambda of a map has captured, in one state. If that is large it is stored once, and the calls name it. A
+ * stored value is cut off from the rest of its call, so that is done only where no object is both in it and outside it.
+ */
+final class Captures {
+    private static final String PURPOSE = "Cannot send a captured value";
+
+    private final Values values;
+    private final Class<?>[] types;
+    private final @Nullable Object[] captured;
+    private final List<Survey> surveys;
+    private final Set<Object> objects = Collections.newSetFromMap(new IdentityHashMap<>());
+    private @Nullable Object @Nullable [] stored;
+    private final Set<Object> outlines = new HashSet<>();
+    private boolean decided;
+
+    Captures(Values values, Class<?>[] types, @Nullable Object[] captured) {
+        this.values = values;
+        this.types = types;
+        this.captured = captured;
+        this.surveys = Arrays.stream(captured)
+                .map(value -> Survey.of(values, value, PURPOSE))
+                .toList();
+        surveys.forEach(survey -> objects.addAll(survey.objects()));
+    }
+
+    /** The same object, unless what was captured has changed. */
+    Captures now() {
+        Captures now = objects.isEmpty() ? this : new Captures(values, types, captured);
+        return now.isSameAs(this) ? this : now;
+    }
+
+    boolean isSameAs(Captures other) {
+        return objects.size() == other.objects.size()
+                && IntStream.range(0, captured.length)
+                        .allMatch(i -> surveys.get(i)
+                                .digest()
+                                .equals(other.surveys.get(i).digest()));
+    }
+
+    @Nullable
+    Object[] whole() {
+        return captured;
+    }
+
+    /** Stores the values, unless two of them share an object. Only the first call does anything. */
+    void store() {
+        if (decided) {
+            return;
+        }
+        decided = true;
+        if (surveys.stream().mapToInt(survey -> survey.objects().size()).sum() == objects.size()) {
+            @Nullable Object[] standIns = captured.clone();
+            Arrays.setAll(standIns, i -> types[i].isPrimitive() ? captured[i] : values.byDigest(captured[i]));
+            objects.forEach(object -> outlines.add(outline(object)));
+            stored = standIns;
+        }
+    }
+
+    /** What may stand for the values beside this item, or null if they must go whole. */
+    @Nullable
+    Object @Nullable [] storedBeside(Survey item) {
+        return item.objects().stream().anyMatch(objects::contains) ? null : stored;
+    }
+
+    /** Whether a result may hold a copy of a stored object, where it should hold that object. Then they go whole from now on. */
+    boolean mayBeCopiedIn(@Nullable Object result) {
+        boolean may = !outlines.isEmpty()
+                && Survey.of(values, result, "Cannot read a result").objects().stream()
+                        .map(Captures::outline)
+                        .anyMatch(outlines::contains);
+        if (may) {
+            stored = null;
+        }
+        return may;
+    }
+
+    /** Something that is equal for an object and any copy of it, and is quick to find. */
+    private static Object outline(Object object) {
+        return switch (object) {
+            case Collection<?> collection -> List.of(Collection.class, collection.size());
+            case Map<?, ?> map -> List.of(Map.class, map.size());
+            case Object[] array -> List.of(array.getClass(), array.length);
+            default ->
+                object.getClass().isArray()
+                        ? List.of(
+                                object.getClass(), Array.getLength(object), Arrays.deepHashCode(new Object[] {object}))
+                        : object.getClass();
+        };
+    }
+}

@@ -1,0 +1,16 @@
+package dev.knotwork.client;
+
+import dev.knotwork.values.call.Signature;
+import org.jspecify.annotations.Nullable;
+
+/** The method of a lambda, in code that the cluster has. */
+record LambdaBody(Caller.Shipped code, String name, Signature signature) {
+    /** The same, named with the fingerprint of the static state that it reads, as that is now. */
+    LambdaBody now() {
+        return new LambdaBody(code, code.statics().withFingerprint(name), signature);
+    }
+
+    Call call(@Nullable Object[] arguments) {
+        return new Call(code.bundle().key(), name, signature, arguments);
+    }
+}
