@@ -1,5 +1,7 @@
 package dev.knotwork.client;
 
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -9,18 +11,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The futures of submitted calls. Each is completed on a thread of its own, so that no callback can hold up another. */
 public final class Futures {
-    private static final ScopedValue<Boolean> IN_CALLBACK = ScopedValue.newInstance();
+    private static final ScopedValue<Call> DELIVERING = ScopedValue.newInstance();
     private static final long POLL_MILLIS = 5;
     private static final long NOTICE_MILLIS = 3000;
 
-    /** Bounded by the calls that the cluster accepts. */
-    private final Map<Call, CompletableFuture<?>> open = new ConcurrentHashMap<>();
+    /** Bounded by the calls that the cluster accepts. It is read under its lock, or a chain of calls could slip past a reader. */
+    private final Map<Call, CompletableFuture<?>> open = Collections.synchronizedMap(new LinkedHashMap<>());
 
     public CompletableFuture<@Nullable Object> of(Call call) {
         CompletableFuture<@Nullable Object> future = new CompletableFuture<>();
         open.put(call, future);
         call.whenDone(() -> Thread.startVirtualThread(
-                () -> ScopedValue.where(IN_CALLBACK, true).run(() -> deliver(call, future))));
+                () -> ScopedValue.where(DELIVERING, call).run(() -> deliver(call, future))));
         return future;
     }
 
@@ -34,11 +36,12 @@ public final class Futures {
         }
     }
 
-    /** Waits for them all and their callbacks, but for any that was cancelled. A callback would wait for itself. */
+    /** Waits for them all and their callbacks, but for any that was cancelled. A callback does not wait for itself. */
     public void await(BooleanSupplier hopeless, Consumer<String> notices) throws InterruptedException {
-        for (long waited = 0;
-                !IN_CALLBACK.isBound() && anyWanted() && !hopeless.getAsBoolean();
-                waited += POLL_MILLIS) {
+        if (DELIVERING.isBound()) {
+            open.remove(DELIVERING.get());
+        }
+        for (long waited = 0; anyWanted() && !hopeless.getAsBoolean(); waited += POLL_MILLIS) {
             if (waited == NOTICE_MILLIS) {
                 notices.accept("Cluster.close() is waiting for " + open.size()
                         + " submitted calls. To leave them running, call disconnect().");
@@ -48,6 +51,8 @@ public final class Futures {
     }
 
     private boolean anyWanted() {
-        return !open.values().stream().allMatch(CompletableFuture::isCancelled);
+        synchronized (open) {
+            return !open.values().stream().allMatch(CompletableFuture::isCancelled);
+        }
     }
 }

@@ -121,6 +121,18 @@ class ForgetTest {
         assertThat(shards.records()).isZero();
     }
 
+    @Test
+    void keptFirstAnswersAreTakenInStepsTheNextTimeToo() throws IOException {
+        IntStream.range(0, 600).forEach(number -> shards.save(key(number), value(number)));
+        shards.afterEntry = _ -> shards.now++;
+        shards.forget(0);
+        shards.steps = 0;
+
+        assertThat(shards.forget(0).total().keptFirstAnswers()).isEqualTo(600);
+
+        assertThat(shards.steps).isGreaterThan(3 * Shards.COUNT);
+    }
+
     private void stopAtTheCensus(FirstAnswers firstAnswers) {
         shards.quiet = () -> {
             throw new IllegalStateException("interrupted");

@@ -44,6 +44,7 @@ final class Shards implements Forgetting.Cluster, Mending.Cluster, ChunkStore, A
     BooleanSupplier quiet = () -> true;
     List<Key> held = List.of();
     int retries;
+    int steps;
     long now = 1;
 
     /** Small enough for many steps, and for a page to end at each name. */
@@ -242,6 +243,11 @@ final class Shards implements Forgetting.Cluster, Mending.Cluster, ChunkStore, A
         logs.get(shard).subList(entries, entries(shard)).clear();
         elect(shard);
         apply(shard, Mending.doubt(stores[shard].marks()));
+    }
+
+    @Override
+    public void stepped(int shard, ShardOrder.Step step) {
+        steps++;
     }
 
     @Override

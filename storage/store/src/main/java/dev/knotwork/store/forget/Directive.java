@@ -16,8 +16,9 @@ record Directive(Frame.Kind kind, long ticket, long time, long sweptBefore, List
         return new Directive(Frame.Kind.FENCE, ticket, 0, 0, List.of());
     }
 
-    static Directive keep(long ticket, List<Key> keys) {
-        return new Directive(Frame.Kind.KEEP, ticket, 0, 0, keys);
+    /** @param now dates the copies. A step cannot end within one millisecond, so they must not all share one. */
+    static Directive keep(long ticket, long now, List<Key> keys) {
+        return new Directive(Frame.Kind.KEEP, ticket, now, 0, keys);
     }
 
     static Directive cut(long ticket, long before, long sweptBefore) {

@@ -78,7 +78,7 @@ public final class Forget {
     }
 
     private ShardOrder.State look() throws IOException {
-        leader.append(Directive.keep(0, List.of()).toEntry());
+        leader.append(Directive.keep(0, 0, List.of()).toEntry());
         return state();
     }
 
@@ -201,12 +201,12 @@ public final class Forget {
     private void copy(long ticket, List<Key> keys, int keysPerEntry) throws IOException {
         for (List<Key> some :
                 keys.stream().gather(Gatherers.windowFixed(keysPerEntry)).toList()) {
-            append(Directive.keep(ticket, some));
+            append(Directive.keep(ticket, calendar.millis(), some));
         }
     }
 
     private void confirm(long ticket) throws IOException {
-        append(Directive.keep(ticket, List.of()));
+        append(Directive.keep(ticket, 0, List.of()));
     }
 
     private void append(Directive directive) throws IOException {

@@ -144,7 +144,7 @@ public final class Retirement {
                     traceTo = log.end();
                     marks = new Marks(ticket, old.retiredBefore(), ticket, old.sweptBefore());
                 }
-                case KEEP -> keep(directive.keys());
+                case KEEP -> keep(directive.keys(), time);
                 case CUT -> {
                     log.forgetBefore(Math.min(time, old.retiredBefore()));
                     long swept = Math.max(old.sweptBefore(), directive.sweptBefore());
@@ -178,7 +178,7 @@ public final class Retirement {
         }
     }
 
-    private void keep(List<Key> keys) throws IOException {
+    private void keep(List<Key> keys, long time) throws IOException {
         boolean any = false;
         Batch copies = new Batch();
         for (Key key : keys.stream().distinct().toList()) {
@@ -190,10 +190,10 @@ public final class Retirement {
                 copies.add(key, requireNonNull(index.findNewest(key, log.floor(), end)));
             }
             if (copies.bytes() >= KEPT_BATCH_BYTES) {
-                writer.append(copies.finishFrame(log.clock()));
+                writer.append(copies.finishFrame(time));
             }
         }
-        writer.append(copies.finishFrame(log.clock()));
+        writer.append(copies.finishFrame(time));
         if (any) {
             traceTo = log.end();
         }

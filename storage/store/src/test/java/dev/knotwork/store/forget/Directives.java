@@ -13,7 +13,7 @@ public final class Directives {
     public static List<byte[]> forgetting(long ticket, long before, Set<Key> keep) {
         return Stream.of(
                         Directive.retire(ticket, before),
-                        Directive.keep(ticket, List.copyOf(keep)),
+                        Directive.keep(ticket, 0, List.copyOf(keep)),
                         Directive.cut(ticket, before, 0))
                 .map(Directive::toEntry)
                 .toList();
