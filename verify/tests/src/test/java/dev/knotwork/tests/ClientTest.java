@@ -145,10 +145,8 @@ class ClientTest {
         assertThat(seen).isEqualTo(List.of(0L, 1L, 2L, 3L).subList(0, byConsumer == null ? 4 : seen.size()));
 
         int[] reused = new int[1];
-        Iterable<int[]> books = () -> Stream.generate(() -> reused)
-                .limit(4)
-                .peek(book -> book[0]++)
-                .iterator();
+        Iterable<int[]> books = () ->
+                Stream.generate(() -> reused).limit(4).peek(book -> book[0]++).iterator();
         Throwable byIterator = catchThrowable(() -> client.map(
                 books, book -> book[0], (book, limit) -> assertThat(limit).isEqualTo(book[0])));
         assertThat(Stream.of(byConsumer, byIterator).filter(Objects::nonNull))
