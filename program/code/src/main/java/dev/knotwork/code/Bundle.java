@@ -196,6 +196,12 @@ public final class Bundle {
         return origin != null ? origin : library.location();
     }
 
+    /** The user's own folder that a library was read from, if that was in this process. */
+    @Nullable
+    URL ownFolder(Library library) {
+        return library.id().isFolder() ? origins.get(library) : null;
+    }
+
     Classes classes() {
         return classes;
     }

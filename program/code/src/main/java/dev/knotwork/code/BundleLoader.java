@@ -1,11 +1,11 @@
 package dev.knotwork.code;
 
+import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.code.library.ClassPath;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Library;
 import dev.knotwork.code.library.WorkingFolder;
 import dev.knotwork.guard.runtime.ProgramLoaders;
-import dev.knotwork.guard.runtime.Scope;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URL;
@@ -16,7 +16,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.jar.Manifest;
@@ -36,6 +38,7 @@ public abstract class BundleLoader extends URLClassLoader {
     }
 
     private final Bundle bundle;
+    private final Map<Library, URLClassLoader> ownFolders = new ConcurrentHashMap<>();
     private final AtomicLong definedBytes = new AtomicLong();
 
     BundleLoader(Bundle bundle) {
@@ -126,11 +129,15 @@ public abstract class BundleLoader extends URLClassLoader {
     }
 
     /** A disk's fault must not look like an absent resource, which a library would go on without. */
-    private static @Nullable URL urlIn(Library library, String name) {
-        if (WorkingFolder.withholds(library, name)) {
-            throw Scope.refuse("The resource \"" + name + "\" was not sent to the cluster. A class path of `.` sends"
-                    + " only the resources that its classes name literally, since it may hold private files. Move the"
-                    + " program's resources to a folder of their own, and put that on the class path.");
+    private @Nullable URL urlIn(Library library, String name) {
+        URL own = bundle.ownFolder(library);
+        if (own != null) {
+            // main may write to what it finds, and may read what was not sent.
+            return ownFolders
+                    .computeIfAbsent(library, _ -> new URLClassLoader(new URL[] {own}, null))
+                    .findResource(name);
+        } else if (WorkingFolder.withholds(library, name)) {
+            throw Machine.refuseIn(this, WorkingFolder.refusal(name));
         }
         try {
             return library.url(name);

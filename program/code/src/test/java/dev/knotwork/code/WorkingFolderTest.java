@@ -3,7 +3,7 @@ package dev.knotwork.code;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.knotwork.guard.runtime.Refusal;
+import dev.knotwork.KnotworkException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,9 +21,11 @@ class WorkingFolderTest {
     private static final List<String> PRIVATE = List.of(".env", "salaries.csv", "data/notes.txt", "Model.java");
 
     private Bundle bundle;
+    private Path home;
 
     @BeforeEach
     void makeBundle(@TempDir Path folder) throws IOException {
+        home = folder;
         Sample model = Sample.of("""
                 static Object load(String name) { return Model.class.getResourceAsStream(name); }
                 static Object test() throws Exception {
@@ -51,6 +53,19 @@ class WorkingFolderTest {
                 .doesNotContainAnyElementsOf(PRIVATE);
     }
 
+    /** Earlier releases sent it all, and their first answers must keep their keys. */
+    @Test
+    void identitiesAreThoseOfTheWholeFolder(@TempDir Path elsewhere) throws IOException {
+        Files.delete(home.resolve("app.jar"));
+        Bundle whole = Bundle.ofJar(new Sample(Map.of())
+                .with(JarFile.MANIFEST_NAME, "Manifest-Version: 1.0\nClass-Path: " + home.toUri() + "\n")
+                .writeJar(elsewhere.resolve("app.jar"), 0));
+
+        assertThat(whole.libraries().getLast().files()).containsAll(PRIVATE);
+        assertThat(bundle.libraries().getLast().resources())
+                .isEqualTo(whole.libraries().getLast().resources());
+    }
+
     @Test
     void aFileThatStayedBehindIsRefusedAndNeverLooksAbsent() {
         MemoryChunks chunks = new MemoryChunks();
@@ -61,7 +76,7 @@ class WorkingFolderTest {
         assertThat(loader.getResource("absent.csv")).isNull();
         for (String name : List.of("salaries.csv", "./data/notes.txt", "data/")) {
             assertThatThrownBy(() -> loader.getResource(name))
-                    .isInstanceOf(Refusal.class)
+                    .isInstanceOf(KnotworkException.class)
                     .hasMessageContainingAll(name, "a folder of their own");
         }
     }

@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.library.CodeCache;
 import dev.knotwork.code.library.Library;
+import dev.knotwork.code.library.WorkingFolder;
 import dev.knotwork.guard.inputs.Source;
 import java.io.File;
 import java.io.IOException;
@@ -96,6 +97,9 @@ final class FileAccess {
                 || (file instanceof Path given && !given.getFileSystem().equals(path.getFileSystem()))) {
             return PROCEED;
         }
+        if (path.startsWith(CodeCache.shared().root()) && onlyReads(source, mode) && source != Source.CREATE_FILE) {
+            requireCopied(asker, source, path);
+        }
         if (source == Source.CREATE_FILE || !onlyReads(source, mode)) {
             boolean fresh = empties(source, mode) || !Files.exists(path);
             if (fresh && !appends(mode)) {
@@ -109,6 +113,20 @@ final class FileAccess {
             return PROCEED;
         }
         return machine.outside(asker, (source == Source.LIST_FOLDER ? "lists the folder " : "reads the file ") + path);
+    }
+
+    /** Resources' URLs and code sources lead into the cache, which has nothing of what lies around them for the user. */
+    private void requireCopied(Asker asker, Source source, Path path) {
+        Library.Place place = Library.placeOf(path);
+        boolean lacking = source == Source.LIST_FOLDER || !Files.exists(path);
+        if (lacking && place == Library.Place.WITHHELD) {
+            throw machine.refuse(WorkingFolder.refusal(path.getFileName()));
+        } else if (lacking && place == Library.Place.ELSEWHERE && (asker.own() || !asker.inInitializer())) {
+            throw machine.refuse(
+                    asker,
+                    "looks for " + path.getFileName() + " beside its code",
+                    "A worker has only what is on the class path. Read it in main, and pass it as an argument.");
+        }
     }
 
     private void mend(Asker asker, Path path) {

@@ -57,6 +57,12 @@ public final class Machine {
         return null;
     }
 
+    /** Fails the call that this thread works for in a program, even if the error is caught. */
+    public static KnotworkException refuseIn(ClassLoader program, String message) {
+        Machine machine = of(program);
+        return machine == null ? new KnotworkException(message) : machine.refuse(message);
+    }
+
     public Stamps stamps() {
         return stamps;
     }

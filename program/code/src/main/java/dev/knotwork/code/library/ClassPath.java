@@ -48,14 +48,17 @@ public final class ClassPath {
 
     /** Adds a jar or folder, and after it whatever its manifest names. Like the JVM, it skips what is missing. */
     public void add(Path path) throws IOException {
-        if (!Files.exists(path)) {
-            return;
+        if (Files.exists(path)) {
+            addAsNamed(path.toRealPath());
         }
-        Path real = path.toRealPath();
-        if (paths.add(real) && !Files.isDirectory(real)) {
-            for (String name : attribute(real, Attributes.Name.CLASS_PATH).split("\\s+", -1)) {
+    }
+
+    /** The JVM follows the links only in what its command line names. A manifest is read from where its jar was found. */
+    private void addAsNamed(Path path) throws IOException {
+        if (Files.exists(path) && paths.add(path.toRealPath()) && !Files.isDirectory(path)) {
+            for (String name : attribute(path, Attributes.Name.CLASS_PATH).split("\\s+", -1)) {
                 if (!name.isEmpty()) {
-                    add(real.toUri().resolve(name));
+                    add(path.toUri().resolve(name));
                 }
             }
         }
@@ -66,7 +69,7 @@ public final class ClassPath {
             throw new KnotworkException("Cannot send the code at " + location
                     + " to a cluster. Put it on the class path as a plain jar or folder.");
         }
-        add(Path.of(location));
+        addAsNamed(Path.of(location));
     }
 
     /** Adds everything that a loader can see beyond the JDK. */
@@ -187,7 +190,7 @@ public final class ClassPath {
             List<String> names = new ArrayList<>();
             list(path, "", new HashSet<>(), names);
             return isWorkingFolder(path)
-                    ? WorkingFolder.snapshot(path, OwnFiles.without(names))
+                    ? WorkingFolder.snapshot(path, OwnFiles.without(names), OwnFiles.withoutInstallation(paths))
                     : Snapshots.ofFiles(
                             path, OwnFiles.without(names), name -> Files.newInputStream(path.resolve(name)));
         } catch (IOException | UncheckedIOException e) {

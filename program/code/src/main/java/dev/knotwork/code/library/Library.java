@@ -141,6 +141,31 @@ public final class Library {
         }
     }
 
+    /** What a path in the cache stands for on the user's machine. */
+    public enum Place {
+        /** A library, or a name within one, where the copy answers as the original would. */
+        COPIED,
+        /** A file of a {@link WorkingFolder} that stayed behind, or a folder that has one. */
+        WITHHELD,
+        /** No part of any library. */
+        ELSEWHERE
+    }
+
+    public static Place placeOf(Path path) {
+        for (Library library : IN_USE.asMap().values()) {
+            UnpackedFolder folder = library.unpacked;
+            if (path.equals(library.archive.path)) {
+                return Place.COPIED;
+            } else if (folder != null && path.startsWith(folder.root)) {
+                return WorkingFolder.withholds(
+                                library, folder.root.relativize(path).toString())
+                        ? Place.WITHHELD
+                        : Place.COPIED;
+            }
+        }
+        return Place.ELSEWHERE;
+    }
+
     /** The JDK may have a damaged file open, for the URLs in it. One that has only been removed still reads well. */
     private void copyTo(Path draft) throws IOException {
         source.copyTo(draft);

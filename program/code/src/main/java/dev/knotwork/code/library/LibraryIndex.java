@@ -18,8 +18,10 @@ import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.FieldRefEntry;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +60,7 @@ record LibraryIndex(
             String file, Key digest, @Nullable Header header, boolean reflective, Set<String> refersTo) {}
 
     /** @param origin what to call the jar in an error */
-    static LibraryIndex of(JarFile jar, Path origin) {
+    static LibraryIndex of(JarFile jar, Path origin) throws IOException {
         List<String> all = jar.versionedStream().map(JarEntry::getName).toList();
         List<String> visible = OwnFiles.without(all);
         Set<String> folders = new TreeSet<>();
@@ -73,14 +75,11 @@ record LibraryIndex(
                 .filter(name -> !name.endsWith("/"))
                 .sorted()
                 .distinct()
-                .map(name -> scan(name, read(jar, name, size, origin)))
+                .map(name -> scan(name, read(file -> jar.getInputStream(jar.getJarEntry(file)), name, size, origin)))
                 .toList();
-        Digest resources = new Digest();
         Map<String, List<Scanned>> classes = new TreeMap<>();
         for (Scanned file : files) {
-            if (file.header == null) {
-                resources.add(file.file, file.digest);
-            } else {
+            if (file.header != null) {
                 classes.computeIfAbsent(Domain.of(file.file), _ -> new ArrayList<>())
                         .add(file);
             }
@@ -91,13 +90,28 @@ record LibraryIndex(
                 size.get(),
                 files.stream().anyMatch(file -> !Library.isPackaging(file.file)),
                 visible.size() < all.size(),
-                resources.finish(),
+                WorkingFolder.resourcesIn(jar).orElseGet(() -> resourcesOf(files)),
                 folders,
                 domains);
     }
 
-    private static byte[] read(JarFile jar, String name, AtomicLong size, Path origin) {
-        try (InputStream in = jar.getInputStream(jar.getJarEntry(name))) {
+    /** What {@link #resources} would be for an archive of these files. */
+    static Key resourcesOf(Path folder, Collection<String> names) {
+        AtomicLong size = new AtomicLong();
+        return resourcesOf(names.stream()
+                .sorted()
+                .map(name -> scan(name, read(file -> Files.newInputStream(folder.resolve(file)), name, size, folder)))
+                .toList());
+    }
+
+    private static Key resourcesOf(List<Scanned> files) {
+        Digest resources = new Digest();
+        files.stream().filter(file -> file.header == null).forEach(file -> resources.add(file.file, file.digest));
+        return resources.finish();
+    }
+
+    private static byte[] read(Snapshots.Opener opener, String name, AtomicLong size, Path origin) {
+        try (InputStream in = opener.open(name)) {
             byte[] bytes = in.readNBytes(ClassPath.MAX_FILE_BYTES + 1);
             ClassPath.checkSize(origin, size.addAndGet(bytes.length), bytes.length);
             // Maven notes the time of the build in a comment.
