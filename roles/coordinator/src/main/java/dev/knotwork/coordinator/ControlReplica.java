@@ -6,6 +6,7 @@ import dev.knotwork.protocol.Loop;
 import dev.knotwork.replication.Group;
 import dev.knotwork.replication.Replica;
 import dev.knotwork.values.DamagedDataException;
+import dev.knotwork.values.FileCheck;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -52,7 +53,7 @@ final class ControlReplica implements Replica {
         if (checkpoints.isEmpty()) {
             return -1;
         }
-        read(file(dir, checkpoints.getFirst()), ledger);
+        read(file(dir, checkpoints.getFirst()), ledger::apply);
         return checkpoints.getFirst();
     }
 
@@ -99,13 +100,30 @@ final class ControlReplica implements Replica {
     @Override
     public void close() {}
 
-    private static void read(Path file, Ledger ledger) throws IOException {
+    static List<FileCheck> checks(Path dir) throws IOException {
+        return checkpoints(dir).stream()
+                .limit(1)
+                .map(index -> file(dir, index))
+                .map(file -> new FileCheck(
+                        file,
+                        pace -> read(file, entry -> {
+                            pace.passed(entry.remaining());
+                            Ledger.check(entry);
+                        })))
+                .toList();
+    }
+
+    private interface Entries {
+        void take(ByteBuffer entry) throws IOException;
+    }
+
+    private static void read(Path file, Entries entries) throws IOException {
         try (DataInputStream in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
             for (int length = in.readInt(); length != END; length = in.readInt()) {
                 if (length < 0 || length > Group.MAX_ENTRY_BYTES) {
                     throw new DamagedDataException(file + " is corrupt.");
                 }
-                ledger.apply(ByteBuffer.wrap(in.readNBytes(length)));
+                entries.take(ByteBuffer.wrap(in.readNBytes(length)));
             }
         } catch (EOFException e) {
             throw new DamagedDataException(file + " is cut short.");

@@ -19,11 +19,14 @@ import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.NodeMessage.Directory;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Stripes;
+import dev.knotwork.replication.GroupStatus;
+import dev.knotwork.replication.GroupType;
 import dev.knotwork.replication.Replica;
 import dev.knotwork.replication.folder.DataFolder;
 import dev.knotwork.replication.link.Membership;
 import dev.knotwork.replication.member.Replication;
 import dev.knotwork.store.ResultStore;
+import dev.knotwork.store.StoredFiles;
 import dev.knotwork.store.base.Format;
 import dev.knotwork.values.content.Envelope;
 import java.io.IOException;
@@ -61,7 +64,7 @@ public final class Coordinator implements AutoCloseable {
     private final long heapBytes = Runtime.getRuntime().maxMemory();
     private final FileStore disk;
     private final Map<Integer, SocketLoop> loops = new HashMap<>();
-    private final SequencedMap<String, Replica.Factory> groups = new LinkedHashMap<>();
+    private final SequencedMap<String, GroupType> groups = new LinkedHashMap<>();
     private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
     private final StripeGrowth growth;
     private final MajorityClock clock;
@@ -174,7 +177,7 @@ public final class Coordinator implements AutoCloseable {
                 replicas.put(number, replica);
                 return replica;
             };
-            groups.put(name, Replica.Factory.onMajority(stores));
+            groups.put(name, new GroupType(Replica.Factory.onMajority(stores), StoredFiles::checks));
             return shard;
         });
     }
@@ -185,7 +188,10 @@ public final class Coordinator implements AutoCloseable {
             ControlMember member = new ControlMember(control, loop);
             growth.finishWith(member);
             control.explainWith(this::obstacle);
-            groups.put("control", (dir, group) -> new ControlReplica(dir, group, loop, control));
+            groups.put(
+                    "control",
+                    new GroupType(
+                            (dir, group) -> new ControlReplica(dir, group, loop, control), ControlReplica::checks));
             addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, config, replicas, growth, member));
             retention = new RetentionRule(() -> member.read(Control::retention), leaders());
             mender = new Repeater(
@@ -213,12 +219,20 @@ public final class Coordinator implements AutoCloseable {
     Status.Coordinator status() {
         String address = config.advertised().toString();
         Replication started = replication;
-        boolean catchingUp = started == null
-                || groups.keySet().stream()
-                        .anyMatch(name -> started.group(name).status().catchingUp());
-        List<String> troubles = Stream.concat(
+        List<GroupStatus> members = started == null
+                ? List.of()
+                : groups.keySet().stream()
+                        .map(name -> started.group(name).status())
+                        .toList();
+        boolean catchingUp = started == null || members.stream().anyMatch(GroupStatus::catchingUp);
+        List<String> troubles = Stream.of(
                         clock.trouble().stream(),
-                        Optional.ofNullable(retention).flatMap(RetentionRule::trouble).stream())
+                        Optional.ofNullable(retention).flatMap(RetentionRule::trouble).stream(),
+                        members.stream()
+                                .filter(GroupStatus::damaged)
+                                .map(member -> "has a damaged copy of " + member.name()
+                                        + ", which its peers cannot replace yet."))
+                .flatMap(Function.identity())
                 .toList();
         try {
             return new Status.Coordinator(

@@ -18,15 +18,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +31,6 @@ import org.jspecify.annotations.Nullable;
 /** Joins a {@link Shard} on its loop to its store on disk and its Raft group. */
 final class ShardReplica implements Replica, Results, Forget.Leader {
 
-    private static final long SCRUB_BYTES_PER_SECOND = 10 << 20;
-    private static final Duration FIRST_SCRUB = Duration.ofSeconds(5);
     private static final long FORGET_STEP_BYTES = 256 << 20;
 
     /** Each shard bounds the reads that it has under way. */
@@ -47,7 +42,7 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
     private final Loop loop;
     private final Shard shard;
     private final AtomicLong losses = new AtomicLong();
-    private final CountDownLatch closed = new CountDownLatch(1);
+    private volatile boolean closed;
     private final Predicate<Marks> mayServe;
     private final InstantSource calendar;
 
@@ -70,7 +65,6 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
         this.group = group;
         this.loop = loop;
         this.shard = shard;
-        Thread.ofPlatform().daemon().name("scrub").start(this::scrubDaily);
     }
 
     @Override
@@ -191,7 +185,7 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
 
     @Override
     public void close() throws IOException {
-        closed.countDown();
+        closed = true;
         store.close();
     }
 
@@ -224,27 +218,9 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
         CompletableFuture.runAsync(shard::shutOutOldHubs, loop).join();
     }
 
-    /**
-     * Finds damage to results that nobody reads, while the other two holders still have them. The first pass comes soon,
-     * since files are most often harmed while their coordinator is down, and one that restarts daily would have none.
-     */
-    private void scrubDaily() {
-        try {
-            for (Duration pause = FIRST_SCRUB;
-                    !closed.await(pause.toMillis(), TimeUnit.MILLISECONDS);
-                    pause = Duration.ofDays(1)) {
-                store.verify(SCRUB_BYTES_PER_SECOND);
-            }
-        } catch (IOException e) {
-            unreadable(e);
-        } catch (InterruptedException e) {
-            throw new IllegalStateException("Nothing interrupts this thread", e);
-        }
-    }
-
     /** Any failed read stops the member. A shard that only stopped answering would keep the lead of its group. */
     private void unreadable(IOException cause) {
-        if (closed.getCount() > 0) {
+        if (!closed) {
             group.failed(cause);
         }
     }

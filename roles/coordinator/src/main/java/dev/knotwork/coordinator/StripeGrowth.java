@@ -46,10 +46,10 @@ final class StripeGrowth implements AutoCloseable {
 
     /** Fills this machine's stripe, unless it is known to be in use. */
     void fill() {
-        if (!isInUse()) {
+        if (!isConfirmed()) {
             Leaders leaders = leaders();
             threads.add(new Repeater("await-use", NOT_YET, () -> awaitUse(leaders)));
-            for (int shard : stripes.shardsOf(stripe)) {
+            for (int shard : stripe == 0 ? List.<Integer>of() : stripes.shardsOf(stripe)) {
                 Filler filler = new Filler(shard, leaders(), () -> inUse, () -> copyOf(shard));
                 fillers.put(shard, filler);
                 threads.add(new Repeater("fill-" + shard, NOT_YET, filler));
@@ -65,8 +65,18 @@ final class StripeGrowth implements AutoCloseable {
         }
     }
 
+    /**
+     * The first of several stripes may be on empty folders, and its control group with it. So unless its stores show that
+     * they have served, it waits until that group has put a later stripe in use, which none agrees to twice.
+     */
     boolean isInUse() {
-        return inUse > stripe;
+        return isConfirmed()
+                || (stripe == 0
+                        && replicas.values().stream().anyMatch(it -> it.marks().ticket() > 0));
+    }
+
+    private boolean isConfirmed() {
+        return stripes.count() == 1 || inUse > Math.max(stripe, 1);
     }
 
     /** Whether a shard's leader may tell hubs that a key is absent. */
@@ -75,7 +85,9 @@ final class StripeGrowth implements AutoCloseable {
     }
 
     Optional<Growth.Progress> progress(int shard) {
-        return Optional.ofNullable(fillers.get(shard)).flatMap(Filler::progress);
+        return isInUse()
+                ? Optional.of(new Growth.Progress(inUse, 0, false))
+                : Optional.ofNullable(fillers.get(shard)).flatMap(Filler::progress);
     }
 
     /** Empty unless this machine leads the shard that is asked for. */
@@ -93,7 +105,7 @@ final class StripeGrowth implements AutoCloseable {
 
     private Next awaitUse(Leaders leaders) throws IOException {
         int count = Growth.inUse(leaders);
-        if (count <= stripe) {
+        if (count <= Math.max(stripe, 1)) {
             inUse = count;
             return Next.SOON;
         }
@@ -109,7 +121,12 @@ final class StripeGrowth implements AutoCloseable {
         if (from >= stripes.count()) {
             return Next.DONE;
         }
-        if (from > 0 && Growth.progress(leaders, from).stream().allMatch(it -> it.complete() && it.from() == from)) {
+        List<Growth.Progress> progress = from == 0 ? List.of() : Growth.progress(leaders, from);
+        if (progress.stream().anyMatch(it -> it.from() > from)) {
+            throw new IOException(
+                    "it was in use before, and the control group does not know that. The folders of stripe 1"
+                            + " are empty or from before that time. Start its machines on the folders that they had");
+        } else if (from > 0 && progress.stream().allMatch(it -> it.complete() && it.from() == from)) {
             var _ = member.await(control -> control.useStripes(stripes.count()));
         }
         return Next.SOON;

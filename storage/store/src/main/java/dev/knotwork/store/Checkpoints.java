@@ -37,29 +37,37 @@ final class Checkpoints {
     /** Finds the last checkpoint, or makes the first, and deletes whatever it does not name. */
     Manifest recover() throws IOException {
         createDurably(dir);
-        List<String> names;
-        try (Stream<Path> files = Files.list(dir)) {
-            names = files.map(file -> file.getFileName().toString())
-                    .filter(Folder::isOwnName)
-                    .sorted()
-                    .toList();
-        }
+        List<String> names = names(dir);
         if (names.isEmpty()) {
             commit(Manifest.EMPTY);
             return Manifest.EMPTY;
         }
-        String newest = names.reversed().stream()
-                .filter(name -> name.startsWith(Folder.MANIFEST))
-                .findFirst()
-                .orElseThrow(() -> new CorruptStoreException(dir + " has data but no manifest"));
-        sequence = HexFormat.fromHexDigitsToLong(newest.substring(Folder.MANIFEST.length()));
-        Manifest manifest = readManifest();
+        sequence = newest(dir, names);
+        Manifest manifest = Manifest.read(folder.manifest(sequence));
         // The last process may have died between renaming this manifest and syncing the rename.
         Disk.syncDirectory(dir);
         Set<Path> named = files(pin(manifest));
         names.stream().map(dir::resolve).filter(file -> !named.contains(file)).forEach(folder::retire);
         folder.sweep();
         return upgrade(manifest);
+    }
+
+    static List<String> names(Path dir) throws IOException {
+        try (Stream<Path> files = Files.list(dir)) {
+            return files.map(file -> file.getFileName().toString())
+                    .filter(Folder::isOwnName)
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    /** The number of the newest manifest among these names. */
+    static long newest(Path dir, List<String> names) throws CorruptStoreException {
+        String newest = names.reversed().stream()
+                .filter(name -> name.startsWith(Folder.MANIFEST))
+                .findFirst()
+                .orElseThrow(() -> new CorruptStoreException(dir + " has data but no manifest"));
+        return HexFormat.fromHexDigitsToLong(newest.substring(Folder.MANIFEST.length()));
     }
 
     /** Commits after each run, so that it needs room for only one more, and goes on where it stopped after a crash. */
@@ -117,10 +125,5 @@ final class Checkpoints {
 
     private static Set<Path> files(List<Part> parts) {
         return parts.stream().map(Part::file).collect(toSet());
-    }
-
-    synchronized Manifest readManifest() throws IOException {
-        Path file = folder.manifest(sequence);
-        return Manifest.decode(file, Files.readAllBytes(file));
     }
 }

@@ -8,6 +8,7 @@ import dev.knotwork.store.index.RunInfo;
 import dev.knotwork.store.log.SegmentInfo;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -77,6 +78,10 @@ record Manifest(
         }
         out.putLong(forgottenTo);
         return out.putInt(Format.checksum(out, 0, out.position())).array();
+    }
+
+    static Manifest read(Path file) throws IOException {
+        return decode(file, Files.readAllBytes(file));
     }
 
     static Manifest decode(Path file, byte[] bytes) throws IOException {

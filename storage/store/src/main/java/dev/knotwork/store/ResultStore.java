@@ -7,7 +7,6 @@ import dev.knotwork.store.base.Folder;
 import dev.knotwork.store.base.Guard;
 import dev.knotwork.store.base.Hashes;
 import dev.knotwork.store.base.Limits;
-import dev.knotwork.store.base.Throttle;
 import dev.knotwork.store.forget.Forget;
 import dev.knotwork.store.forget.Forgetting;
 import dev.knotwork.store.forget.Marks;
@@ -40,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * <p>{@link #apply} and {@link #checkpoint} take turns. Any thread may call the rest meanwhile. Damage is
  * reported as a {@link CorruptStoreException}, never as a value or as absence. After a failed write, all later writes
  * fail. After {@link #close}, calls throw {@link java.nio.channels.ClosedChannelException}. Interrupt a thread in here
- * only in {@link #verify}, or to close: elsewhere it closes files that all threads share.
+ * only to close, since that closes files that all threads share.
  */
 public final class ResultStore implements Closeable {
     /** The first bytes of a file in the folder. They do not change while the file exists. */
@@ -288,14 +287,6 @@ public final class ResultStore implements Closeable {
     /** Whether files of forgotten results wait for a checkpoint to free them. */
     public boolean wantsCheckpoint() {
         return forgotten;
-    }
-
-    /** Reads and checks everything on disk, no faster than this. It takes long, so give it a thread of its own. */
-    public void verify(long bytesPerSecond) throws IOException {
-        Throttle throttle = new Throttle(bytesPerSecond);
-        index.verify(throttle);
-        log.verify(throttle);
-        checkpoints.readManifest();
     }
 
     /** How many results it holds. Those that are retired count until they are cut. */

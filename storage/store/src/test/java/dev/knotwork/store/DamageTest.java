@@ -122,6 +122,8 @@ class DamageTest {
     }
 
     private static void assertDetected(Path file) throws IOException {
+        assertThatThrownBy(() -> Samples.verify(file.getParent()), "checking %s", file)
+                .isInstanceOf(CorruptStoreException.class);
         assertThatThrownBy(() -> readEverything(file.getParent()), "damage to %s", file)
                 .isInstanceOf(CorruptStoreException.class);
         Samples.delete(file.getParent());
@@ -132,7 +134,7 @@ class DamageTest {
             for (int number = 0; number < RESULTS; number++) {
                 assertThat(store.get(key(number))).isEqualTo(value(number));
             }
-            store.verify(Long.MAX_VALUE);
+            Samples.verify(store, dir);
         }
     }
 }

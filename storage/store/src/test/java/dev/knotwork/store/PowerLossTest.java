@@ -84,7 +84,7 @@ class PowerLossTest {
             for (int number = 0; number < 9_000; number++) {
                 assertThat(store.get(key(number))).isEqualTo(value(number));
             }
-            store.verify(Long.MAX_VALUE);
+            Samples.verify(store, crashed);
         }
     }
 

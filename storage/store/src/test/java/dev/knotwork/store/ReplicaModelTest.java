@@ -84,6 +84,7 @@ class ReplicaModelTest {
                 }
                 if (step % 20 == 19) {
                     compare(store);
+                    Samples.verify(dir);
                 }
             }
         } finally {
@@ -165,6 +166,5 @@ class ReplicaModelTest {
             byte[] found = store.get(key(number));
             assertThat(found == null ? null : ByteBuffer.wrap(found)).isEqualTo(saved == null ? null : saved.value);
         }
-        store.verify(Long.MAX_VALUE);
     }
 }

@@ -175,7 +175,7 @@ class ResultStoreTest {
             });
             Future<?> verifier = threads.submit(() -> {
                 while (!done.get()) {
-                    store.verify(Long.MAX_VALUE);
+                    store.log().scan((_, _, _) -> true);
                 }
                 return null;
             });

@@ -3,6 +3,7 @@ package dev.knotwork.store;
 import dev.knotwork.store.ResultStore.Part;
 import dev.knotwork.store.base.Limits;
 import dev.knotwork.store.log.Batch;
+import dev.knotwork.values.FileCheck;
 import dev.knotwork.values.Key;
 import java.io.File;
 import java.io.IOException;
@@ -69,6 +70,19 @@ final class Samples {
             Files.write(dir.resolve(part.file().getFileName()), prefix);
         }
         return dir;
+    }
+
+    /** Checks every file of the folder's last checkpoint. */
+    static void verify(Path dir) throws IOException {
+        for (FileCheck check : StoredFiles.checks(dir)) {
+            check.reading().run(FileCheck.Pace.FULL_SPEED);
+        }
+    }
+
+    /** The same, and what the store has logged since. */
+    static void verify(ResultStore store, Path dir) throws IOException {
+        verify(dir);
+        store.log().scan((_, _, _) -> true);
     }
 
     static void delete(Path dir) throws IOException {

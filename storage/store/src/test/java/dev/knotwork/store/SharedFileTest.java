@@ -101,7 +101,8 @@ class SharedFileTest {
         bytes[bytes.length - 1] ^= 1;
         Files.write(file, bytes);
 
-        assertThatThrownBy(() -> store.verify(Long.MAX_VALUE)).isInstanceOf(CorruptStoreException.class);
+        assertThatThrownBy(() -> Samples.verify(store, root.resolve("state")))
+                .isInstanceOf(CorruptStoreException.class);
         assertThatThrownBy(this::reopen).isInstanceOf(CorruptStoreException.class);
     }
 
@@ -126,6 +127,6 @@ class SharedFileTest {
         for (long number = 0; number < count; number++) {
             assertThat(store.get(key(number))).isEqualTo(value(number));
         }
-        store.verify(Long.MAX_VALUE);
+        Samples.verify(store, root.resolve("state"));
     }
 }

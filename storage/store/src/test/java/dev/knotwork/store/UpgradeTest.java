@@ -60,7 +60,7 @@ class UpgradeTest {
                 boolean kept = number == 7 || (number >= 300 && number < 2_000);
                 assertThat(store.get(key(number))).isEqualTo(kept ? value(number) : null);
             }
-            store.verify(Long.MAX_VALUE);
+            Samples.verify(store, dir);
         }
     }
 

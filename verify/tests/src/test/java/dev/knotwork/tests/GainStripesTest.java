@@ -109,7 +109,7 @@ class GainStripesTest {
             cluster.wipe(second.name());
             cluster.knotwork("up", "--dir", cluster.local().dir());
             await().atMost(Command.LIMIT)
-                    .until(() -> Files.readString(Path.of(second.log())).contains("its folders are all new"));
+                    .until(() -> Files.readString(Path.of(first.log())).contains("its folders are all new"));
             assertThat(cluster.status().shards())
                     .filteredOn(shard -> shard.leader().isEmpty())
                     .hasSize(2);
@@ -118,6 +118,39 @@ class GainStripesTest {
                     Session.connect(cluster.local().addresses(), cluster.local().credentials(), "", notices::add)) {
                 await().atMost(Command.LIMIT).until(() -> notices.toString().contains("A shard has no leader"));
             }
+        }
+    }
+
+    @Test
+    void anEmptyFirstStripeDoesNotServeWhetherOrNotTheSecondHasRestarted() throws Exception {
+        try (TestCluster cluster = start(1)) {
+            cluster.restart("--stripes=2");
+            try (Cluster client = connect(cluster)) {
+                save(client, 0, 20);
+            }
+            LocalNode first = cluster.node("coordinator-1");
+            Path unmounted = Path.of(first.dir() + ".unmounted");
+            cluster.kill(first.name());
+            Files.move(Path.of(first.dir()), unmounted);
+
+            for (int round = 0; round < 2; round++) {
+                Files.deleteIfExists(Path.of(first.log()));
+                Command up = cluster.knotwork("up", "--dir", cluster.local().dir());
+                await().atMost(Command.LIMIT)
+                        .ignoreExceptions()
+                        .until(() -> Files.readString(Path.of(first.log())).contains("folders of stripe 1 are empty"));
+                cluster.awaitStatus(status -> status.shards().stream()
+                                .filter(shard -> shard.leader().isEmpty())
+                                .count()
+                        == 2);
+                up.close();
+                cluster.killAll();
+            }
+
+            Files.move(Path.of(first.dir()), Path.of(first.dir() + ".empty"));
+            Files.move(unmounted, Path.of(first.dir()));
+            cluster.restart();
+            assertAllIsKept(cluster);
         }
     }
 

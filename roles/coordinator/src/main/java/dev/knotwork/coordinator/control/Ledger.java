@@ -63,6 +63,11 @@ public final class Ledger {
         }
     }
 
+    /** Throws unless an entry is sound. */
+    public static void check(ByteBuffer entry) throws IOException {
+        Change.fromEntry(entry);
+    }
+
     /** Entries that bring an empty ledger to this state. */
     public Stream<byte[]> snapshot() {
         return Stream.of(

@@ -5,11 +5,13 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.knotwork.replication.Replica;
 import dev.knotwork.replication.folder.Disk;
+import dev.knotwork.replication.folder.MemberFolder;
 import dev.knotwork.replication.link.Codec;
 import dev.knotwork.replication.link.Connection;
 import dev.knotwork.replication.link.Connection.Op;
 import dev.knotwork.replication.raft.Position;
 import dev.knotwork.values.DamagedDataException;
+import dev.knotwork.values.FileCheck;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -19,10 +21,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Copies a peer's checkpoint while the group goes on. A large one takes longer than the log is kept, so the copy runs
@@ -30,9 +36,11 @@ import java.util.zip.CRC32C;
  * short that the log will cover the rest. A broken link resumes in the same way.
  *
  * <p>A round is the checkpoint's term, index and list of files. Then for each file the receiver names an offset, and
- * gets the bytes from there on in blocks with a CRC32C each.
+ * gets the bytes from there on in blocks with a CRC32C each. Those cover only the link, so after each round the receiver
+ * checks what it got against the replica's own checksums.
  */
 public final class CheckpointCopy {
+    private static final Logger LOG = LoggerFactory.getLogger(CheckpointCopy.class);
     private static final int BLOCK_BYTES = 256 * 1024;
 
     /** Syncing as it goes keeps the page cache from filling, which would stall the other groups' logs. */
@@ -45,6 +53,9 @@ public final class CheckpointCopy {
     /** For each file here, which of the peers' files it is the beginning of. */
     private final Map<Path, String> origins = new HashMap<>();
 
+    /** The files that have passed their check, and have not changed since. */
+    private final Set<Path> proven = new HashSet<>();
+
     private long received;
 
     private record File(String name, String identity, long length) {}
@@ -55,25 +66,84 @@ public final class CheckpointCopy {
         dir = context.folder().createIncomingState();
     }
 
-    /** Runs rounds until the folder holds a recent checkpoint, and returns where that is in the log. */
-    public Position fetch(Connection link, int seat) throws IOException {
+    /**
+     * Runs rounds until the folder holds a recent checkpoint of which every byte is proven, and returns where that is in
+     * the log.
+     *
+     * @param least the earliest checkpoint that is of any use
+     * @throws DamagedDataException if the peer's files are damaged, which it has then been told
+     */
+    public Position fetch(Connection link, int seat, long least) throws IOException {
         while (true) {
             long before = received;
-            Position at = round(link, seat);
+            Position at = round(link, seat, least);
+            link.rest();
+            prove(link, seat);
             if (received - before <= context.settings().checkpointBytes()) {
                 return at;
             }
         }
     }
 
+    private void prove(Connection link, int seat) throws IOException {
+        Path suspect = dir;
+        try {
+            for (FileCheck check : context.checks().of(dir)) {
+                suspect = check.file();
+                if (!proven.contains(suspect)) {
+                    check.reading().run(_ -> requireOpen(link));
+                    proven.add(suspect);
+                }
+            }
+        } catch (DamagedDataException e) {
+            for (Path file : List.copyOf(origins.keySet())) {
+                if (file.startsWith(suspect) && !proven.contains(file)) {
+                    discard(file);
+                }
+            }
+            tellOfDamage(seat, dir.relativize(suspect).toString());
+            throw e;
+        }
+        if (!proven.containsAll(origins.keySet())) {
+            throw new IOException("The checkpoint has a file that cannot be checked");
+        }
+    }
+
+    /** What is proven stays so, and the next try goes on from there. */
+    private static void requireOpen(Connection link) throws IOException {
+        if (link.isClosed()) {
+            throw new IOException("The link has closed");
+        }
+        link.rest();
+    }
+
+    private void tellOfDamage(int seat, String name) {
+        try (Connection link = context.transport().connect(seat)) {
+            context.request(link, Op.SUSPECT);
+            link.out.writeUTF(name);
+            link.awaitReply();
+        } catch (IOException e) {
+            LOG.debug("Cannot tell a peer of its damage", e);
+        }
+    }
+
+    private void discard(Path file) throws IOException {
+        Files.deleteIfExists(file);
+        origins.remove(file);
+        proven.remove(file);
+    }
+
     public long receivedBytes() {
         return received;
     }
 
-    private Position round(Connection link, int seat) throws IOException {
+    private Position round(Connection link, int seat, long least) throws IOException {
         context.request(link, Op.CHECKPOINT);
         link.awaitReply();
         Position at = Codec.readPosition(link.in);
+        if (at.index() < least) {
+            throw new IOException("The peer is no further than this member");
+        }
         Map<Path, File> files = new LinkedHashMap<>();
         for (int left = link.in.readInt(); left > 0; left--) {
             File file = new File(link.in.readUTF(), seat + ":" + link.in.readUTF(), link.in.readLong());
@@ -82,8 +152,7 @@ public final class CheckpointCopy {
         for (Path old : List.copyOf(origins.keySet())) {
             File file = files.get(old);
             if (file == null || !file.identity.equals(origins.get(old))) {
-                Files.deleteIfExists(old);
-                origins.remove(old);
+                discard(old);
             }
         }
         checkRoom(files);
@@ -110,6 +179,9 @@ public final class CheckpointCopy {
         Files.createDirectories(path.resolve("..").normalize());
         origins.put(path, file.identity);
         try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
+            if (channel.size() != file.length) {
+                proven.remove(path);
+            }
             long at = channel.truncate(file.length).size();
             link.out.writeLong(at);
             link.flush();
@@ -145,21 +217,22 @@ public final class CheckpointCopy {
         return (int) checksum.getValue();
     }
 
-    /** The sender's side of one round. It holds the files open, so the replica is free to delete them. */
+    /** The sender's side of one round. It gives the files second names, so the replica is free to delete them. */
     static final class Offer implements Closeable {
         private final Position at;
+        private final Path links;
         private final List<File> files = new ArrayList<>();
-        private final List<FileChannel> channels = new ArrayList<>();
 
         Offer(Position at, Path dir, List<Replica.Part> parts) throws IOException {
             this.at = at;
+            links = Files.createTempDirectory(Files.createDirectories(MemberFolder.offers(dir)), "");
             try {
                 for (Replica.Part part : parts) {
                     Path path = inside(dir, part.file());
-                    channels.add(FileChannel.open(path));
-                    if (Files.size(path) < part.length()) {
-                        throw new DamagedDataException(path + " is shorter than its checkpoint says");
+                    if (Files.notExists(path) || Files.size(path) < part.length()) {
+                        throw new DamagedDataException(path + " is missing, or shorter than its checkpoint says");
                     }
+                    Files.createLink(links.resolve("" + files.size()), path);
                     files.add(new File(dir.relativize(path).toString(), Disk.identity(path), part.length()));
                 }
             } catch (IOException e) {
@@ -181,27 +254,34 @@ public final class CheckpointCopy {
             for (int i = 0; i < files.size(); i++) {
                 link.flush();
                 link.hold();
-                File file = files.get(i);
-                for (long from = Math.max(0, link.in.readLong()); from < file.length; from += BLOCK_BYTES) {
-                    ByteBuffer bytes = ByteBuffer.wrap(block, 0, (int) Math.min(BLOCK_BYTES, file.length - from));
-                    while (bytes.hasRemaining()) {
-                        if (channels.get(i).read(bytes, from + bytes.position()) < 0) {
-                            throw new EOFException(file.name);
-                        }
+                long from = Math.max(0, link.in.readLong());
+                if (from < files.get(i).length) {
+                    try (FileChannel channel = FileChannel.open(links.resolve("" + i))) {
+                        send(link, files.get(i), channel, from, block);
                     }
-                    link.out.write(block, 0, bytes.limit());
-                    link.out.writeInt(checksum(block, bytes.limit()));
-                    link.touch();
                 }
+                link.touch();
+            }
+        }
+
+        private static void send(Connection link, File file, FileChannel channel, long start, byte[] block)
+                throws IOException {
+            for (long from = start; from < file.length; from += BLOCK_BYTES) {
+                ByteBuffer bytes = ByteBuffer.wrap(block, 0, (int) Math.min(BLOCK_BYTES, file.length - from));
+                while (bytes.hasRemaining()) {
+                    if (channel.read(bytes, from + bytes.position()) < 0) {
+                        throw new EOFException(file.name);
+                    }
+                }
+                link.out.write(block, 0, bytes.limit());
+                link.out.writeInt(checksum(block, bytes.limit()));
                 link.touch();
             }
         }
 
         @Override
         public void close() throws IOException {
-            for (FileChannel channel : channels) {
-                channel.close();
-            }
+            Disk.deleteTree(links);
         }
     }
 }

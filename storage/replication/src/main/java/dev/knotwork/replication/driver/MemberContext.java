@@ -1,5 +1,6 @@
 package dev.knotwork.replication.driver;
 
+import dev.knotwork.replication.GroupType;
 import dev.knotwork.replication.folder.MemberFolder;
 import dev.knotwork.replication.link.Connection;
 import dev.knotwork.replication.link.Connection.Op;
@@ -22,6 +23,7 @@ public record MemberContext(
         Transport transport,
         ThreadGroup threads,
         MemberFolder folder,
+        GroupType.Checks checks,
         Consumer<Throwable> onFailure) {
 
     public Thread spawn(String job, Runnable body) {

@@ -10,6 +10,7 @@ import dev.knotwork.replication.raft.Host;
 import dev.knotwork.replication.raft.Message.Envelope;
 import dev.knotwork.replication.raft.Position;
 import dev.knotwork.replication.raft.Raft;
+import dev.knotwork.values.FileCheck.Pace;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
@@ -160,6 +161,16 @@ public final class RaftNode {
         }
     }
 
+    /** Reads back every synced entry of the log, and fails the member if one is damaged. */
+    public void verifyLog(Pace pace) throws IOException {
+        for (Entry entry : ask(Raft::syncedEntries)) {
+            pace.passed(entry.size);
+            if (ask(raft -> raft.log().contains(entry))) {
+                readBack(entry);
+            }
+        }
+    }
+
     /** Takes no more part in the group. Its links close, so that the others need not wait for a timeout. */
     public void stop() {
         tell(raft -> {
@@ -247,8 +258,12 @@ public final class RaftNode {
 
     private byte @Nullable [] dataOf(Entry entry) {
         byte[] data = entry.data;
+        return data != null ? data : readBack(entry);
+    }
+
+    private byte @Nullable [] readBack(Entry entry) {
         try {
-            return data != null ? data : log.read(entry);
+            return log.read(entry);
         } catch (IOException e) {
             if (ask(raft -> !stopped && raft.log().contains(entry))) {
                 context.onFailure().accept(e);

@@ -5,6 +5,7 @@ import dev.knotwork.replication.folder.MemberFolder;
 import dev.knotwork.replication.raft.Entry;
 import dev.knotwork.replication.raft.HardState;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -19,6 +20,8 @@ final class Writer {
     private final MemberFolder folder;
     private final LogFiles log;
     private final BlockingQueue<Write> queue = new LinkedBlockingQueue<>();
+    private final ArrayDeque<Entry> cached = new ArrayDeque<>();
+    private long cachedBytes;
 
     private record Write(@Nullable HardState state, List<Entry> entries) {}
 
@@ -62,12 +65,23 @@ final class Writer {
                 }
             }
             log.sync();
-            if (folder.isWitness()) {
-                // A witness may wait long to apply these, and has no use for their data until it leads.
-                batch.forEach(write -> write.entries.forEach(entry -> entry.data = null));
-            }
+            batch.forEach(write -> write.entries.forEach(this::cache));
             onSynced.accept(batch.size());
             batch.clear();
+        }
+    }
+
+    /**
+     * A synced entry may wait long to be applied, and can be read back from the log, so only the newest keep their data.
+     * A witness has no use for any until it leads.
+     */
+    private void cache(Entry entry) {
+        cached.add(entry);
+        cachedBytes += entry.size;
+        long limit = folder.isWitness() ? 0 : Settings.CACHED_BYTES;
+        while (!cached.isEmpty() && (cachedBytes > limit || cached.getFirst().data == null)) {
+            cachedBytes -= cached.getFirst().size;
+            cached.removeFirst().data = null;
         }
     }
 }

@@ -6,6 +6,7 @@ import dev.knotwork.replication.raft.HardState;
 import dev.knotwork.replication.raft.Position;
 import dev.knotwork.replication.raft.Raft;
 import dev.knotwork.replication.raft.Standing;
+import dev.knotwork.values.DamagedDataException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,6 +100,10 @@ public final class MemberFolder {
         facts = parse(fields);
         Disk.createPrivate(dir);
         Disk.deleteTree(RatisLog.root(dir));
+        if (lastLog == null) {
+            Disk.deleteTree(offers(state()));
+            discardIncoming();
+        }
         Optional<Mark> mark = Mark.read(dir.resolve(SYNCED));
         checkAge(fields, mark, marked);
         if (lastLog != null && lastLog.hasFailedSync()) {
@@ -231,6 +236,28 @@ public final class MemberFolder {
             discardDamaged();
             Disk.rename(dir, damaged);
         }
+    }
+
+    /** The same, under a name that nothing removes. */
+    public Path putAsideForGood() throws IOException {
+        Path kept = dir.resolveSibling(dir.getFileName() + ".kept-" + System.currentTimeMillis());
+        Disk.rename(dir, kept);
+        return kept;
+    }
+
+    /** Writes the member file again if it has been damaged since it was read. */
+    public synchronized void repairMemberFile() throws IOException {
+        try {
+            Disk.readFields(dir.resolve(MEMBER));
+        } catch (DamagedDataException e) {
+            LOG.warn("{}, so it is written again", e.getMessage());
+            write(dir, facts, DataFolder.FORMAT);
+        }
+    }
+
+    /** Where the files of checkpoints that are on their way to peers have second names, beside a replica's folder. */
+    public static Path offers(Path state) {
+        return state.resolveSibling("offers");
     }
 
     public void discardDamaged() throws IOException {

@@ -19,13 +19,15 @@ public final class Connection implements Closeable {
         MESSAGE,
         /** Shows that the link is alive. */
         PING,
-        /** Refused unless the member holds all that it has acknowledged. */
-        INTACT,
+        /** Asks whether the member could stand in for a damaged peer. */
+        CONDITION,
         /** Sync a small file, to show that the disk is quick. */
         PROBE,
 
         /** See {@code CheckpointCopy}. */
-        CHECKPOINT
+        CHECKPOINT,
+        /** Names a file of the member's checkpoint that arrived damaged. */
+        SUSPECT
     }
 
     /** The peer is there, and says no. The link stays usable. */

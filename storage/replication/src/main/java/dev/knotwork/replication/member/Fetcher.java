@@ -4,8 +4,13 @@ import dev.knotwork.replication.driver.CheckpointCopy;
 import dev.knotwork.replication.driver.MemberContext;
 import dev.knotwork.replication.driver.RaftNode;
 import dev.knotwork.replication.link.Connection;
+import dev.knotwork.replication.link.Connection.RefusedException;
 import dev.knotwork.replication.raft.Position;
+import dev.knotwork.values.DamagedDataException;
 import java.io.IOException;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +24,7 @@ final class Fetcher implements RaftNode.Checkpoints {
     /** A leader repeats its word several times a second, for as long as the member is behind. */
     private static final long WANTED_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    /** After so many tries that bring nothing, start again from the present leader. A new leader alone is no reason. */
+    /** After so many tries that bring nothing, let another group copy, and then start again. */
     private static final int PATIENCE = 10;
 
     private static final int RETRY_MILLIS = 500;
@@ -133,25 +138,51 @@ final class Fetcher implements RaftNode.Checkpoints {
         onDone.run();
     }
 
-    private void copyFrom(int seat) throws IOException, InterruptedException {
-        LOG.info(
-                "{} needs the whole state. Copying it from {}.",
-                context.name(),
-                context.seats().address(seat));
+    /** It stays with one peer while that delivers, since another's files are not the same. */
+    private void copyFrom(int first) throws IOException, InterruptedException {
         CheckpointCopy copy = new CheckpointCopy(context);
-        for (int failures = 0; failures < PATIENCE && isWanted(); ) {
+        Set<Integer> failed = new HashSet<>();
+        for (int failures = 0, seat = first; failures < PATIENCE && isWanted(); ) {
+            LOG.info(
+                    "{} needs the whole state. Copying it from {}.",
+                    context.name(),
+                    context.seats().address(seat));
             long before = copy.receivedBytes();
             try (Connection opened = context.transport().connect(seat)) {
                 link = opened;
                 if (!cancelled) {
-                    fetched = copy.fetch(opened, seat);
+                    fetched = copy.fetch(opened, seat, earliestUseful(seat));
                 }
             } catch (IOException e) {
-                failures = copy.receivedBytes() > before ? 0 : failures + 1;
                 LOG.warn("The copy of {} broke off: {}", context.name(), e.toString());
+                boolean useless = e instanceof DamagedDataException || e instanceof RefusedException;
+                failures = !useless && copy.receivedBytes() > before ? 0 : failures + 1;
+                if (useless || seat != leader) {
+                    failed.add(seat);
+                    seat = nextSource(failed);
+                }
                 Thread.sleep(RETRY_MILLIS);
             }
         }
+    }
+
+    private long earliestUseful(int seat) {
+        return seat == leader || context.folder().isWitness()
+                ? 0
+                : context.folder().checkpoint().index() + 1;
+    }
+
+    /** The leader if it has not failed, then the holders, then the rest, and then round again. */
+    private int nextSource(Set<Integer> failed) {
+        if (failed.containsAll(context.seats().others())) {
+            failed.clear();
+        }
+        int leading = leader;
+        return context.seats().others().stream()
+                .filter(seat -> !failed.contains(seat))
+                .max(Comparator.comparing((Integer seat) -> seat == leading)
+                        .thenComparing(context.placement()::isHolder))
+                .orElseThrow();
     }
 
     private boolean isWanted() {

@@ -5,6 +5,7 @@ import dev.knotwork.replication.driver.RaftNode;
 import dev.knotwork.replication.raft.Progress;
 import dev.knotwork.replication.raft.Raft;
 import dev.knotwork.replication.raft.Timing;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -45,9 +46,9 @@ final class Leadership {
      * Has a leader hand over to a faster member, or to a preferred one that has kept up. It acts before it logs, since
      * the log may be on the disk that is at fault.
      */
-    void review(RaftNode node) {
+    void review(RaftNode node, boolean damaged) {
         long now = System.nanoTime();
-        node.tell(raft -> raft.setResting(restedNanos - now > 0));
+        node.tell(raft -> raft.setResting(damaged || restedNanos - now > 0));
         View view = node.ask(this::view).orElse(null);
         if (view == null) {
             return;
@@ -65,6 +66,16 @@ final class Leadership {
         if (!yieldToFaster(node, faster) && preferredIsReady) {
             yieldToPreferred(node);
         }
+    }
+
+    /** A follower needs a copy that this damaged leader cannot give, so the lead goes to the one that has come furthest. */
+    void stepAside(RaftNode node) {
+        node.tell(raft -> context.seats().others().stream()
+                .filter(seat -> raft.progress(seat).synced() > 0)
+                .max(Comparator.comparingLong(
+                                (Integer seat) -> raft.progress(seat).synced())
+                        .thenComparing(raft::wouldLead))
+                .ifPresent(raft::handOver));
     }
 
     private Optional<View> view(Raft raft) {

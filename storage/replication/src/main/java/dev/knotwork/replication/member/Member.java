@@ -3,6 +3,7 @@ package dev.knotwork.replication.member;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.replication.Group;
 import dev.knotwork.replication.GroupStatus;
+import dev.knotwork.replication.GroupType;
 import dev.knotwork.replication.Replica;
 import dev.knotwork.replication.driver.MemberContext;
 import dev.knotwork.replication.driver.NoState;
@@ -26,6 +27,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -57,6 +59,7 @@ final class Member implements Group {
     private final DiskProbe probe;
     private final Leadership leadership;
     private final Fetcher fetcher;
+    private final Recovery recovery;
     private final Semaphore wake = new Semaphore(0);
     private final AtomicReference<@Nullable IOException> failure = new AtomicReference<>();
 
@@ -64,6 +67,7 @@ final class Member implements Group {
     private final Map<Integer, Connection> links = new ConcurrentHashMap<>();
 
     private volatile @Nullable RaftNode node;
+    private volatile @Nullable Scrubber scrubber;
     private volatile boolean closing;
     private volatile boolean caughtUp;
 
@@ -71,9 +75,14 @@ final class Member implements Group {
     private volatile @Nullable String trouble;
 
     private long complainNanos = System.nanoTime() + FIRST_COMPLAINT_NANOS;
+
+    /** The end of the last node's log, or null if the last try did not get as far as a node. */
+    private @Nullable Position lastEntry;
+
     private int patienceMillis = Timing.ALL_PEERS_MILLIS;
 
-    Member(String name, int preferred, Replica.Factory factory, Path dir, Replication.Shared shared) {
+    Member(String name, int preferred, GroupType type, Path dir, Replication.Shared shared) {
+        factory = type.factory();
         Membership seats = shared.seats();
         Settings settings = shared.settings();
         Placement placement = factory.allowsWitnesses()
@@ -90,8 +99,9 @@ final class Member implements Group {
                 shared.transport(),
                 shared.threads(),
                 new MemberFolder(dir.resolve(name), seats.count(), placement.isHolder(seats.own()), outside),
+                type.checks(),
                 this::fail);
-        this.factory = factory;
+        recovery = new Recovery(context);
         probe = new DiskProbe(context);
         leadership = new Leadership(context, probe);
         fetcher = new Fetcher(context, shared.copying(), wake::release);
@@ -143,7 +153,14 @@ final class Member implements Group {
         if (current == null) {
             String why = trouble;
             return new GroupStatus(
-                    context.name(), null, 0, -1, seats.addresses(), true, why == null ? null : sentence(why));
+                    context.name(),
+                    null,
+                    0,
+                    -1,
+                    seats.addresses(),
+                    true,
+                    recovery.isDamaged(),
+                    why == null ? null : sentence(why));
         }
         return current.ask(raft -> new GroupStatus(
                 context.name(),
@@ -152,6 +169,7 @@ final class Member implements Group {
                 raft.progress(seats.own()).applied(),
                 seats.addresses(),
                 !caughtUp || fetcher.isBusy(),
+                recovery.isDamaged(),
                 obstacle(raft)));
     }
 
@@ -164,20 +182,41 @@ final class Member implements Group {
                 tell(raft -> raft.receive(from, envelope));
             }
             case PING -> link.sayOk();
-            case INTACT -> {
-                // A member that cannot read its own folder does not know its cluster.
-                RaftNode current = cluster == HardState.NO_CLUSTER ? running() : runningIn(cluster);
-                if (!current.ask(Raft::holdsAllItAcknowledged)) {
-                    throw new RefusedException("The member may lack entries");
-                }
-                link.sayOk();
-            }
+            case CONDITION -> condition(cluster).write(link);
             case PROBE -> {
                 runningIn(cluster);
                 probe.answer(link);
             }
-            case CHECKPOINT -> runningIn(cluster).sendCheckpoint(link);
+            case CHECKPOINT -> {
+                RaftNode current = runningIn(cluster);
+                if (recovery.isDamaged()) {
+                    leadership.stepAside(current);
+                    throw new RefusedException("The member's copy is damaged");
+                }
+                current.sendCheckpoint(link);
+            }
+            case SUSPECT -> {
+                String name = link.in.readUTF();
+                runningIn(cluster);
+                link.sayOk();
+                link.flush();
+                Optional.ofNullable(scrubber).ifPresent(current -> current.checkNow(name));
+            }
         }
+    }
+
+    private Condition condition(long cluster) throws RefusedException {
+        if (recovery.isDamaged() || (node != null && context.folder().cluster() == HardState.NO_CLUSTER)) {
+            return Condition.NOTHING;
+        }
+        // A member that cannot read its own folder does not know its cluster.
+        RaftNode current = cluster == HardState.NO_CLUSTER ? running() : runningIn(cluster);
+        return current.ask(raft -> new Condition(
+                raft.holdsAllItAcknowledged(),
+                raft.isWitness() || raft.obstacle() == Raft.Obstacle.TOO_FEW_INTACT_PEERS
+                        ? Position.FOUNDING
+                        : raft.log()
+                                .position(raft.progress(context.seats().own()).synced())));
     }
 
     void closed(Connection link) {
@@ -238,9 +277,14 @@ final class Member implements Group {
 
     /** Runs one node until the process stops, the node fails, or a peer's checkpoint takes its place. */
     private void runNode() throws IOException, InterruptedException {
+        lastEntry = null;
         RaftNode current = startNode();
         Fetcher.Ready fetched = null;
-        try {
+        try (Scrubber scrubbing = new Scrubber(context)) {
+            scrubber = scrubbing;
+            if (!recovery.isDamaged()) {
+                scrubbing.start(current);
+            }
             node = current;
             trouble = null;
             context.folder().discardOutgoing();
@@ -255,6 +299,7 @@ final class Member implements Group {
         } finally {
             node = null;
             caughtUp = false;
+            lastEntry = current.ask(raft -> raft.log().last());
             current.close(failure.get() == null);
         }
         if (fetched != null) {
@@ -281,6 +326,9 @@ final class Member implements Group {
             LOG.info("{} goes on as a witness from {}", context.name(), at);
         }
         context.folder().install(at, checkpoint.empty(), how == Installing.UNDER_LOG);
+        if (how == Installing.OVER_LOG) {
+            recovery.folderReplaced();
+        }
     }
 
     private RaftNode startNode() throws IOException {
@@ -313,7 +361,8 @@ final class Member implements Group {
                         + " coordinators. Start this one on its own folder, or on an empty one.");
             }
         }
-        leadership.review(current);
+        leadership.review(current, recovery.isDamaged());
+        recovery.review(current.ask(raft -> raft.log().last()));
         current.checkpointIfStale();
         String obstacle = status().obstacle();
         long now = System.nanoTime();
@@ -333,7 +382,7 @@ final class Member implements Group {
     }
 
     private void recover(Exception cause) throws InterruptedException {
-        String why = new Recovery(context).after(cause).orElse(null);
+        String why = recovery.after(cause, lastEntry).orElse(null);
         if (why != null) {
             if (!why.equals(trouble)) {
                 LOG.error("{} {}", context.folder().path(), why);

@@ -3,55 +3,129 @@ package dev.knotwork.replication.member;
 import dev.knotwork.replication.driver.MemberContext;
 import dev.knotwork.replication.folder.Disk;
 import dev.knotwork.replication.link.Connection.Op;
+import dev.knotwork.replication.raft.Position;
 import dev.knotwork.values.DamagedDataException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Decides what becomes of the folder of a member that has failed. It is given up only if its bytes are proven wrong or
- * missing, and a majority of the cluster holds all that it ever acknowledged. Any other fault may pass, or be put right
- * by an operator: a full disk, too many open files, a wrong owner, or data in another release's format.
+ * missing, and the peers can replace it. Any other fault may pass, or be put right by an operator: a full disk, too many
+ * open files, a wrong owner, or data in another release's format.
+ *
+ * <p>Proven damage is remembered until the folder is given up, since opening it again reads only its newest part.
  */
 final class Recovery {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
     private final MemberContext context;
+    private volatile @Nullable IOException damage;
+
+    private enum Verdict {
+        WAIT,
+        /** The peers have all that the folder has acknowledged. */
+        REPLACE,
+        /** Nobody can tell what the folder has, and the group may be waiting for this member's word. */
+        SET_ASIDE
+    }
 
     Recovery(MemberContext context) {
         this.context = context;
     }
 
-    /** Returns why the member must try the same folder again, or nothing if that has been put aside. */
-    Optional<String> after(Exception failure) {
+    boolean isDamaged() {
+        return damage != null;
+    }
+
+    void folderReplaced() {
+        damage = null;
+    }
+
+    /** Fails a member that runs on a damaged folder, once that can be replaced. */
+    void review(Position last) throws IOException {
+        IOException known = damage;
+        if (known != null && judge(last) != Verdict.WAIT) {
+            throw known;
+        }
+    }
+
+    /**
+     * Returns why the member must try the same folder again, or nothing if that has been put aside.
+     *
+     * @param last the end of its log, or null if the folder could not even be opened
+     */
+    Optional<String> after(Exception failure, @Nullable Position last) {
         Path dir = context.folder().path();
         if (Disk.isFull(dir.resolve("..").normalize(), failure)) {
+            damage = null;
             return Optional.of("stopped, and will try again: the disk is full");
         }
-        if (!provesDamage(failure)) {
+        IOException proof = proofOfDamage(failure);
+        if (proof == null) {
             return Optional.of("stopped, keeps its data, and will try again: " + failure);
         }
-        if (context.seats().others().stream().filter(this::isIntact).count()
-                < context.seats().majority()) {
-            return Optional.of("is damaged, and too few peers with intact data are up to rebuild it: " + failure);
+        damage = proof;
+        Verdict verdict = judge(last);
+        if (verdict == Verdict.WAIT) {
+            return Optional.of("is damaged, and too few peers with intact data are up to rebuild it. If all are up,"
+                    + " starting it on an empty folder goes on from the best copy left: " + failure);
         }
         LOG.error("{} is damaged, and will be rebuilt from its peers", dir, failure);
         try {
-            context.folder().putAside();
+            if (verdict == Verdict.REPLACE) {
+                context.folder().putAside();
+            } else {
+                LOG.error(
+                        "Its peers may lack some of what it held, so it is kept as {}. Remove that when you wish.",
+                        context.folder().putAsideForGood());
+            }
+            damage = null;
             return Optional.empty();
         } catch (IOException e) {
             return Optional.of("is damaged, and cannot be put aside: " + e);
         }
     }
 
-    private static boolean provesDamage(Throwable failure) {
-        Throwable cause = failure.getCause();
-        return failure instanceof DamagedDataException || (cause != null && provesDamage(cause));
+    private Verdict judge(@Nullable Position last) {
+        List<Condition> peers = context.seats().others().stream()
+                .flatMap(seat -> conditionOf(seat).stream())
+                .toList();
+        Position best =
+                peers.stream().map(Condition::state).max(Position::compareTo).orElse(Position.FOUNDING);
+        if (best.equals(Position.FOUNDING)) {
+            return Verdict.WAIT;
+        } else if (peers.stream().filter(Condition::whole).count()
+                >= context.seats().majority()) {
+            return Verdict.REPLACE;
+        } else if (peers.size() < context.seats().others().size()) {
+            return Verdict.WAIT;
+        } else if (last == null) {
+            return Verdict.SET_ASIDE;
+        }
+        return best.reaches(last) ? Verdict.REPLACE : Verdict.WAIT;
     }
 
-    private boolean isIntact(int seat) {
-        return context.succeeds(seat, Op.INTACT);
+    private static @Nullable IOException proofOfDamage(@Nullable Throwable failure) {
+        return switch (failure) {
+            case null -> null;
+            case DamagedDataException proof -> proof;
+            default -> proofOfDamage(failure.getCause());
+        };
+    }
+
+    private Optional<Condition> conditionOf(int seat) {
+        try {
+            return Optional.of(context.transport().call(seat, link -> {
+                context.request(link, Op.CONDITION);
+                return Condition.read(link);
+            }));
+        } catch (IOException e) {
+            return Optional.empty();
+        }
     }
 }

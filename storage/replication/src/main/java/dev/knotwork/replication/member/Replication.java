@@ -3,7 +3,7 @@ package dev.knotwork.replication.member;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.replication.Group;
-import dev.knotwork.replication.Replica;
+import dev.knotwork.replication.GroupType;
 import dev.knotwork.replication.driver.Settings;
 import dev.knotwork.replication.folder.DataFolder;
 import dev.knotwork.replication.link.Connection;
@@ -52,7 +52,7 @@ public final class Replication implements Closeable {
             List<Address> coordinators,
             Path dir,
             Credentials credentials,
-            SequencedMap<String, Replica.Factory> groups,
+            SequencedMap<String, GroupType> groups,
             String formats)
             throws IOException {
         return new Replication(
@@ -64,7 +64,7 @@ public final class Replication implements Closeable {
             Membership seats,
             Path dir,
             Credentials credentials,
-            SequencedMap<String, Replica.Factory> groups,
+            SequencedMap<String, GroupType> groups,
             String formats,
             Settings settings)
             throws IOException {
@@ -89,8 +89,8 @@ public final class Replication implements Closeable {
         }
 
         Shared shared = new Shared(seats, settings, transport, threads, new Semaphore(1, true));
-        groups.forEach((name, factory) ->
-                members.put(name, new Member(name, members.size() % seats.count(), factory, root, shared)));
+        groups.forEach((name, type) ->
+                members.put(name, new Member(name, members.size() % seats.count(), type, root, shared)));
         transport.serve(new Dispatch());
         running = members.values().stream().map(Member::start).toList();
         Thread.ofPlatform().group(threads).name("raft-clock").daemon().start(this::keepTime);

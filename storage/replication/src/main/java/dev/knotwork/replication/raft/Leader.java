@@ -81,6 +81,7 @@ final class Leader {
         if (local.witness && !isHandingOver()) {
             local.others.stream()
                     .filter(seat -> hasState(seat) && progress(seat).synced() == local.log.lastIndex())
+                    .filter(seat -> !isResting(seat) || local.others.stream().noneMatch(this::willBeFit))
                     .min(Comparator.comparing(this::isResting).thenComparing(local.placement::turn))
                     .ifPresent(this::beginHandOver);
         }
@@ -186,6 +187,11 @@ final class Leader {
             }
         }
         return held;
+    }
+
+    /** Whether the seat could lead once it has the rest of this log. */
+    private boolean willBeFit(int seat) {
+        return isAnswering(seat) && hasState(seat) && !isResting(seat) && !followers[seat].stranded;
     }
 
     boolean hasState(int seat) {

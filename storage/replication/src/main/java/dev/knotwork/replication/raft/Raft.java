@@ -164,6 +164,10 @@ public final class Raft {
         return local.log.slice(local.applied + 1, local.lastToApply(), bytes);
     }
 
+    public List<Entry> syncedEntries() {
+        return local.log.slice(local.log.base().index() + 1, local.syncedIndex(), Long.MAX_VALUE);
+    }
+
     public boolean hasEntriesToApply() {
         return local.applied < local.lastToApply();
     }

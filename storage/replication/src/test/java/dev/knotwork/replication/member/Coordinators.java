@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.replication.GroupStatus;
+import dev.knotwork.replication.GroupType;
 import dev.knotwork.replication.Replica;
 import dev.knotwork.replication.driver.Settings;
 import dev.knotwork.replication.folder.Disk;
@@ -57,6 +58,8 @@ final class Coordinators implements AutoCloseable {
     /** If it is not 0, the first group has witnesses, which copy the state once they hold so much. */
     long witnessBytes;
 
+    GroupType.Checks checks = Ledger::checks;
+
     private final Path root;
     private final Map<Integer, Replication> nodes = new ConcurrentHashMap<>();
     private final Map<Integer, Ledger> ledgers = new ConcurrentHashMap<>();
@@ -96,14 +99,15 @@ final class Coordinators implements AutoCloseable {
 
     void start(int... seats) throws IOException {
         for (int seat : seats) {
-            SequencedMap<String, Replica.Factory> factories = new LinkedHashMap<>();
+            SequencedMap<String, GroupType> factories = new LinkedHashMap<>();
             Replica.Factory first = (dir, group) -> {
                 Ledger ledger = new Ledger(dir, group);
                 ledgers.put(seat, ledger);
                 return ledger;
             };
-            factories.put("g0", witnessBytes == 0 ? first : Replica.Factory.onMajority(first));
-            IntStream.range(1, groups).forEach(group -> factories.put("g" + group, Ledger::new));
+            factories.put("g0", new GroupType(witnessBytes == 0 ? first : Replica.Factory.onMajority(first), checks));
+            IntStream.range(1, groups)
+                    .forEach(group -> factories.put("g" + group, new GroupType(Ledger::new, Ledger::checks)));
             Settings settings = new Settings(
                     SEGMENT_BYTES,
                     CHECKPOINT_BYTES,

@@ -6,6 +6,8 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import dev.knotwork.replication.Group;
 import dev.knotwork.replication.Replica;
 import dev.knotwork.replication.folder.Disk;
+import dev.knotwork.values.DamagedDataException;
+import dev.knotwork.values.FileCheck;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -50,6 +52,24 @@ final class Ledger implements Replica {
         for (int i = 0; i < saved; i++) {
             numbers.add(bytes.getLong(i * ENTRY_BYTES));
         }
+    }
+
+    /** An entry repeats its number, which serves as its checksum. Opening reads only the first of each. */
+    static List<FileCheck> checks(Path dir) throws IOException {
+        Path head = dir.resolve("head");
+        Path data = dir.resolve("data/entries");
+        if (!Files.exists(head)) {
+            return List.of();
+        }
+        int count = Integer.parseInt(Disk.readFields(head).getProperty("count"));
+        return List.of(new FileCheck(head, _ -> Disk.readFields(head)), new FileCheck(data, _ -> {
+            ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(data));
+            for (int at = 0; at < count * ENTRY_BYTES; at += ENTRY_BYTES) {
+                if (!bytes.slice(at, ENTRY_BYTES).equals(ByteBuffer.wrap(entry(bytes.getLong(at))))) {
+                    throw new DamagedDataException(data + " is damaged at " + at);
+                }
+            }
+        }));
     }
 
     static byte[] entry(long number) {

@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.replication.Group;
+import dev.knotwork.replication.GroupType;
 import dev.knotwork.replication.Replica;
 import dev.knotwork.replication.folder.Disk;
 import java.lang.management.ManagementFactory;
@@ -56,10 +57,12 @@ public final class ReplicationBenchmark {
         List<Address> all = IntStream.range(0, 5)
                 .mapToObj(i -> new Address("127.0.0.1", port + 2 * i))
                 .toList();
-        SequencedMap<String, Replica.Factory> groups = new LinkedHashMap<>();
+        SequencedMap<String, GroupType> groups = new LinkedHashMap<>();
         IntStream.range(0, GROUPS).forEach(i -> {
             Replica.Factory sinks = (folder, group) -> new Sink(i, group);
-            groups.put("g" + i, i == 0 || everywhere ? sinks : Replica.Factory.onMajority(sinks));
+            groups.put(
+                    "g" + i,
+                    new GroupType(i == 0 || everywhere ? sinks : Replica.Factory.onMajority(sinks), _ -> List.of()));
         });
         long start = System.nanoTime();
         for (Address address : all) {

@@ -1,12 +1,10 @@
 package dev.knotwork.store.index;
 
 import dev.knotwork.store.Sighting;
-import dev.knotwork.store.base.CorruptStoreException;
 import dev.knotwork.store.base.Folder;
 import dev.knotwork.store.base.Guard;
 import dev.knotwork.store.base.Hashes;
 import dev.knotwork.store.base.Limits;
-import dev.knotwork.store.base.Throttle;
 import dev.knotwork.store.log.Frame;
 import dev.knotwork.store.log.Log;
 import dev.knotwork.store.log.Records;
@@ -284,20 +282,6 @@ public final class Index implements Closeable {
 
     public List<RunInfo> infos() {
         return runs().stream().map(IndexRun::info).toList();
-    }
-
-    /** Reads and checks every run. It takes the {@link Guard} for itself, and only briefly. */
-    public void verify(Throttle throttle) throws IOException {
-        for (IndexRun run : currentRuns()) {
-            try {
-                run.verify(throttle);
-            } catch (CorruptStoreException e) {
-                // A run that was merged meanwhile may be gone, and the merge has checked it.
-                if (currentRuns().contains(run)) {
-                    throw e;
-                }
-            }
-        }
     }
 
     List<IndexRun> currentRuns() throws IOException {

@@ -5,7 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.knotwork.store.base.CorruptStoreException;
 import dev.knotwork.store.base.Disk;
-import dev.knotwork.store.base.Throttle;
+import dev.knotwork.values.FileCheck.Pace;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,7 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
 /** An older part of the index, in a file that never changes: {@link Blocks} sorted by hash, then a {@link RunFilter}. */
-record IndexRun(RunInfo info, Path file, FileChannel channel, RunFilter filter) implements Closeable {
+public record IndexRun(RunInfo info, Path file, FileChannel channel, RunFilter filter) implements Closeable {
     static IndexRun open(Path file, RunInfo info) throws IOException {
         // Nothing writes to it, but a private mapping asks for the right.
         return of(info, file, Disk.openExisting(file, info.fileBytes(), READ, WRITE));
@@ -60,14 +60,18 @@ record IndexRun(RunInfo info, Path file, FileChannel channel, RunFilter filter) 
         return into;
     }
 
-    /** It opens the file a second time, so as to outlive a merge. */
-    void verify(Throttle throttle) throws IOException {
-        try (IndexRun own = open(file, info)) {
-            own.filter.verify(throttle);
-            ByteBuffer blocks = Blocks.buffer();
-            for (long next = 0; entriesIn(next) > 0; next += blocks.limit() / Blocks.BYTES) {
-                throttle.passed(own.read(next, blocks).limit());
-            }
+    /** Reads and checks a run's file. It opens that for itself, so as to outlive a merge. */
+    public static void verify(Path file, RunInfo info, Pace pace) throws IOException {
+        try (IndexRun run = open(file, info)) {
+            run.read(pace);
+        }
+    }
+
+    private void read(Pace pace) throws IOException {
+        filter.verify(pace);
+        ByteBuffer blocks = Blocks.buffer();
+        for (long next = 0; entriesIn(next) > 0; next += blocks.limit() / Blocks.BYTES) {
+            pace.passed(read(next, blocks).limit());
         }
     }
 

@@ -3,7 +3,7 @@ package dev.knotwork.store.index;
 import dev.knotwork.store.base.CorruptStoreException;
 import dev.knotwork.store.base.Disk;
 import dev.knotwork.store.base.Guard;
-import dev.knotwork.store.base.Throttle;
+import dev.knotwork.values.FileCheck.Pace;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -114,11 +114,11 @@ final class RunFilter implements AutoCloseable {
     }
 
     /** Reads and checks what is on disk. */
-    void verify(Throttle throttle) throws IOException {
+    void verify(Pace pace) throws IOException {
         MemorySegment piece = MemorySegment.ofArray(new byte[(int) Math.min(PIECE_BYTES, bytes())]);
         for (long at = 0; at < bytes(); at += PIECE_BYTES) {
             readPiece(at, piece.asSlice(0, Math.min(PIECE_BYTES, bytes() - at)));
-            throttle.passed((int) piece.byteSize());
+            pace.passed((int) piece.byteSize());
         }
     }
 

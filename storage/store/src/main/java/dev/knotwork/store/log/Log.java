@@ -7,7 +7,6 @@ import dev.knotwork.store.base.Folder;
 import dev.knotwork.store.base.Guard;
 import dev.knotwork.store.base.Hashes;
 import dev.knotwork.store.base.Limits;
-import dev.knotwork.store.base.Throttle;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.Prefetch;
 import java.io.Closeable;
@@ -246,15 +245,6 @@ public final class Log implements Closeable {
                         return;
                     }
                 }
-            }
-        }
-    }
-
-    /** Reads and checks every batch. */
-    public void verify(Throttle throttle) throws IOException {
-        try (LogReader reader = reader(0)) {
-            for (Frame frame = reader.next(); frame != null; frame = reader.next()) {
-                throttle.passed(frame.size());
             }
         }
     }

@@ -4,12 +4,14 @@ import static java.nio.file.StandardOpenOption.READ;
 
 import dev.knotwork.store.base.Disk;
 import dev.knotwork.store.base.Guard;
+import dev.knotwork.values.FileCheck.Pace;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
+import java.nio.file.Path;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -46,14 +48,37 @@ public final class LogReader implements Closeable {
         if (position >= end) {
             return null;
         }
+        Frame frame = read(in, shared, position);
+        position += frame.size();
+        return frame;
+    }
+
+    /** Reads and checks the frames of one file, but for those before the floor, which are forgotten. */
+    public static void verify(Path file, SegmentInfo info, long floor, Pace pace) throws IOException {
+        long position = Math.max(info.start(), floor);
+        try (InputStream in = open(file, info, position)) {
+            while (position < info.end()) {
+                int size = read(in, info.shared(), position).size();
+                position += size;
+                pace.passed(size);
+            }
+        }
+    }
+
+    private static Frame read(InputStream in, boolean shared, long position) throws IOException {
         long place = shared ? Frame.IN_ENTRY : position;
         in.skipNBytes(shared ? Frame.PADDING_BYTES : 0);
         byte[] header = in.readNBytes(Frame.HEADER_BYTES);
         byte[] bytes = Arrays.copyOf(header, Frame.size(ByteBuffer.wrap(header), place));
         int length = header.length + in.readNBytes(bytes, header.length, bytes.length - header.length);
-        Frame frame = Frame.read(ByteBuffer.wrap(bytes, 0, length), place);
-        position += frame.size();
-        return frame;
+        return Frame.read(ByteBuffer.wrap(bytes, 0, length), place);
+    }
+
+    private static InputStream open(Path file, SegmentInfo info, long position) throws IOException {
+        return new BufferedInputStream(
+                Channels.newInputStream(
+                        Disk.openExisting(file, info.length(), READ).position(position - info.start())),
+                64 * 1024);
     }
 
     private void openSegment() throws IOException {
@@ -66,10 +91,7 @@ public final class LogReader implements Closeable {
                 SegmentInfo info = segment.info();
                 segmentEnd = info.end();
                 shared = info.shared();
-                in = new BufferedInputStream(
-                        Channels.newInputStream(Disk.openExisting(segment.file(), info.length(), READ)
-                                .position(position - info.start())),
-                        64 * 1024);
+                in = open(segment.file(), info, position);
             }
         } finally {
             guard.endRead();

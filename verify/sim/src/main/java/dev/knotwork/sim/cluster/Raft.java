@@ -184,7 +184,8 @@ public final class Raft {
         public GroupStatus status() {
             List<Address> members =
                     machines.stream().map(machine -> machine.address).toList();
-            return new GroupStatus(Node.nameOf(service), seat.machine().address, number, applied, members, false, null);
+            return new GroupStatus(
+                    Node.nameOf(service), seat.machine().address, number, applied, members, false, false, null);
         }
     }
 }

@@ -1,0 +1,28 @@
+package dev.knotwork.replication.member;
+
+import dev.knotwork.replication.link.Codec;
+import dev.knotwork.replication.link.Connection;
+import dev.knotwork.replication.raft.Position;
+import java.io.IOException;
+
+/**
+ * What a member tells a damaged peer that wants to give up its folder.
+ *
+ * @param whole whether it holds all that it has acknowledged, and knows of no damage
+ * @param state how far its log goes if it has a state to give and is not in doubt, and otherwise {@link Position#FOUNDING}
+ */
+record Condition(boolean whole, Position state) {
+    /** That of a member that is damaged too, or has not joined yet. */
+    static final Condition NOTHING = new Condition(false, Position.FOUNDING);
+
+    static Condition read(Connection link) throws IOException {
+        link.awaitReply();
+        return new Condition(link.in.readBoolean(), Codec.readPosition(link.in));
+    }
+
+    void write(Connection link) throws IOException {
+        link.sayOk();
+        link.out.writeBoolean(whole);
+        Codec.write(state, link.out);
+    }
+}
