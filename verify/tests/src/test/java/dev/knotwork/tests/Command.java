@@ -83,10 +83,14 @@ public final class Command implements AutoCloseable {
     }
 
     public Result await() throws InterruptedException {
-        boolean ended = process.waitFor(LIMIT);
+        return await(LIMIT);
+    }
+
+    public Result await(Duration limit) throws InterruptedException {
+        boolean ended = process.waitFor(limit);
         close();
         Result result = new Result(process.waitFor(), out.join(), err.join());
-        return ended ? result : fail("Still running after %s, having printed%n%s%s", LIMIT, result.out, result.err);
+        return ended ? result : fail("Still running after %s, having printed%n%s%s", limit, result.out, result.err);
     }
 
     @Override
