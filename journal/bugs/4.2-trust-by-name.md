@@ -17,6 +17,10 @@ or if any library's initializer was running. [The barrier's entry](../write-barr
 
 An unknown library so gets the program's rules. Its first write is stopped before it happens, which also ends G4, and G16 for any library that is not listed.
 
+**One error for all the fields.** After such a refusal, `FieldSurvey` runs the call again in a throwaway copy of the program, with its callees in place and its writes let through, for at most 20 seconds.
+The error then lists every field that was written. Letting the first run go on would have shown its writes to the calls beside it. `SharedWritesTest` checks the list, and that later calls see none of those writes.
+A function that `main` may not call because a library's unlisted cache changed in `main` is still told of one field at a time.
+
 **How the list was made.** The four batches' programs were not kept, so we wrote 22 new probes on the libraries that they and the tests name, with objects in static fields. A `Survey` let each write through and noted its field.
 The first pass met about 290 fields. Scans of the jars added their siblings, such as Guava's `@LazyInit` fields and Jackson's dynamic serializers. With those listed, a second pass met six more.
 The entries and their reasons are model-written. We read the source for the doubtful ones, and judged the rest from the field and the method that writes it. Strata's `basics` had no source at hand.

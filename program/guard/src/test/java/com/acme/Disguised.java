@@ -80,6 +80,11 @@ public final class Disguised {
         return PERMITS.tryAcquire();
     }
 
+    public static Object semaphoreGivenMore() {
+        PERMITS.release();
+        return 0;
+    }
+
     public static Object timeZone() {
         ZONE.setRawOffset(1);
         return 0;

@@ -293,4 +293,44 @@ public final class Sound {
     public static Object unknownLibrarysLazyConstant() {
         return org.library.MortgagePool.standardTerms();
     }
+
+    private static final com.google.common.cache.Cache<Object, String> NAMES =
+            CacheBuilder.newBuilder().build();
+
+    private static String name(Tenor tenor, int scale) throws Exception {
+        String currency = tenor.currency();
+        return NAMES.get(currency, () -> currency.repeat(2))
+                + NAMES.get(List.of(tenor, scale), () -> tenor.currency() + scale)
+                + NAMES.get(currency + "/" + scale, () -> currency.repeat(scale));
+    }
+
+    public static Object keysThatCoverTheirValues() throws Exception {
+        return name(new Tenor("USD", 2), 3);
+    }
+
+    private static final java.lang.foreign.MemorySegment SEGMENT =
+            java.lang.foreign.Arena.global().allocate(16);
+
+    public static Object readsAMemorySegment() {
+        return java.lang.foreign.Arena.ofAuto()
+                .allocate(8)
+                .copyFrom(SEGMENT.asSlice(8))
+                .get(java.lang.foreign.ValueLayout.JAVA_LONG, 0);
+    }
+
+    private static final java.util.concurrent.Semaphore LICENCES = new java.util.concurrent.Semaphore(2, true);
+
+    public static Object permitsGivenBack() throws InterruptedException {
+        LICENCES.acquire(2);
+        LICENCES.release();
+        LICENCES.release();
+        return 0;
+    }
+
+    private static final org.apache.commons.math3.linear.LUDecomposition LU =
+            new org.apache.commons.math3.linear.LUDecomposition(MatrixUtils.createRealIdentityMatrix(2));
+
+    public static Object lazyFieldThatIsFilledAfterItIsAssigned() {
+        return LU.getL();
+    }
 }

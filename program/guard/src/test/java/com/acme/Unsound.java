@@ -363,4 +363,62 @@ public final class Unsound {
     public static Object elementFilledByTheFirstCaller() throws Throwable {
         return LEDGER.seat("a");
     }
+
+    record Market(String currency, double shock) {}
+
+    private static final com.google.common.cache.Cache<String, Double> BY_CURRENCY =
+            CacheBuilder.newBuilder().build();
+
+    private static double factor(Market market) throws Exception {
+        return BY_CURRENCY.get(market.currency(), () -> 1 + market.shock());
+    }
+
+    public static Object keyIsOnePartOfAParameter() throws Throwable {
+        return factor(new Market("USD", 0.25));
+    }
+
+    public static Object whetherACacheHasAKey() {
+        return BY_CURRENCY.asMap().containsKey("USD");
+    }
+
+    public static Object cachePrinted() {
+        return "" + CURVES.asMap();
+    }
+
+    public static Object cacheCopied() {
+        return new HashMap<>(BY_CURRENCY.asMap());
+    }
+
+    private static final ThreadLocal<DecimalFormat> MONEY = ThreadLocal.withInitial(() -> new DecimalFormat("0.00"));
+
+    public static Object threadsFormatReconfigured() {
+        MONEY.get().setMaximumFractionDigits(1);
+        return 0;
+    }
+
+    private static final java.text.DateFormat STAMP = new java.text.SimpleDateFormat("HH:mm z", java.util.Locale.US);
+
+    public static Object parsingSetsAFormatsZone() throws Throwable {
+        STAMP.parse("20:00 JST");
+        return STAMP.parse("20:00 PST");
+    }
+
+    private static final java.lang.foreign.MemorySegment SEGMENT =
+            java.lang.foreign.Arena.global().allocate(16);
+
+    public static Object memorySegment() {
+        SEGMENT.set(java.lang.foreign.ValueLayout.JAVA_LONG, 0, 5);
+        return 0;
+    }
+
+    public static Object sliceOfAMemorySegment() {
+        return SEGMENT.asSlice(4).asSlice(4).fill((byte) 1);
+    }
+
+    private static final javax.naming.Binding BINDING = new javax.naming.Binding("rate", 0.02);
+
+    public static Object rarelyUsedJdkModule() {
+        BINDING.setObject(0.09);
+        return 0;
+    }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.knotwork.guard.jdk.PatchedJdk;
 import dev.knotwork.guard.runtime.GuardedLoader;
+import dev.knotwork.guard.runtime.Permits;
 import dev.knotwork.guard.runtime.Refusal;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.guard.runtime.StaticState;
@@ -126,6 +127,7 @@ public final class Probes {
                 throw e;
             }
         } finally {
+            Permits.settle(scope);
             scope.exit();
         }
         return scope.refusal() == null ? result : REFUSED + scope.refusal().getMessage();

@@ -12,8 +12,25 @@ import org.jspecify.annotations.Nullable;
 /** A change to some of the JDK's classes. What it adds may call the public classes of {@code guard.runtime}. */
 public interface JdkPatch {
     /** The modules whose classes can be patched. */
-    List<String> MODULES =
-            List.of("java.base", "java.logging", "java.net.http", "java.sql", "java.xml", "java.desktop");
+    List<String> MODULES = List.of(
+            "java.base",
+            "java.logging",
+            "java.net.http",
+            "java.sql",
+            "java.xml",
+            "java.desktop",
+            "java.compiler",
+            "java.datatransfer",
+            "java.management",
+            "java.naming",
+            "java.prefs",
+            "java.rmi",
+            "java.scripting",
+            "java.security.jgss",
+            "java.security.sasl",
+            "java.smartcardio",
+            "java.sql.rowset",
+            "java.xml.crypto");
 
     /** Every patch, in the order in which they are applied. The write checks are woven in after them. */
     static List<JdkPatch> all() {

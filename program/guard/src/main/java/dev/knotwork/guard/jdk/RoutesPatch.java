@@ -10,9 +10,12 @@ import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 
 import dev.knotwork.guard.runtime.Barrier;
+import dev.knotwork.guard.runtime.Permits;
 import dev.knotwork.guard.runtime.Setters;
+import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Opcode;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.text.Format;
@@ -22,15 +25,23 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Hooks the ways of writing that are not store instructions: thread-locals, direct buffers, and method handles that set. It also spares shared generators and formats a needless refusal. */
+/** Hooks the ways of writing that are not store instructions: thread-locals, direct buffers, memory segments, and method handles that set. It also spares shared generators and formats a needless refusal. */
 final class RoutesPatch implements JdkPatch {
     private static final ClassDesc BARRIER = ClassDesc.of(Barrier.class.getName());
     private static final ClassDesc SETTERS = ClassDesc.of(Setters.class.getName());
+    private static final ClassDesc PERMITS = ClassDesc.of(Permits.class.getName());
+    private static final ClassDesc SYNCHRONIZER = ClassDesc.of("java.util.concurrent.locks.AbstractQueuedSynchronizer");
     private static final ClassDesc LOCAL = ClassDesc.of(ThreadLocal.class.getName());
     private static final ClassDesc FORMAT = ClassDesc.of(Format.class.getName());
     private static final ClassDesc DIRECT = ClassDesc.of("sun.nio.ch.DirectBuffer");
     private static final Pattern BUFFERS =
             Pattern.compile("java/nio/(Direct)?(Byte|Char|Short|Int|Long|Float|Double)Buffer[SU]?");
+    private static final String SEGMENT_NAME = "jdk/internal/foreign/AbstractMemorySegmentImpl";
+    private static final ClassDesc SEGMENT = ClassDesc.ofInternalName(SEGMENT_NAME);
+
+    /** The field that is added to a segment, for the one that it is a slice of. */
+    private static final String WHOLE = "knotwork$whole";
+
     private static final ClassDesc MEMBER = ClassDesc.of("java.lang.invoke.MemberName");
 
     @Override
@@ -84,10 +95,76 @@ final class RoutesPatch implements JdkPatch {
                         .invokestatic(BARRIER, "ownFormat", MethodTypeDesc.of(FORMAT, FORMAT))
                         .checkcast(ClassDesc.ofInternalName(className))
                         .astore(0);
-                yield atStart("format(", copy).andThen(atStart("parse(", copy));
+                ClassTransform formats = atStart("format(", copy);
+                yield switch (className) {
+                    case "java/text/DateFormat" -> formats;
+                    case "java/text/SimpleDateFormat" -> formats.andThen(atStart("parse(", RoutesPatch::parseShared));
+                    default -> formats.andThen(atStart("parse(", copy));
+                };
             }
+            case "java/util/concurrent/Semaphore$FairSync" -> atReturn("tryAcquireShared(", RoutesPatch::countPermits);
+            case "java/util/concurrent/Semaphore$Sync" ->
+                atReturn("nonfairTryAcquireShared(", RoutesPatch::countPermits)
+                        .andThen(atStart(
+                                "tryReleaseShared(",
+                                code -> code.aload(0)
+                                        .iload(1)
+                                        .invokestatic(
+                                                PERMITS, "giving", MethodTypeDesc.of(CD_void, SYNCHRONIZER, CD_int))));
+            case SEGMENT_NAME ->
+                ClassTransform.endHandler(type -> type.withField(WHOLE, CD_Object, ClassFile.ACC_PRIVATE))
+                        .andThen(atReturn("asSliceNoCheck(", RoutesPatch::noteWhole))
+                        .andThen(atStart("checkReadOnly(", RoutesPatch::checkSegment));
             default -> BUFFERS.matcher(className).matches() ? atStart("put", RoutesPatch::checkBuffer) : null;
         };
+    }
+
+    private static void countPermits(CodeBuilder code) {
+        code.dup()
+                .aload(0)
+                .iload(1)
+                .invokestatic(PERMITS, "took", MethodTypeDesc.of(CD_void, CD_int, SYNCHRONIZER, CD_int));
+    }
+
+    private static void parseShared(CodeBuilder code) {
+        MethodTypeDesc parse = MethodTypeDesc.of(
+                ClassDesc.of("java.util.Date"),
+                ClassDesc.of("java.text.DateFormat"),
+                CD_String,
+                ClassDesc.of("java.text.ParsePosition"));
+        code.aload(0)
+                .invokestatic(BARRIER, "markOf", MethodTypeDesc.of(CD_int, CD_Object))
+                .ifThen(shared -> shared.aload(0)
+                        .aload(1)
+                        .aload(2)
+                        .invokestatic(BARRIER, "parseShared", parse)
+                        .areturn());
+    }
+
+    /** A slice is on the stack, and stays there. */
+    private static void noteWhole(CodeBuilder code) {
+        code.dup()
+                .aload(0)
+                .getfield(SEGMENT, WHOLE, CD_Object)
+                .aload(0)
+                .invokestatic(
+                        ClassDesc.of("java.util.Objects"),
+                        "requireNonNullElse",
+                        MethodTypeDesc.of(CD_Object, CD_Object, CD_Object))
+                .putfield(SEGMENT, WHOLE, CD_Object);
+    }
+
+    /** Every access to a segment says here whether it only reads. The segment stands for its content, as a buffer does. */
+    private static void checkSegment(CodeBuilder code) {
+        MethodTypeDesc check = MethodTypeDesc.of(CD_void, CD_Object);
+        code.iload(1)
+                .ifThen(
+                        Opcode.IFEQ,
+                        write -> write.aload(0)
+                                .invokestatic(BARRIER, "array", check)
+                                .aload(0)
+                                .getfield(SEGMENT, WHOLE, CD_Object)
+                                .invokestatic(BARRIER, "array", check));
     }
 
     /** Loads a {@code Random}, and the object that holds its state. */

@@ -1,7 +1,11 @@
 package dev.knotwork.guard.runtime;
 
 import dev.knotwork.guard.runtime.Jit.ForceInline;
+import java.text.DateFormat;
 import java.text.Format;
+import java.text.ParsePosition;
+import java.util.Date;
+import java.util.TimeZone;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,11 +112,11 @@ public final class Barrier {
         }
     }
 
-    /** A call that tells how many entries a map has, or which. */
+    /** A method of a cache that tells how many entries it has, or which. */
     @ForceInline
-    public static void cacheLook(Object map, Class<?> caller) {
-        if (Marks.state(map) > Marks.SHARED) {
-            Rules.cacheLook(map, caller);
+    public static void cacheLook(Object cache) {
+        if (Marks.state(cache) > Marks.SHARED) {
+            Rules.cacheLook(cache);
         }
     }
 
@@ -146,6 +150,17 @@ public final class Barrier {
     /** A format keeps its working state in itself. So one that is shared works on a copy, and is then safe to share. */
     public static Format ownFormat(Format format) {
         return Marks.of(format) == 0 ? format : (Format) format.clone();
+    }
+
+    /** Parsing the name of a zone gives the format that zone, which is a change to a shared one. */
+    public static @Nullable Date parseShared(DateFormat format, String text, ParsePosition position) {
+        DateFormat own = (DateFormat) format.clone();
+        TimeZone before = own.getTimeZone();
+        Date date = own.parse(text, position);
+        if (!own.getTimeZone().equals(before)) {
+            format.setTimeZone(own.getTimeZone());
+        }
+        return date;
     }
 
     public static void initializing(Class<?> type) {

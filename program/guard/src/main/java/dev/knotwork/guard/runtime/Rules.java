@@ -4,8 +4,6 @@ import dev.knotwork.guard.runtime.Jit.DontInline;
 import dev.knotwork.guard.runtime.Layout.Author;
 import dev.knotwork.guard.runtime.Layout.Slot;
 import java.security.MessageDigest;
-import java.text.Collator;
-import java.text.Format;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +49,7 @@ final class Rules {
         boolean fills = isListed || (kind & Store.CONSTANT) != 0;
         if (state == 0) {
             // Lambdas would share a new object, and it has no mark.
-            if (!fills || isCache || Marks.isMarkable(value, false)) {
+            if ((kind & Store.CONSTANT) == 0 || isCache || Marks.isMarkable(value, false)) {
                 Guard.beforeWrite(target);
             }
         } else if (fills) {
@@ -87,7 +85,7 @@ final class Rules {
 
     private static void judge(Object target, @Nullable Object value, @Nullable Slot field) {
         Writer writer = Writer.find();
-        if (writer.isQuestion() || writer.isJdksOwnWork(target)) {
+        if (writer.isQuestion() || (Permits.areCounted() && writer.isUsingPermits()) || writer.isJdksOwnWork(target)) {
             if (target instanceof Future) {
                 admit(target, value, Marks.state(target), null); // Its result is as shared as it is.
             }
@@ -139,6 +137,7 @@ final class Rules {
             if (keeper != null) {
                 throw refuse(program, Wording.ofKeptInput(field, keeper), null);
             }
+            CacheWrites.before();
             program.register(field.owner());
             mark(value, field.isCache() ? Marks.CACHED : Marks.SHARED, field.owner().cachesOf);
         } else if (isMain) {
@@ -177,10 +176,14 @@ final class Rules {
 
     /** A cache's size and order depend on which calls this worker has run. */
     @DontInline
-    static void cacheLook(Object cache, Class<?> caller) {
-        StaticState program = userOf(cache, caller);
-        if (program != null && !program.isMainWriting()) {
-            throw refuse(program, Wording.ofCacheLook(program.pathTo(cache), Writer.find()), null);
+    static void cacheLook(Object cache) {
+        Layout layout = Layout.of(cache.getClass());
+        StaticState program = layout.program;
+        if (program != null && !program.isMainWriting() && !isRuntime()) {
+            Writer writer = Writer.find();
+            if (writer.isLookingInto(layout)) {
+                throw refuse(program, Wording.ofCacheLook(program.pathTo(cache), writer), null);
+            }
         }
     }
 
@@ -194,9 +197,8 @@ final class Rules {
 
     /** A thread's own copy outlives the call in plain Java, so it is static state like any other. */
     static void threadLocalStarts(ThreadLocal<?> local, Object value) {
-        // These are kept for each thread because they are not thread-safe, and they forget each use.
-        boolean isScratch = value instanceof Format || value instanceof Collator || value instanceof MessageDigest;
-        StaticState program = isScratch || !Marks.isMarkable(value, true)
+        // A digest is kept for each thread because it is not thread-safe, and it forgets each use.
+        StaticState program = value instanceof MessageDigest || !Marks.isMarkable(value, true)
                 ? null
                 : Writer.find().program();
         if (program != null) {
@@ -226,6 +228,7 @@ final class Rules {
     }
 
     private static void admit(Object target, @Nullable Object value, int state, @Nullable String library) {
+        CacheWrites.before();
         Writer keeper = value == null ? null : keeperOfInput();
         if (keeper != null) {
             throw refuse(keeper.program(), Wording.ofKeptInput(target, keeper), null);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,9 +45,27 @@ public final class Trust {
         UNWATCHED,
         /** The package of a logger. Its classes are not watched. */
         LOGGER,
+        /** A method of a semaphore, whose effect {@link Permits} counts. */
+        PERMITS,
         /** A method that writes to its object only to work out an answer. */
         QUESTION
     }
+
+    /** The methods of a container, and of the views around it, whose answers depend on the entries that it has now. */
+    static final Set<String> LOOKS = Set.of(
+            "containsKey",
+            "containsValue",
+            "entrySet",
+            "equals",
+            "estimatedSize",
+            "forEach",
+            "hashCode",
+            "isEmpty",
+            "keySet",
+            "longSize",
+            "size",
+            "toString",
+            "values");
 
     /** For each kind, the library of each name. */
     private static final Map<Kind, Map<String, String>> ENTRIES = new EnumMap<>(Kind.class);
@@ -114,6 +133,11 @@ public final class Trust {
     /** @param method such as {@code org.lib.Table.row} */
     public static boolean needsLock(String method) {
         return has(Kind.LOCKED, method);
+    }
+
+    /** Whether this method of a listed container tells how many entries it has, or which. */
+    public static boolean showsEntries(String type, String method) {
+        return LOOKS.contains(method) && has(Kind.CONTAINER, type);
     }
 
     static boolean has(Kind kind, String name) {

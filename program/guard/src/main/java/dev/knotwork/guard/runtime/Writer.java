@@ -90,6 +90,10 @@ final class Writer {
         return isAny(jdk, Trust.Kind.QUESTION) || isAny(library, Trust.Kind.QUESTION);
     }
 
+    boolean isUsingPermits() {
+        return isAny(jdk, Trust.Kind.PERMITS);
+    }
+
     boolean isInSetter() {
         return isAny(library, Trust.Kind.SETTER);
     }
@@ -108,6 +112,14 @@ final class Writer {
     Layout keeper() {
         Layout nearest = library.isEmpty() ? null : Layout.of(library.getFirst().getDeclaringClass());
         return nearest == null || nearest.cachesOf == null || isInSetter() ? null : nearest;
+    }
+
+    /** Whether a cache's library is passing on somebody else's look at its entries, and not doing its own work. */
+    boolean isLookingInto(Layout cache) {
+        return !isKnotwork
+                && library.stream()
+                        .takeWhile(frame -> cache.isKeptBy(Layout.of(frame.getDeclaringClass())))
+                        .allMatch(frame -> Trust.LOOKS.contains(frame.getMethodName()));
     }
 
     /** The libraries' methods on the stack. */

@@ -136,6 +136,10 @@ final class Flow {
         return next.stream().map(all::indexOf).toList();
     }
 
+    static boolean isAllocation(int opcode) {
+        return (opcode >= Opcodes.NEW && opcode <= Opcodes.ANEWARRAY) || opcode == Opcodes.MULTIANEWARRAY;
+    }
+
     /** Whether it runs other code, which might mark an object. */
     static boolean isCall(AbstractInsnNode instruction) {
         return instruction.getOpcode() == Opcodes.INVOKEDYNAMIC

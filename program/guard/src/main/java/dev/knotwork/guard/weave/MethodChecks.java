@@ -26,8 +26,14 @@ import static org.objectweb.asm.Opcodes.SIPUSH;
 
 import dev.knotwork.guard.runtime.Store;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -49,18 +55,6 @@ final class MethodChecks {
     /** More hoisted checks than this would cost more in registers and stack maps than they save. */
     private static final int MOST_HOISTED = 24;
 
-    private static final Set<String> CACHE_LOOKS = Set.of(
-            "size",
-            "estimatedSize",
-            "isEmpty",
-            "isFull",
-            "keySet",
-            "values",
-            "entrySet",
-            "firstKey",
-            "lastKey",
-            "mapIterator");
-
     private static final Set<String> CACHE_STORES =
             Set.of("get", "put", "putIfAbsent", "computeIfAbsent", "compute", "merge");
 
@@ -69,6 +63,15 @@ final class MethodChecks {
     private final Flow flow;
     private final Idioms.InMethod idioms;
     private final Loops loops;
+    private final @Nullable Sources sources;
+
+    /** Whether it is an initializer with no room for a check at each store, whose objects are checked where it gets them. */
+    private final boolean isCrowded;
+
+    /** In such an initializer, where the values of its class's own fields came from. */
+    private final Map<String, Set<AbstractInsnNode>> assigned = new HashMap<>();
+
+    private final Set<AbstractInsnNode> checkedSources = new HashSet<>();
 
     /** The stack map's types of the variables that hoisted checks use. They follow the method's own. */
     private final List<Object> added = new ArrayList<>();
@@ -78,12 +81,16 @@ final class MethodChecks {
     private int scratch;
     private boolean changed;
 
-    private MethodChecks(WriteChecks owner, MethodNode method) {
+    private MethodChecks(WriteChecks owner, MethodNode method, boolean isCrowded) {
         this.owner = owner;
+        this.isCrowded = isCrowded;
         this.method = method;
         flow = new Flow(owner.type.name, method, owner.idioms::bitOf);
         idioms = owner.idioms.new InMethod(method, flow);
         loops = new Loops(method, flow);
+        boolean storesInCache = Arrays.stream(flow.code)
+                .anyMatch(each -> each instanceof MethodInsnNode call && storesInCache(owner, call));
+        sources = isCrowded || storesInCache ? new Sources(owner.type.name, method) : null;
         firstAdded = method.maxLocals;
         int stores = 0;
         for (int at = 0; at < flow.code.length; at++) {
@@ -94,17 +101,15 @@ final class MethodChecks {
     }
 
     /** Returns whether it changed anything. */
-    static boolean weave(WriteChecks owner, MethodNode method) {
+    static boolean weave(WriteChecks owner, MethodNode method, boolean isCrowded) {
         for (AbstractInsnNode instruction : method.instructions) {
             int opcode = instruction.getOpcode();
             if (opcode == PUTFIELD
                     || (opcode == PUTSTATIC && owner.watchesStatics())
                     || Flow.isArrayStore(opcode)
                     || (instruction instanceof MethodInsnNode call
-                            && (owner.calls.writtenBy(call) != 0
-                                    || storesInCache(owner, call)
-                                    || looksIntoMap(owner, call)))) {
-                return new MethodChecks(owner, method).weave();
+                            && (owner.calls.writtenBy(call) != 0 || storesInCache(owner, call)))) {
+                return new MethodChecks(owner, method, isCrowded).weave();
             }
         }
         return false;
@@ -118,7 +123,15 @@ final class MethodChecks {
             InsnList check = new InsnList();
             AbstractInsnNode instruction = flow.code[at];
             int opcode = instruction.getOpcode();
-            if (opcode == PUTFIELD && !flow.operand(at, 1).isNew()) {
+            if (isCrowded && (opcode == PUTFIELD || Flow.isArrayStore(opcode))) {
+                checkSources(at, opcode == PUTFIELD ? 1 : 2);
+            } else if (isCrowded
+                    && instruction instanceof FieldInsnNode store
+                    && opcode == PUTSTATIC
+                    && initializes(store)) {
+                assigned.computeIfAbsent(store.name, _ -> new HashSet<>())
+                        .addAll(Objects.requireNonNull(sources).of(at, 0));
+            } else if (opcode == PUTFIELD && !flow.operand(at, 1).isNew()) {
                 checkField(check, at);
             } else if (opcode == PUTSTATIC && owner.watchesStatics() && !initializes((FieldInsnNode) instruction)) {
                 int kind = idioms.ofField(at);
@@ -129,8 +142,6 @@ final class MethodChecks {
                 checkElement(check, at);
             } else if (instruction instanceof MethodInsnNode call && storesInCache(owner, call)) {
                 checkCacheStore(check, at, call);
-            } else if (instruction instanceof MethodInsnNode call && looksIntoMap(owner, call)) {
-                checkCacheLook(check, call);
             } else if (instruction instanceof MethodInsnNode call) {
                 checkCall(check, at, call);
             }
@@ -152,6 +163,24 @@ final class MethodChecks {
             }
         }
         return false;
+    }
+
+    /** The largest methods by far are generated initializers, which fill a few tables that they have just made. */
+    private void checkSources(int at, int depth) {
+        for (AbstractInsnNode source : Objects.requireNonNull(sources).of(at, depth)) {
+            boolean isOwn =
+                    source instanceof FieldInsnNode read && read.getOpcode() == Opcodes.GETSTATIC && initializes(read);
+            for (AbstractInsnNode origin :
+                    isOwn ? assigned.getOrDefault(((FieldInsnNode) source).name, Set.of(source)) : Set.of(source)) {
+                if (!Flow.isAllocation(origin.getOpcode()) && checkedSources.add(origin)) {
+                    InsnList check = new InsnList();
+                    add(check, DUP);
+                    check.add(barrier("array", "(" + OBJECT + ")V"));
+                    method.instructions.insert(origin, check);
+                    changed = true;
+                }
+            }
+        }
     }
 
     private void checkField(InsnList check, int at) {
@@ -272,34 +301,12 @@ final class MethodChecks {
                 && Type.getArgumentsAndReturnSizes(call.desc) >> 2 == Type.getArgumentCount(call.desc) + 1;
     }
 
-    private static boolean looksIntoMap(WriteChecks owner, MethodInsnNode call) {
-        return owner.watchesStatics()
-                && (call.getOpcode() == Opcodes.INVOKEINTERFACE || call.getOpcode() == Opcodes.INVOKEVIRTUAL)
-                && (call.owner.endsWith("Map") || call.owner.endsWith("Cache"))
-                && (call.desc.startsWith("()")
-                        ? CACHE_LOOKS.contains(call.name)
-                        : call.name.equals("forEach") && call.desc.equals("(Ljava/util/function/BiConsumer;)V"));
-    }
-
-    private void checkCacheLook(InsnList check, MethodInsnNode call) {
-        if (call.desc.startsWith("()")) {
-            add(check, DUP);
-        } else {
-            add(check, Opcodes.DUP2);
-            add(check, Opcodes.POP);
-        }
-        owner.loadOwnClass(check);
-        check.add(barrier("cacheLook", "(" + OBJECT + "Ljava/lang/Class;)V"));
-    }
-
     /** A value that is computed from a parameter which its key leaves out would be served for the wrong question. */
     private void checkCacheStore(InsnList check, int at, MethodInsnNode call) {
         Type[] types = Type.getArgumentTypes(call.desc);
-        long key = flow.operand(at, types.length - 1).parameters();
-        long value = flow.operand(at, types.length - 2).parameters();
         boolean isTally = call.name.equals("merge") || call.name.equals("compute");
-        int kind =
-                (isTally || (value & ~key) != 0 ? 0 : Store.KEYED) | (call.name.startsWith("put") ? Store.REPLACES : 0);
+        int kind = (isTally || !Objects.requireNonNull(sources).isKeyed(at) ? 0 : Store.KEYED)
+                | (call.name.startsWith("put") ? Store.REPLACES : 0);
         int base = scratch(types.length);
         for (int i = types.length - 1; i >= 0; i--) {
             check.add(new VarInsnNode(types[i].getOpcode(ISTORE), base + i));

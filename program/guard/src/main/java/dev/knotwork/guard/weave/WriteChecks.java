@@ -28,6 +28,7 @@ import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassTooLargeException;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.MethodTooLargeException;
+import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
@@ -80,10 +81,10 @@ public final class WriteChecks {
         return weave(bytes, calls, true);
     }
 
-    private static byte[] weave(byte[] bytes, WritingCalls calls, boolean checksInitializer) {
+    private static byte[] weave(byte[] bytes, WritingCalls calls, boolean hasRoom) {
         ClassReader reader = new ClassReader(bytes);
         WriteChecks checks = new WriteChecks(reader, calls);
-        if (!checks.weaveMethods(checksInitializer)) {
+        if (!checks.weaveMethods(hasRoom)) {
             return bytes;
         }
         try {
@@ -91,8 +92,7 @@ public final class WriteChecks {
             checks.type.accept(writer);
             return writer.toByteArray();
         } catch (MethodTooLargeException | ClassTooLargeException e) {
-            if (checksInitializer) {
-                // The largest methods by far are generated initializers, which only fill their own tables.
+            if (hasRoom) {
                 return weave(bytes, calls, false);
             }
             throw new IllegalArgumentException(e.getMessage(), e);
@@ -104,11 +104,19 @@ public final class WriteChecks {
         return calls == PUBLIC_CALLS;
     }
 
-    private boolean weaveMethods(boolean checksInitializer) {
+    private boolean weaveMethods(boolean hasRoom) {
         boolean changed = false;
         for (MethodNode method : List.copyOf(type.methods)) {
             boolean isInitializer = method.name.equals("<clinit>");
-            changed |= (checksInitializer || !isInitializer) && MethodChecks.weave(this, method);
+            changed |= MethodChecks.weave(this, method, isInitializer && !hasRoom);
+            if (watchesStatics()
+                    && (method.access & (ACC_STATIC | Opcodes.ACC_ABSTRACT)) == 0
+                    && Trust.showsEntries(type.name.replace('/', '.'), method.name)) {
+                method.instructions.insert(barrier("cacheLook", "(Ljava/lang/Object;)V"));
+                method.instructions.insert(new VarInsnNode(ALOAD, 0));
+                method.maxStack++;
+                changed = true;
+            }
             if (watchesStatics() && Trust.needsLock(String.join(".", type.name.replace('/', '.'), method.name))) {
                 method.access |= ACC_SYNCHRONIZED;
                 changed = true;

@@ -3,6 +3,7 @@ package dev.knotwork.worker.call;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.code.inputs.PassingFault;
+import dev.knotwork.guard.runtime.Permits;
 import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Received;
@@ -106,6 +107,7 @@ final class Body extends UserStrand {
                 }
             } finally {
                 strand.sequence = outer;
+                Permits.settle(scope);
                 scope.exit();
             }
         }
@@ -185,7 +187,7 @@ final class Body extends UserStrand {
                 if (scope.isSuspect() && strand.taint == null && attempt < ATTEMPTS) {
                     continue;
                 }
-                thrown = scope.verdict(strand, thrown);
+                thrown = scope.verdict(strand, thrown, arguments);
                 if (thrown instanceof KnotworkException || thrown instanceof Error) {
                     throw thrown;
                 }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a body under the guard. A refusal fails the call even if the body catches it, so nothing is saved. */
 final class BodyScope extends Scope {
+    private final Function function;
     private final StaticState program;
     private final @Nullable Refusal strayBefore;
 
@@ -26,6 +27,7 @@ final class BodyScope extends Scope {
 
     BodyScope(Function function) {
         super(Kind.FUNCTION, function.label());
+        this.function = function;
         program = ((GuardedLoader) Objects.requireNonNull(function.dispatcher.loader)).staticState();
         strayBefore = program.lastStray();
     }
@@ -60,11 +62,15 @@ final class BodyScope extends Scope {
 
     /** What the call ends in, given what its code threw. */
     @Nullable
-    Throwable verdict(UserStrand strand, @Nullable Throwable thrown) {
+    Throwable verdict(UserStrand strand, @Nullable Throwable thrown, byte[] arguments) {
         Refusal refusal = isSuspect() ? program.lastStray() : refusal();
         if (refusal == null) {
             refusal = program.refusalBehind(thrown);
         }
-        return refusal == null ? thrown : strand.inherited(new KnotworkException(String.valueOf(refusal.getMessage())));
+        if (refusal == null) {
+            return thrown;
+        }
+        String more = refusal.isLibrarys() ? function.dispatcher.program.survey(function.routine, arguments) : "";
+        return strand.inherited(new KnotworkException(refusal.getMessage() + more));
     }
 }

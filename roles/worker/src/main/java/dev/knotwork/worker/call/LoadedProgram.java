@@ -3,12 +3,15 @@ package dev.knotwork.worker.call;
 import dev.knotwork.code.BundleLoader;
 import dev.knotwork.code.Program;
 import dev.knotwork.code.deadlock.Suspects;
+import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.slot.RunLane;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
@@ -42,6 +45,9 @@ final class LoadedProgram {
 
     /** Many strands may wait for one download, and the scheduler's thread must not. */
     private final ReentrantLock loading = new ReentrantLock();
+
+    private final ReentrantLock surveying = new ReentrantLock();
+    private final Map<Routine, String> surveys = new HashMap<>();
 
     private volatile @Nullable Program program;
     private volatile boolean unloaded;
@@ -148,6 +154,16 @@ final class LoadedProgram {
             return known;
         } finally {
             loading.unlock();
+        }
+    }
+
+    /** What a {@link FieldSurvey} adds to an error. It is dear, so a routine's first refused call stands for the rest. */
+    String survey(Routine routine, byte[] arguments) {
+        surveying.lock();
+        try {
+            return surveys.computeIfAbsent(routine, _ -> FieldSurvey.of(routine, arguments, programs.chunks()));
+        } finally {
+            surveying.unlock();
         }
     }
 

@@ -1,0 +1,21 @@
+# 4.4 Whole packages and hierarchies of the JDK, and some threads, were not watched
+
+**Found by** independent testers, which were models, at ca269c89 (four cases in `programs/`), and by our own journal (G9).
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A static `TimeZone` or `DateTimeFormatterBuilder` that `main` had changed was read as its initializer left it. | All of `java.time` and `sun.util` was exempt. | `trusted-jdk.txt` lists types. |
+| A `Semaphore(2)` gave three permits. | Every synchronizer was exempt. | It is watched, and `Permits` counts what a function takes. One that keeps or adds a permit is refused. |
+| A program's subclass of `Thread` had unwatched static fields. | A subclass inherited the exemption. | A field is judged by the class that declares it. |
+| `Arrays.parallelSetAll` filled a static array unseen. | A thread with none of the program's frames could write anything. | Only the JDK's own threads may, and a pool's do not count. |
+| A static format lost the zone that it had parsed. | It parsed on a clone. | A changed zone is written back to the original, where the barrier sees it. |
+| Writes to a `MemorySegment` and to a `javax.naming.Binding` were unseen. | Neither had checks. | A segment, and the one that it is a slice of, is checked where the JDK asks whether it is read-only. Twelve more modules are patched. |
+| An initializer of 7,000 stores wrote to another class's array. | Its checks were dropped when they did not fit. | It checks each object once, where it gets it. If even that does not fit, the class does not load. |
+
+**A wrong guess.** At first a semaphore was simply watched. That refused a function which takes a permit and gives it back, and `DisturbanceTest` caught it on main.
+
+**Tests.** Seven probes of `BarrierTest` for these were missed at ca269c89, and its test of `main`'s changes fails there too. `SharedWritesTest` has the large initializer.
+
+**Cost.** A thread that a function starts may not use a static semaphore without `@Cache`. Each use of one by a function walks the stack. The longer build of the patched JDK was not measured.
+
+**Open.** Native code, a direct buffer that a channel fills or that is a view of a segment, classes that a library generates in its own loader, and the `jdk.*` modules have no checks. So G21 stands for those.
