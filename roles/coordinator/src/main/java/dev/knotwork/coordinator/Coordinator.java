@@ -7,7 +7,6 @@ import dev.knotwork.coordinator.control.ControlConfig;
 import dev.knotwork.coordinator.forget.ClockReader;
 import dev.knotwork.coordinator.forget.Leaders;
 import dev.knotwork.coordinator.forget.MajorityClock;
-import dev.knotwork.coordinator.forget.Mender;
 import dev.knotwork.coordinator.forget.RetentionRule;
 import dev.knotwork.coordinator.growth.Repeater;
 import dev.knotwork.coordinator.shard.Shard;

@@ -1,5 +1,6 @@
-package dev.knotwork.coordinator.forget;
+package dev.knotwork.coordinator;
 
+import dev.knotwork.coordinator.forget.Leaders;
 import dev.knotwork.coordinator.growth.Repeater;
 import dev.knotwork.coordinator.growth.Repeater.Next;
 import dev.knotwork.protocol.Stripes;
@@ -16,14 +17,14 @@ import org.slf4j.LoggerFactory;
  * <p>It also gives every shard of a new cluster a first ticket, and then has the control group record that. A shard that
  * later comes back empty is thus behind, and cannot pass for a new one.
  */
-public final class Mender implements Repeater.Step {
+final class Mender implements Repeater.Step {
     private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
 
     private final BooleanSupplier due;
     private final Leaders leaders;
 
     /** @param due whether this coordinator leads the control group, and has reason to look at the shards */
-    public Mender(BooleanSupplier due, Leaders leaders) {
+    Mender(BooleanSupplier due, Leaders leaders) {
         this.due = due;
         this.leaders = leaders;
     }
