@@ -7,6 +7,7 @@ import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.attribute.StackMapTableAttribute;
 import java.lang.classfile.constantpool.MemberRefEntry;
@@ -28,7 +29,7 @@ public final class ByNameCheck {
     /** They look up the classes in a stack trace, and change no answer. */
     private static final List<String> LOGGING = List.of("org.slf4j.", "ch.qos.logback.", "org.apache.logging.");
 
-    private static final ClassFile KEEPING_FRAMES = ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS);
+    static final ClassFile KEEPING_FRAMES = ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS);
 
     private ByNameCheck() {}
 
@@ -39,7 +40,7 @@ public final class ByNameCheck {
         for (PoolEntry entry : model.constantPool()) {
             looksUp |= entry instanceof MemberRefEntry member && isLookup(member);
         }
-        if (!looksUp || LOGGING.stream().anyMatch(className::startsWith)) {
+        if (!looksUp || isLogging(className)) {
             return bytes;
         }
         return KEEPING_FRAMES.transformClass(model, ClassTransform.transformingMethods((method, part) -> {
@@ -57,10 +58,18 @@ public final class ByNameCheck {
                                 MethodTypeDesc.of(CD_Class, CD_Class));
                     }
                 });
-                body.findAttribute(Attributes.stackMapTable())
-                        .ifPresent(frames -> code.with(StackMapTableAttribute.of(frames.entries())));
+                keepFrames(body, code);
             });
         }));
+    }
+
+    static void keepFrames(CodeModel body, CodeBuilder code) {
+        body.findAttribute(Attributes.stackMapTable())
+                .ifPresent(frames -> code.with(StackMapTableAttribute.of(frames.entries())));
+    }
+
+    static boolean isLogging(String className) {
+        return LOGGING.stream().anyMatch(className::startsWith);
     }
 
     private static boolean isLookup(MemberRefEntry method) {

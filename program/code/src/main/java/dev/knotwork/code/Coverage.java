@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Everything that one function's identity covers: what it reaches, and what counts beyond that where there is doubt. */
 final class Coverage {
@@ -68,6 +69,20 @@ final class Coverage {
                     Part.of(Part.Kind.RESOURCES),
                     bundle.libraries().stream().map(Library::resources).toList());
         }
+        if (!reach.isFrozen) {
+            add(Part.of(Part.Kind.PROVIDERS), catalog.providersToJdk());
+            addPromises(catalog.classes);
+        }
+    }
+
+    /** A result that rested on a promise must not outlast it. */
+    private void addPromises(Classes classes) {
+        Stream.concat(
+                        reach.fields.stream().filter(classes::isCache),
+                        reach.methods.values().stream()
+                                .filter(Classes::acceptsFirstAnswer)
+                                .map(Symbol::of))
+                .forEach(member -> add(new Part(Part.Kind.PROMISE, member.toString()), true));
     }
 
     private void add(Part part, Object digest) {

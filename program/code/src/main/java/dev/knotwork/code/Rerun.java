@@ -89,6 +89,10 @@ public record Rerun(String function, List<String> causes) {
                 case BYTES -> "The bytes of a class " + change + ", and even line numbers count.";
                 case RESOURCES -> "A resource " + change + inEither(this::changedResources);
                 case LIBRARIES -> "A library " + change + inEither(this::changedJars);
+                case OUTLINE ->
+                    "The annotations or constants of " + type + " " + change + ", which a library can read.";
+                case PROMISE -> "The annotation on " + type.replaceFirst("[;(].*", "") + " " + change + ".";
+                case PROVIDERS -> "The list of providers for the JDK's services " + change + ".";
                 case CODECS -> "A codec " + change + ".";
                 case SETTINGS -> "The list of fields that are vouched for as caches " + change + ".";
             };

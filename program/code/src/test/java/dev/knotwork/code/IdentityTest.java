@@ -7,6 +7,7 @@ import dev.knotwork.values.Key;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IdentityTest {
     private static final String MODEL = """
@@ -40,6 +41,23 @@ class IdentityTest {
     void anEditElsewhereKeepsTheIdentity(String before, String after) throws Exception {
         Sample edited = Sample.compile("\n\n" + MODEL.replace(before, after)).with("notes.txt", "new");
         assertThat(identity(edited, "curve")).isEqualTo(identity(Sample.compile(MODEL), "curve"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"@Cache", "(acceptFirstAnswer = true)"})
+    void withdrawingAPromiseChangesTheIdentity(String promise) throws Exception {
+        String model = """
+                @Cache static final Map<Integer, Integer> SEEN = new ConcurrentHashMap<>();
+                @Knot(acceptFirstAnswer = true) static int read() { return 1; }
+                @Knot static int f() { return SEEN.size() + read(); }""";
+        assertThat(identity(Sample.of(model.replace(promise, "")), "f")).isNotEqualTo(identity(Sample.of(model), "f"));
+    }
+
+    @Test
+    void aProviderThatTheJdkLoadsCounts() throws Exception {
+        Sample sample = Sample.of("@Knot static Object f() { return java.time.chrono.Chronology.of(\"Fiscal\"); }");
+        assertThat(identity(sample.with("META-INF/services/java.time.chrono.Chronology", "org.vendor.Fiscal"), "f"))
+                .isNotEqualTo(identity(sample, "f"));
     }
 
     @Test

@@ -95,6 +95,15 @@ public enum IdentityScope {
                 : CODE;
     }
 
+    /** Whether a method of the JDK, named by the class that declares it, can load or read a resource bundle. */
+    public static boolean loadsBundle(Symbol declared) {
+        return declared.owner().equals(RESOURCE_BUNDLE)
+                || (declared.owner().startsWith("java/util/logging/")
+                        && (declared.name().matches("logrb|.etResourceBundle.*")
+                                || declared.selector().startsWith("getLogger(Ljava/lang/String;Ljava/lang/String;")
+                                || declared.selector().startsWith("getAnonymousLogger(Ljava/lang/String;")));
+    }
+
     /** Whether a call finds or runs code by name. Linking a lambda or a string concatenation does not. */
     public static boolean isReflection(Symbol called) {
         String owner = called.owner();

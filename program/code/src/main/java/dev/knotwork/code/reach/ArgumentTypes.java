@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Finds the classes whose objects a function can be given, although none of its code makes them. Any plain class can be
@@ -78,6 +79,9 @@ final class ArgumentTypes {
             case Signature.ArrayTypeSig array -> add(array.componentSignature(), incoming, bound);
             case Signature.TypeVarSig _ -> addAnything(incoming && !bound);
             case Signature.ClassTypeSig named -> {
+                if (!reach.isFrozen) {
+                    named.outerType().ifPresent(outer -> add(outer, incoming, bound));
+                }
                 for (Signature.TypeArg argument : named.typeArgs()) {
                     if (argument instanceof Signature.TypeArg.Bounded bounded
                             && bounded.wildcardIndicator() != Signature.TypeArg.Bounded.WildcardIndicator.SUPER) {
@@ -100,6 +104,9 @@ final class ArgumentTypes {
         if (catalog.isRead(name)) {
             for (String subtype : catalog.subtypes(name)) {
                 addValue(subtype, incoming, hasArguments && subtype.equals(name));
+            }
+            if (!reach.isFrozen && !catalog.isOwn(name) && classes.header(name).is(ClassFile.ACC_INTERFACE)) {
+                addAnything(incoming); // A library's lambda may implement it, and may have captured anything.
             }
             return;
         }
@@ -143,12 +150,30 @@ final class ArgumentTypes {
         if (!NEVER_SORTED.contains(name)) {
             addComparators();
         }
-        if (catalog.libraries.exist() && !isFinal(name) && seen.add("adapters")) {
+        if (!reach.isFrozen && !isFinal(name) && !name.equals("dev/knotwork/Ref")) {
+            addViewed();
+        }
+        if (hasLibraries() && !isFinal(name) && seen.add("adapters")) {
             reach.countLibraries();
             catalog.own().stream()
                     .filter(type -> classes.ancestors(type).stream().anyMatch(above -> above.matches(ADAPTER)))
                     .forEach(type -> addValue(type, true, false));
         }
+    }
+
+    /** A view, such as a map's {@code values()}, runs the code of a container of another type. */
+    private void addViewed() {
+        Stream.of("java/lang/Iterable", "java/util/Map")
+                .filter(container -> seen.add("viewed " + container))
+                .flatMap(container -> catalog.subtypes(container).stream())
+                .filter(catalog::isOwn)
+                .forEach(type -> addValue(type, true, false));
+    }
+
+    /** Whether a library's code can arrive unread, which a small one's does in its lambdas. */
+    private boolean hasLibraries() {
+        return catalog.libraries.exist()
+                || (!reach.isFrozen && catalog.stopsAtLibraries && catalog.libraries.anyLibrary());
     }
 
     private void addComparators() {
@@ -216,7 +241,7 @@ final class ArgumentTypes {
         if (!really || !seen.add("anything")) {
             return;
         }
-        if (catalog.libraries.exist()) {
+        if (hasLibraries()) {
             reach.enterLibrary("", () -> "a parameter that may hold any type");
         }
         classes.inDomains(catalog.libraries.readDomains()).stream()
@@ -231,10 +256,15 @@ final class ArgumentTypes {
                 .filter(method -> !method.flags().has(AccessFlag.STATIC)
                         && !method.methodName().equalsString(INIT_NAME))
                 .toList();
-        return methods.stream().noneMatch(method -> method.methodName().equalsString("main"))
+        return methods.stream().noneMatch(this::isEntryPoint)
                 && (!methods.isEmpty()
                         || !classes.header(name).supertypes().equals(List.of("java/lang/Object"))
                         || model.fields().stream()
                                 .anyMatch(field -> !field.flags().has(AccessFlag.STATIC)));
+    }
+
+    private boolean isEntryPoint(MethodModel method) {
+        return method.methodName().equalsString("main")
+                && (reach.isFrozen || method.methodType().stringValue().endsWith(")V"));
     }
 }

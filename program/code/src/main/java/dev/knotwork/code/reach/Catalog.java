@@ -33,6 +33,7 @@ public final class Catalog {
     private @Nullable Map<String, List<String>> descendants;
     private @Nullable List<String> codecs;
     private @Nullable Set<String> loadable;
+    private @Nullable List<String> providers;
 
     /** One whose analyses stop at {@link OpaqueLibraries}. */
     public Catalog(Classes classes) {
@@ -86,6 +87,19 @@ public final class Catalog {
                     .toList();
         }
         return codecs;
+    }
+
+    /** The providers of the services that the JDK's core packages load, but for loggers, which change no answer. */
+    public synchronized List<String> providersToJdk() {
+        if (providers == null) {
+            providers = Object.class.getModule().getDescriptor().uses().stream()
+                    .filter(service -> !service.endsWith("$LoggerFinder"))
+                    .sorted()
+                    .flatMap(service -> classes.listedIn("META-INF/services/" + service).stream())
+                    .map(name -> name.replace('.', '/'))
+                    .toList();
+        }
+        return providers;
     }
 
     /** See {@link NamedClasses}. */

@@ -1,5 +1,6 @@
 package dev.knotwork.code.reach;
 
+import dev.knotwork.code.library.Classes;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -19,6 +20,7 @@ final class Exposure {
     private final Deque<String> waiting = new ArrayDeque<>();
     private final Set<String> offered = new HashSet<>();
     private final Set<String> described = new HashSet<>();
+    private final Set<String> outlined = new HashSet<>();
     private boolean begun;
 
     Exposure(Catalog catalog, Reach reach) {
@@ -45,6 +47,10 @@ final class Exposure {
         if (!begun) {
             begun = true;
             catalog.loadableByName().forEach(this::offer);
+            String main = catalog.classes.mainClass();
+            if (!reach.isFrozen && catalog.libraries.isProvider(catalog.classes, main)) {
+                offer(main.replace('.', '/'));
+            }
         }
     }
 
@@ -68,6 +74,35 @@ final class Exposure {
         catalog.classes.ancestors(name).forEach(this::offer);
         whole.mentioned().stream().filter(type -> !type.equals(name)).forEach(this::offerWithSubtypes);
         catalog.classes.methods(name).forEach(reach::enter);
+        if (!reach.isFrozen) {
+            outlineAround(name);
+        }
         return true;
+    }
+
+    /** Reflection also leads to a class's neighbours. Their data counts, and their methods are checked if they run. */
+    private void outlineAround(String name) {
+        Outline outline = new Outline(catalog.classes, name);
+        outline.members().forEach(this::outline);
+        outline.outer().ifPresent(this::outlineOutwards);
+        for (String inside = Classes.packageOf(name); !inside.isEmpty(); inside = Classes.packageOf(inside)) {
+            outline(inside + "/package-info");
+        }
+    }
+
+    private void outlineOutwards(String name) {
+        if (catalog.isOwn(name)) {
+            outline(name);
+            new Outline(catalog.classes, name).outer().ifPresent(this::outlineOutwards);
+        }
+    }
+
+    private void outline(String name) {
+        if (catalog.isOwn(name) && outlined.add(name)) {
+            Outline outline = new Outline(catalog.classes, name);
+            reach.cover(new Part(Part.Kind.OUTLINE, name), outline.digest());
+            reach.initialize(name);
+            outline.namedInAnnotations().forEach(this::offerWithSubtypes);
+        }
     }
 }

@@ -77,6 +77,19 @@ public final class OpaqueLibraries {
         return !opaque.isEmpty();
     }
 
+    /** Whether the bundle has any class that is not the program's own. */
+    boolean anyLibrary() {
+        return !own.containsAll(byName.keySet());
+    }
+
+    /** Whether one of the authors' lists of services names a class. */
+    boolean isProvider(Classes classes, String name) {
+        return ownJars.stream()
+                .flatMap(jar -> jar.files().stream())
+                .filter(file -> file.startsWith("META-INF/services/"))
+                .anyMatch(file -> classes.listedIn(file).contains(name));
+    }
+
     boolean isOpaque(String className) {
         return !opaque.isEmpty() && opaque.contains(Domain.of(className));
     }

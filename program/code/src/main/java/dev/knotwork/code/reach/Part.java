@@ -26,7 +26,13 @@ public record Part(Kind kind, String subject) implements Comparable<Part> {
         LIBRARIES,
         CODECS,
         /** The salts, and the fields that are vouched for. */
-        SETTINGS
+        SETTINGS,
+        /** The annotations and constants of a class beside one that a library can get at. */
+        OUTLINE,
+        /** A {@code @Cache} on a field, or an {@code acceptFirstAnswer} on a function that is called. */
+        PROMISE,
+        /** The list of providers that the JDK may load. */
+        PROVIDERS
     }
 
     private static final Comparator<Part> ORDER =

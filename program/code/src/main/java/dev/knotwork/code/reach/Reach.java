@@ -75,6 +75,12 @@ public final class Reach {
 
     private final boolean followsReflection;
 
+    /**
+     * Whether it is the reach of a function that accepts its first answer, whose identity no release may change. That
+     * one does without the rules that later releases added, and is refused where it runs code that they would find.
+     */
+    public final boolean isFrozen;
+
     public Reach(Catalog catalog, List<MethodModel> functions) {
         this(catalog, functions, true);
     }
@@ -82,6 +88,7 @@ public final class Reach {
     /** @param followsReflection whether all that a library's reflection could run counts, which may include {@code main} */
     public Reach(Catalog catalog, List<MethodModel> functions, boolean followsReflection) {
         this.followsReflection = followsReflection;
+        this.isFrozen = functions.stream().anyMatch(Classes::acceptsFirstAnswer);
         this.catalog = catalog;
         this.classes = catalog.classes;
         this.doubts = new IdentityScopes(catalog.authored);
@@ -96,7 +103,11 @@ public final class Reach {
             arrivals.throughParameters(function);
             arrivals.throughResult(function);
         }
+        if (!isFrozen) {
+            catalog.providersToJdk().forEach(this::provideToJdk);
+        }
         readAll();
+        addCalleesArguments();
         addLibraryOrders();
         if (exposure.hasBegun() && scanner != null) {
             doubts.add(IdentityScope.CODE, scanner::label);
@@ -113,6 +124,28 @@ public final class Reach {
             }
             doubts.leaveMethod();
         } while (followsReflection && exposure.advance());
+    }
+
+    /** The JDK may load it from any of its plain packages, as {@code Chronology.of} does. */
+    private void provideToJdk(String provider) {
+        if (catalog.isOwn(provider)) {
+            makeByName(provider);
+        } else {
+            countLibraries();
+        }
+    }
+
+    /** A library may find by name whatever a callee covers, and so its caller must cover as much. */
+    private void addCalleesArguments() {
+        for (int known = 0; !isFrozen && followsReflection && exposure.hasBegun() && known < methods.size(); ) {
+            known = methods.size();
+            methods.values().stream().filter(Classes::isKnot).toList().forEach(callee -> {
+                arrivals.throughReceiver(callee);
+                arrivals.throughParameters(callee);
+                arrivals.throughResult(callee);
+            });
+            readAll();
+        }
     }
 
     /**
@@ -280,11 +313,13 @@ public final class Reach {
         if (SCANNERS.matcher(call.toString()).matches()) {
             scanner = call;
         }
-        if (call.owner().equals(IdentityScope.RESOURCE_BUNDLE)) {
-            catalog.subtypes(call.owner()).forEach(this::makeByName);
-        }
         MethodModel inherited = catalog.isRead(call.owner()) ? classes.resolve(call) : null;
         Symbol target = inherited == null ? call : Symbol.of(inherited);
+        if (call.owner().equals(IdentityScope.RESOURCE_BUNDLE)) {
+            catalog.subtypes(call.owner()).forEach(this::makeByName);
+        } else if (!isFrozen && !classes.isBundled(target.owner())) {
+            linkInJdk(target);
+        }
         if (catalog.isOpaque(target.owner())) {
             enterLibrary(target.owner(), target::label);
         } else if (!catalog.isRead(target.owner())) {
@@ -298,6 +333,16 @@ public final class Reach {
             } else {
                 doubts.add(inCall, target::label);
             }
+        }
+    }
+
+    /** A method of the JDK may be called through a subclass's name, and may load a bundle for a logger. */
+    private void linkInJdk(Symbol call) {
+        MethodModel declared = classes.resolve(call);
+        Symbol target = declared == null ? call : Symbol.of(declared);
+        if (IdentityScope.loadsBundle(target)) {
+            doubts.add(IdentityScope.RESOURCES, target::label);
+            catalog.subtypes(IdentityScope.RESOURCE_BUNDLE).forEach(this::makeByName);
         }
     }
 
@@ -332,7 +377,7 @@ public final class Reach {
         }
     }
 
-    private void initialize(String name) {
+    void initialize(String name) {
         if (catalog.isOpaque(name)) {
             enterLibrary(name, () -> "the class " + name.replace('/', '.'));
         } else if (catalog.isRead(name) && initialized.add(name)) {
