@@ -6,6 +6,7 @@ import dev.knotwork.values.call.Signature;
 import dev.knotwork.values.form.ProgramClasses;
 import dev.knotwork.values.form.Values;
 import java.util.Arrays;
+import java.util.Iterator;
 import org.junit.jupiter.api.Test;
 
 /** The habits of libraries' own collections: views that are made on demand, and markers that are compared by identity. */
@@ -16,7 +17,12 @@ class LibraryCollectionTest {
         private final Object[] cells = {"a", REMOVED, "b"};
         private Keys keys;
 
-        final class Keys {
+        final class Keys implements Iterable<Object> {
+            @Override
+            public Iterator<Object> iterator() {
+                return Arrays.asList(cells).iterator();
+            }
+
             long count() {
                 return Arrays.stream(cells).filter(cell -> cell != REMOVED).count();
             }

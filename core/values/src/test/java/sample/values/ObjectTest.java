@@ -160,7 +160,7 @@ class ObjectTest {
     }
 
     @Test
-    void fillingACacheChangesNeitherTheKeyNorAnArgument() {
+    void fillingACacheChangesNoArgumentAndNoKeyOfAnImmutableObject() {
         Bond hashed = new Bond("a", 5);
         assertThat(Set.of(hashed, 1, 2)).hasSize(3);
         assertThat(trip.encode(hashed)).isEqualTo(trip.encode(new Bond("a", 5)));
@@ -169,8 +169,11 @@ class ObjectTest {
         Received received = trip.there.receive(fresh);
         Series series = (Series) received.values()[0];
         assertThat(series.sum() + series.sorted()[0] + series.notes().size()).isEqualTo(4);
-        assertThat(trip.encode(series)).isEqualTo(fresh);
         assertThatCode(received::checkUnchanged).doesNotThrowAnyException();
+
+        Series copy = trip.copy(series);
+        copy.values[0] = 9;
+        assertThat(copy.sum()).as("a sum that was taken before the change").isEqualTo(3);
     }
 
     @Test

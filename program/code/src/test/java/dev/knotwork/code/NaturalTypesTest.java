@@ -96,9 +96,10 @@ class NaturalTypesTest {
 
     private static Sample sample(String buy, String made, String type, String body) throws IOException {
         return LIBRARY.linkedTo(OWN.formatted(buy)
-                + "static Object test() { return %s; } @Knot static Object f(Object o) { var x = (%s) o; return %s; }"
-                        .formatted(made, type, body)
-                        .replace("Lib.", "org.other.Model."));
+                        + "static Object test() { return %s; } @Knot static Object f(Object o) { var x = (%s) o; return %s; }"
+                                .formatted(made, type, body)
+                                .replace("Lib.", "org.other.Model."))
+                .with("META-INF/knotwork/caches", "org.other.Model$Curve.line\norg.other.Model$Curve.memo");
     }
 
     @ParameterizedTest

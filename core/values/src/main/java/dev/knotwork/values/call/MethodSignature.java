@@ -37,18 +37,26 @@ final class MethodSignature implements Signature {
     /** Saved first answers have keys in which equal parts are not merged. See {@link Received#merged}. */
     private final boolean mergesEqual;
 
+    /** For a function that accepts its first answer, the same in the encoding that its saved keys have. */
+    private final @Nullable MethodSignature released;
+
     private final Semaphore unsyncedBytes = new Semaphore(Unsynced.MOST_BYTES, true);
 
     /** Whether it is worth looking its arguments up among the large ones. A stale value costs one more encoding. */
     private volatile boolean hadLarge;
 
     MethodSignature(Values values, Method method) {
+        this(values, method, true);
+    }
+
+    private MethodSignature(Values values, Method method, boolean current) {
         this.values = values;
         this.method = method;
         this.parameters = Signature.argumentTypes(method).stream().map(Slot::of).toArray(Slot[]::new);
         this.result = Slot.of(method.getGenericReturnType());
         Knot knot = method.getAnnotation(Knot.class);
         this.mergesEqual = knot == null || !knot.acceptFirstAnswer();
+        this.released = current && !mergesEqual ? new MethodSignature(values.released().values, method, false) : null;
     }
 
     @Override
@@ -67,7 +75,7 @@ final class MethodSignature implements Signature {
             throw new KnotworkException(name() + " takes " + parameters.length + " arguments, not " + arguments.length);
         }
         try {
-            return Depth.walk(() -> writeArguments(arguments, null, mergesEqual));
+            return encode(arguments, mergesEqual);
         } catch (RuntimeException e) {
             throw Refusal.explain("Cannot pass the arguments of " + name(), e);
         }
@@ -78,17 +86,26 @@ final class MethodSignature implements Signature {
         if (mergesEqual) {
             return null;
         }
-        Arguments merged = Depth.walk(() -> writeArguments(arguments, null, true));
+        Arguments merged = encode(arguments, true);
         // A copy need not encode quite as its original did, so the merging itself must have made the difference.
         boolean isSame = Arrays.equals(merged.bytes(), encoded)
                 || Arrays.equals(merged.bytes(), pass(arguments).bytes());
         return isSame ? null : merged;
     }
 
+    private Arguments encode(@Nullable Object[] arguments, boolean merges) {
+        MethodSignature writer = released != null && values.released().keepsArguments(arguments) ? released : this;
+        return Depth.walk(() -> writer.writeArguments(arguments, null, merges, null));
+    }
+
     /** @param tables null for an encoding that will be sent; or else how to blur one that is only compared */
-    private Arguments writeArguments(@Nullable Object[] arguments, @Nullable IntUnaryOperator tables, boolean merges) {
+    private Arguments writeArguments(
+            @Nullable Object[] arguments,
+            @Nullable IntUnaryOperator tables,
+            boolean merges,
+            @Nullable List<@Nullable Object> given) {
         LargeArguments.Fields fields = new LargeArguments.Fields();
-        Encoder out = newEncoder(tables).forArguments(fields).mergingEqual(merges);
+        Encoder out = newEncoder(tables, given).forArguments(fields).mergingEqual(merges);
         @Nullable
         Ref<?>[] large =
                 hadLarge ? Arrays.stream(arguments).map(out.large()::recall).toArray(Ref<?>[]::new) : null;
@@ -112,7 +129,7 @@ final class MethodSignature implements Signature {
                 }
                 if (fields.takeNews() || ref != null) {
                     // Start again, with this one or its field passed by its digest.
-                    out = newEncoder(tables).forArguments(fields).mergingEqual(merges);
+                    out = newEncoder(tables, given).forArguments(fields).mergingEqual(merges);
                     i = -1;
                 }
             } catch (RuntimeException e) {
@@ -127,12 +144,13 @@ final class MethodSignature implements Signature {
     }
 
     @SuppressWarnings("ReferenceEquality") // AS_RECEIVED is one object.
-    private Encoder newEncoder(@Nullable IntUnaryOperator tables) {
+    private Encoder newEncoder(@Nullable IntUnaryOperator tables, @Nullable List<@Nullable Object> given) {
         if (tables == null) {
             return new Encoder(values, Envelope.VALUE);
         }
         Encoder out = new Encoder(values, null, Envelope.VALUE, Values.MAX_VALUE_BYTES, 0);
         out.blurTables(tables);
+        out.follow(given == null ? List.of() : given);
         if (tables == AS_RECEIVED) {
             out.repeatReceived();
         } else {
@@ -162,18 +180,20 @@ final class MethodSignature implements Signature {
         return new Received(this, encoded, arguments, in.numbered());
     }
 
-    void checkUnchanged(@Nullable Object[] arguments, byte[] encoded) {
-        if (Arrays.equals(encoded, digest(arguments, AS_RECEIVED))) {
+    void checkUnchanged(@Nullable Object[] arguments, byte[] encoded, List<@Nullable Object> given) {
+        if (Arrays.equals(encoded, digest(arguments, AS_RECEIVED, given))) {
             return;
         }
         // A copy need not encode quite as its original did, so only a difference from another copy counts.
-        @Nullable Object[] fresh = decodeArguments(encoded);
+        Received other = receive(encoded);
+        @Nullable Object[] fresh = other.values();
         for (int count = 1; count <= parameters.length; count++) {
             @Nullable Object[] before = Arrays.copyOf(fresh, count);
             @Nullable Object[] after = Arrays.copyOf(arguments, count);
             if (!Arrays.equals(
-                    digest(before, MethodSignature::asIfAllocated), digest(after, MethodSignature::asIfAllocated))) {
-                boolean onlyGrew = Arrays.equals(digest(before, _ -> 0), digest(after, _ -> 0));
+                    digest(before, MethodSignature::asIfAllocated, other.numbered),
+                    digest(after, MethodSignature::asIfAllocated, given))) {
+                boolean onlyGrew = Arrays.equals(digest(before, _ -> 0, other.numbered), digest(after, _ -> 0, given));
                 throw new KnotworkException(name() + " changed its " + parameter(count - 1)
                         + (onlyGrew
                                 ? ", by making a hash table in it grow, which alters the order of later entries"
@@ -199,10 +219,11 @@ final class MethodSignature implements Signature {
     }
 
     /** The encoding of the first few arguments, with nothing stored. It is empty if they can no longer be encoded. */
-    private byte[] digest(@Nullable Object[] arguments, IntUnaryOperator tables) {
+    private byte[] digest(
+            @Nullable Object[] arguments, IntUnaryOperator tables, @Nullable List<@Nullable Object> given) {
         try {
             return Depth.walk(
-                    () -> writeArguments(arguments, tables, mergesEqual).bytes());
+                    () -> writeArguments(arguments, tables, mergesEqual, given).bytes());
         } catch (RuntimeException _) {
             return new byte[0];
         }

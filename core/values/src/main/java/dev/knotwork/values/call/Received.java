@@ -10,7 +10,7 @@ public final class Received {
     private final @Nullable Object[] values;
 
     /** The objects that the encoding gave numbers to, in order. It is null if all are deeply immutable. */
-    private final @Nullable List<@Nullable Object> numbered;
+    final @Nullable List<@Nullable Object> numbered;
 
     Received(
             MethodSignature signature,
@@ -39,7 +39,7 @@ public final class Received {
     /** Throws if the body has changed one, since in plain Java its caller would see that. */
     public void checkUnchanged() {
         if (numbered != null) {
-            signature.checkUnchanged(values, bytes);
+            signature.checkUnchanged(values, bytes, numbered);
         }
     }
 

@@ -29,7 +29,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -108,7 +110,7 @@ public final class FieldUse {
                         CACHE_MARKS.contains(annotation.className().stringValue()));
     }
 
-    /** Whether the field keeps what its constructor gave it. */
+    /** Whether the field is final, or only constructors assign it. Reflection may still change the latter. */
     public boolean isFixed(Field field) {
         return Modifier.isFinal(field.getModifiers())
                 || (Modifier.isPrivate(field.getModifiers())
@@ -137,6 +139,65 @@ public final class FieldUse {
                 && getter.instructions.stream().noneMatch(step -> hasOtherEffect(step, field))
                 && FilledPath.onlyReturns(getter.method.code().orElseThrow(), step -> touches(step, field));
         return lazy ? Optional.of(getter.method.methodName().stringValue()) : Optional.empty();
+    }
+
+    /** Whether its getter reads a field that another method assigns, so that it matters when the getter is first called. */
+    public boolean isSnapshot(Field field) {
+        Set<String> assigned = methods.stream()
+                .filter(code -> !code.isNamed(ConstantDescs.INIT_NAME) && code.own)
+                .filter(code -> code.instructions.stream().noneMatch(step -> touches(step, field)))
+                .flatMap(code -> ownFields(code, Opcode.PUTFIELD))
+                .collect(Collectors.toSet());
+        return writers(field)
+                .filter(code -> !code.isNamed(ConstantDescs.INIT_NAME) && !code.isNamed("hashCode"))
+                .flatMap(code -> ownFields(code, Opcode.GETFIELD))
+                .anyMatch(assigned::contains);
+    }
+
+    private Stream<String> ownFields(Code code, Opcode opcode) {
+        return code.instructions.stream()
+                .filter(step -> step.opcode() == opcode)
+                .map(FieldInstruction.class::cast)
+                .filter(access -> access.owner().name().equalsString(owner))
+                .map(access -> access.name().stringValue());
+    }
+
+    /** Whether one getter gives the field a new object when it is null, and all other code only empties it. */
+    public boolean makesOneView(Field field) {
+        List<Code> fillers = writers(field)
+                .filter(code -> IntStream.range(1, code.instructions.size())
+                        .anyMatch(i -> writes(code.instructions.get(i), field)
+                                && code.instructions.get(i - 1).opcode() != Opcode.ACONST_NULL))
+                .toList();
+        return fillers.size() == 1
+                && fillers.getFirst().takesNothing()
+                && fillers.getFirst().method.methodTypeSymbol().returnType().isClassOrInterface()
+                && firstTest(fillers.getFirst(), field) >= 0;
+    }
+
+    /** Gives the owner and the name of each static field that is read and holds an object. */
+    public void staticsRead(BiConsumer<String, String> action) {
+        methods.stream()
+                .flatMap(code -> code.instructions.stream())
+                .filter(step -> step.opcode() == Opcode.GETSTATIC)
+                .map(FieldInstruction.class::cast)
+                .filter(read -> !read.typeSymbol().isPrimitive())
+                .forEach(read -> action.accept(
+                        read.owner().asInternalName().replace('/', '.'),
+                        read.name().stringValue()));
+    }
+
+    /** Whether the class's own {@code equals} can do no more than compare two references. */
+    public static boolean equalsLooksAtNothing(Class<?> type) {
+        return new MethodCode(type)
+                .find(MethodCode.nameOf(type), "equals", "(Ljava/lang/Object;)Z")
+                .map(MethodCode::stepsOf)
+                .filter(steps -> steps.stream()
+                        .allMatch(step -> step instanceof InvokeInstruction call
+                                ? call.opcode() == Opcode.INVOKESPECIAL
+                                        && call.owner().asSymbol().equals(ConstantDescs.CD_Object)
+                                : step.opcode() != Opcode.GETFIELD && step.opcode() != Opcode.INSTANCEOF))
+                .isPresent();
     }
 
     /** Whether some method looks to see if the field is empty, and assigns it. */

@@ -77,8 +77,8 @@ public final class Codecs {
         return new SimpleForm<>(
                 type,
                 Form.Nature.MUTABLE,
-                (out, value) -> out.write(codec.encode(value), Slot.ANY),
-                in -> type.cast(codec.decode(in.read(Slot.ANY))));
+                (out, value) -> out.writeMade(() -> out.write(codec.encode(value), Slot.ANY)),
+                in -> type.cast(codec.decode(in.readFinished(type))));
     }
 
     private Map<Class<?>, Class<?>> listed() {

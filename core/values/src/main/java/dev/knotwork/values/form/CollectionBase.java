@@ -40,11 +40,8 @@ final class CollectionBase {
 
     /** Null unless the class's nearest superclass in the JDK is such a collection. */
     static @Nullable CollectionBase of(Class<?> subclass) {
-        Class<?> base = subclass;
-        while (base != null && !Member.isJdk(base)) {
-            base = base.getSuperclass();
-        }
-        return base != null && SUPPORTED.contains(base) ? new CollectionBase(base) : null;
+        Class<?> base = Member.nearestInJdk(subclass);
+        return SUPPORTED.contains(base) ? new CollectionBase(base) : null;
     }
 
     /** It shares the object's table, so it must not be changed. */

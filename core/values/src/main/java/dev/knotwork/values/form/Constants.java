@@ -1,334 +1,312 @@
 package dev.knotwork.values.form;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Refusal;
+import dev.knotwork.values.form.Holdings.Place;
 import dev.knotwork.values.form.ProgramClasses.StaticField;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The objects of one class that static fields hold. Code compares them with {@code ==}, so each travels by name, and
- * arrives as the receiver's own.
+ * The objects that static fields lead to. Code compares them with {@code ==}, so each arrives as the receiver's own.
  *
- * <p>Whether an object is a constant must not depend on which classes a JVM happens to have initialized, or two JVMs
- * would give one call two keys. So the fields to look in are chosen from the program's class files alone, and their
- * classes are initialized here. They are a library's constants of this type in the type's own packages, and the
- * program's fields that a function may read. The latter keeps {@code main}'s data from being loaded on workers.
+ * <p>A constant is named by a field and a {@linkplain Holdings path} from it. An object that every JVM is sure to have
+ * travels as that name and a digest of its content, and a JVM where it differs refuses it. Any other, such as a static
+ * array that {@code main} may have filled, travels whole beside its name, and a JVM where it differs keeps the copy.
  *
- * <p>A library's immutable constant is named by its field, since the library is in the function's identity. The name of
- * any other also covers its content, so that editing it changes the key, and a JVM where it differs does not know it.
+ * <p>The fields to look in are those that a function may read, those in the packages of a library's object, and those
+ * that the library's class around the object reads. A field that is declared as the object's class or a supertype
+ * is initialized for that, since it may get the object from a registry. Other classes are left as they are.
  */
 final class Constants {
-    /** The names of a library's classes and fields whose content depends on what a JVM has done so far. */
-    private static final Pattern FILLED_ON_USE = Pattern.compile("(?i)cache|memo|lazy|pool|supplier|intern(?!al)");
-
-    /** @param content its digest when it was named, if it could have changed since */
-    private record Constant(Key name, @Nullable Key content) {}
-
-    private static final class Table {
-        final IdentityHashMap<Object, Constant> byObject = new IdentityHashMap<>();
-        final Map<Key, Object> byName = new HashMap<>();
-
-        /** False if an initializer that is still running has yet to assign a field. */
-        boolean complete = true;
-
-        /** Whether any of them stops being a constant if it is changed. */
-        boolean changeable;
+    /** Which constants an encoding names. */
+    enum Naming {
+        ALL,
+        /** Those that a copy may share with its original. */
+        UNCHANGING,
+        /** Those that {@link ReleasedEncoding} must keep, because they have no {@code equals}. */
+        AS_RELEASED,
+        NONE
     }
 
-    private final ObjectForm form;
+    /** A later version of the program may lack a field, so a constant is written with a few of its names. */
+    private static final int MOST_NAMES = 4;
+
+    private static final Key UNKNOWN = new Key(0, 0);
+
+    /** @param digest what the content's was when it was first needed */
+    private record Content(Key digest, boolean unchanging) {}
+
     private final Values values;
+    private final Map<Field, Holdings> holdings = new ConcurrentHashMap<>();
+    private final Map<StaticField, Optional<Field>> fields = new ConcurrentHashMap<>();
+    private final Map<Class<?>, StaticScope> ofClass = new ConcurrentHashMap<>();
+    private final Map<Class<?>, StaticScope> ofHolder = new ConcurrentHashMap<>();
+    private final Cache<Object, Content> contents =
+            Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
+    private volatile @Nullable StaticScope ofProgram;
 
-    /** Made with no lock, since initializers run meanwhile. Threads that race make equal tables. */
-    private volatile @Nullable Table table;
-
-    Constants(ObjectForm form, Values values) {
-        this.form = form;
+    Constants(Values values) {
         this.values = values;
     }
 
+    /** Where the object is, best first, or null if it is no constant that this encoding names. */
     @Nullable
-    Key nameOf(Object value) {
-        IdentityHashMap<Object, Constant> known = table().byObject;
-        Constant constant = known.isEmpty() ? null : known.get(value);
-        if (constant == null || (constant.content != null && !constant.content.equals(digest(value)))) {
+    List<Place> find(Object value, Form form, Encoder out) {
+        boolean ordinary = form instanceof ObjectForm;
+        if (out.naming == Naming.NONE || !(ordinary || form.nature == Form.Nature.MUTABLE || form.isTied(value))) {
             return null;
         }
-        return constant.name;
-    }
-
-    /** Whether {@link #nameOf} will always give the same answer for the same object. */
-    boolean areSettled() {
-        Table known = table;
-        return known != null && !known.changeable;
-    }
-
-    Object named(Key name) {
-        Object constant = table().byName.get(name);
-        if (constant == null) {
-            throw new Refusal("it holds a " + form.type.getTypeName() + " from a static field, which has another value"
-                    + " on this JVM. Pass a copy, or make the field's value the same everywhere");
+        List<Place> places =
+                form instanceof ObjectForm object ? out.fresh(scopeOf(object)).placesOf(value) : null;
+        ObjectForm holder = out.holder;
+        if (places == null && holder != null && holder.isLibrary() && !holder.isDeclaredImmutable()) {
+            places = out.fresh(scopeAround(holder)).placesOf(value);
         }
-        return constant;
+        places = places != null ? places : out.fresh(programScope()).placesOf(value);
+        if (places == null || !isNamed(value, form, places.getFirst(), out.naming)) {
+            return null;
+        }
+        if (places.getFirst().ambiguous()) {
+            StaticField field = places.getFirst().holdings().name;
+            throw new Refusal("it holds a " + value.getClass().getTypeName() + " from the static field " + field.owner()
+                    + "." + field.name() + ", where only the order of a hash table tells it from others like it. Keep"
+                    + " them in a list, a LinkedHashSet or a LinkedHashMap");
+        }
+        return places;
     }
 
-    private Table table() {
-        Table known = table;
-        if (known == null) {
-            known = find();
-            if (known.complete) {
-                table = known;
+    private boolean isNamed(Object value, Form form, Place place, Naming naming) {
+        return switch (naming) {
+            case ALL -> true;
+            case UNCHANGING -> isSure(form, place) && contentOf(value).unchanging;
+            case AS_RELEASED -> hasIdentity(form);
+            case NONE -> false;
+        };
+    }
+
+    private static boolean hasIdentity(Form form) {
+        return form instanceof ObjectForm object ? object.hasIdentity : form.type == Object.class;
+    }
+
+    /** Whether every JVM is sure to have an object there. */
+    private static boolean isSure(Form form, Place place) {
+        return (place.holdings().isFinal || place.holdings().inLibrary)
+                && !place.ambiguous()
+                && (place.path() == Holdings.ITSELF
+                        ? form instanceof ObjectForm || form.type == Object.class
+                        : place.ownWay() && hasIdentity(form));
+    }
+
+    /** Whether the object is a constant that is never copied. */
+    boolean travelsByName(Object value, ObjectForm form) {
+        List<Place> places = scopeOf(form).placesOf(value);
+        places = places != null ? places : programScope().placesOf(value);
+        return places != null && isSure(form, places.getFirst());
+    }
+
+    /** Writes the constant without its content if that will do, and says whether it did. */
+    boolean writeByName(Encoder out, Object value, Form form, List<Place> places) {
+        if (!isSure(form, places.getFirst())) {
+            return false;
+        }
+        Content content = contentOf(value);
+        if (!content.unchanging) {
+            out.unsettle();
+            if (!content.digest.equals(digest(value))) {
+                return false;
             }
+        }
+        out.writeByte(Form.STATIC);
+        writeNames(out, places);
+        out.writeFixed(content.digest.high());
+        out.writeFixed(content.digest.low());
+        return true;
+    }
+
+    void writeNames(Encoder out, List<Place> places) {
+        List<Place> named = places.stream()
+                .filter(place -> !place.ambiguous())
+                .limit(MOST_NAMES)
+                .toList();
+        out.writeNumber(named.size());
+        for (Place place : named) {
+            out.writeString(place.holdings().name.owner());
+            out.writeString(place.holdings().name.name());
+            out.writeNumber(place.path());
+        }
+    }
+
+    /** The objects that this JVM has under the names that come next. */
+    List<Object> readNames(Decoder in, List<StaticField> names) {
+        List<Object> found = new ArrayList<>();
+        for (int count = in.readCount(); count > 0; count--) {
+            StaticField name = new StaticField(in.readString(), in.readString());
+            long path = in.readNumber();
+            names.add(name);
+            Object own = found.isEmpty() ? lookUp(name, path) : null;
+            if (own != null) {
+                found.add(own);
+            }
+        }
+        return found;
+    }
+
+    Object readByName(Decoder in) {
+        List<StaticField> names = new ArrayList<>();
+        List<Object> found = readNames(in, names);
+        Key sent = new Key(in.readFixed(), in.readFixed());
+        for (Object own : found) {
+            Content content = contentOf(own);
+            if (!content.unchanging) {
+                in.unsettle();
+            }
+            if (sent.equals(content.unchanging ? content.digest : digest(own))) {
+                return own;
+            }
+        }
+        throw new Refusal("it holds an object from the static field "
+                + names.getFirst().owner() + "."
+                + names.getFirst().name() + ", which has another value on this JVM. Pass a copy, or make the field's"
+                + " value the same everywhere");
+    }
+
+    /** This JVM's own object, if it is like the copy. */
+    Object ownOr(Object copy, List<Object> found) {
+        return found.stream()
+                .filter(own -> own == copy || digest(own).equals(digest(copy)))
+                .findFirst()
+                .orElse(copy);
+    }
+
+    private @Nullable Object lookUp(StaticField name, long path) {
+        Optional<Field> field = fields.get(name);
+        if (field == null) {
+            field = Optional.ofNullable(StaticScope.resolve(name, values.forms));
+            field.ifPresent(found -> singleton(found.getDeclaringClass(), values.program));
+            fields.put(name, field);
+        }
+        return field.map(this::holdingsOf).map(found -> found.at(path)).orElse(null);
+    }
+
+    private Content contentOf(Object constant) {
+        Content content = contents.getIfPresent(constant);
+        if (content == null) {
+            content = new Content(
+                    digest(constant),
+                    constant.getClass() == Object.class || Immutability.isUnchanging(constant, values));
+            contents.put(constant, content);
+        }
+        return content;
+    }
+
+    private Key digest(Object value) {
+        Key digest = Encoder.tryDigest(values, value);
+        return digest == null ? UNKNOWN : digest;
+    }
+
+    /** Null while the field is empty. */
+    private @Nullable Holdings holdingsOf(Field field) {
+        Holdings known = holdings.get(field);
+        if (known != null) {
+            return known;
+        }
+        Object root;
+        try {
+            root = RawObjects.get(field, field.getDeclaringClass());
+        } catch (LinkageError _) {
+            return null; // Its initializer failed, and code that reads the field will be told so.
+        }
+        if (root != null) {
+            holdings.putIfAbsent(field, new Holdings(field, root, values));
+        }
+        return holdings.get(field);
+    }
+
+    private StaticScope programScope() {
+        StaticScope known = ofProgram;
+        if (known == null) {
+            known = new StaticScope(
+                    List.of(), StaticScope.resolve(values.program.staticRoots(), values.forms), this::holdingsOf);
+            ofProgram = known;
         }
         return known;
     }
 
-    private Table find() {
-        Table found = new Table();
-        Set<Class<?>> types = new HashSet<>();
-        addSupertypes(form.type, types);
-        types.removeIf(Member::isJdk);
-        addSingletons(found);
-        List<StaticField> candidates = new ArrayList<>(values.program.libraryConstants(types));
-        candidates.addAll(sentinels());
-        for (StaticField name : candidates) {
-            Field field = resolve(name);
-            Object held = field == null ? null : read(field, found);
-            if (held != null && held.getClass() == form.type) {
-                add(found, name, held, form.isFixed() || form.isRemade() ? null : digest(held));
-            }
+    private StaticScope scopeAround(ObjectForm holder) {
+        StaticScope known = ofHolder.get(holder.type);
+        if (known == null) {
+            List<Field> read = StaticScope.resolve(holder.layout.staticsRead, values.forms).stream()
+                    .filter(field -> Modifier.isFinal(field.getModifiers()))
+                    .toList();
+            known = new StaticScope(List.of(), read, this::holdingsOf);
+            ofHolder.put(holder.type, known);
         }
-        boolean identity = ObjectForm.hasIdentity(form.type);
-        for (StaticField name : values.program.ownConstants()) {
-            Field field = resolve(name);
-            if (field == null
-                    || !(identity
-                            ? mayHold(Slot.of(field.getGenericType()), new HashSet<>())
-                            : types.contains(field.getType()))) {
-                continue;
-            }
-            for (Object held : within(
-                    read(field, found), identity, namesAsElement(Slot.of(field.getGenericType()), new HashSet<>()))) {
-                Key content = digest(held);
-                if (content != null) {
-                    add(found, name, held, content);
-                }
-            }
-        }
-        return found;
+        return known;
     }
 
-    /**
-     * A library's class that only it can make may keep its one object in a field that is not final, and may fill that on
-     * first use. It is named before any constant that is copied from it, which the order of initializers can leave behind.
-     */
-    private void addSingletons(Table found) {
+    private StaticScope scopeOf(ObjectForm form) {
+        StaticScope known = ofClass.get(form.type);
+        if (known == null) {
+            Set<Class<?>> types = new HashSet<>();
+            addSupertypes(form.type, types);
+            List<Field> others = !form.isDeclaredImmutable()
+                    ? StaticScope.resolve(values.program.libraryHolders(types), values.forms)
+                    : List.of();
+            types.removeIf(Member::isJdk);
+            List<Field> forced =
+                    new ArrayList<>(StaticScope.resolve(values.program.libraryConstants(types), values.forms));
+            singleton(form.type, values.program).ifPresent(forced::add);
+            StaticScope.resolve(values.program.ownConstants(), values.forms).stream()
+                    .filter(field -> types.contains(field.getType()))
+                    .forEach(forced::add);
+            known = new StaticScope(forced, others, this::holdingsOf);
+            known.refresh();
+            ofClass.put(form.type, known);
+        }
+        return known;
+    }
+
+    /** A library's class that only it can make may keep its one object in a field that is not final, and fill that on first use. */
+    static Optional<Field> singleton(Class<?> type, ProgramClasses program) {
         try {
-            if (!form.isLibrary()
-                    || !Arrays.stream(form.type.getDeclaredConstructors())
+            if (!program.isLibrary(type)
+                    || !Arrays.stream(type.getDeclaredConstructors())
                             .allMatch(maker -> Modifier.isPrivate(maker.getModifiers()))) {
-                return;
+                return Optional.empty();
             }
-            List<Field> fields = Arrays.stream(form.type.getDeclaredFields())
-                    .filter(field -> field.getType() == form.type
+            List<Field> fields = Arrays.stream(type.getDeclaredFields())
+                    .filter(field -> field.getType() == type
                             && (field.getModifiers() & (Modifier.STATIC | Modifier.FINAL)) == Modifier.STATIC)
                     .toList();
-            List<Method> getters = Arrays.stream(form.type.getDeclaredMethods())
-                    .filter(method -> method.getReturnType() == form.type
+            List<Method> getters = Arrays.stream(type.getDeclaredMethods())
+                    .filter(method -> method.getReturnType() == type
                             && method.getParameterCount() == 0
                             && Modifier.isStatic(method.getModifiers())
                             && Modifier.isPublic(method.getModifiers()))
                     .toList();
-            if (fields.size() == 1 && getters.size() == 1) {
-                Object held = RawObjects.call(getters.getFirst(), form.type);
-                Key content = held != null && held == read(fields.getFirst(), found) ? digest(held) : null;
-                if (held != null && content != null) {
-                    add(
-                            found,
-                            new StaticField(
-                                    form.type.getName(), fields.getFirst().getName()),
-                            held,
-                            content);
-                }
-            }
+            Object held = fields.size() == 1 && getters.size() == 1 ? RawObjects.call(getters.getFirst(), type) : null;
+            return fields.stream()
+                    .filter(field -> held != null && held == RawObjects.get(field, type))
+                    .findFirst();
         } catch (LinkageError _) {
-            // It needs a class that the program lacks, so no code can have asked for it.
+            return Optional.empty(); // It needs a class that the program lacks, so no code can have asked for it.
         }
     }
 
-    /** A library's marker for an empty or a special place is often a nested class's one object, declared as Object. */
-    private List<StaticField> sentinels() {
-        Class<?> outer = form.isLibrary() && form.state().isEmpty() ? form.type.getEnclosingClass() : null;
-        return outer == null
-                ? List.of()
-                : Arrays.stream(outer.getDeclaredFields())
-                        .filter(field -> field.getType() == Object.class
-                                && Modifier.isStatic(field.getModifiers())
-                                && Modifier.isFinal(field.getModifiers()))
-                        .map(field -> new StaticField(outer.getName(), field.getName()))
-                        .sorted(Comparator.comparing(StaticField::name))
-                        .toList();
-    }
-
-    private void add(Table found, StaticField field, Object held, @Nullable Key content) {
-        // Objects with the same content in one field are told apart by their order.
-        for (int ordinal = 0; !found.byObject.containsKey(held); ordinal++) {
-            String text = field.owner() + "." + field.name() + " " + content + " " + ordinal;
-            Key name = Key.ofContent(text.getBytes(StandardCharsets.UTF_8));
-            if (found.byName.putIfAbsent(name, held) == null) {
-                boolean settled = content == null || Immutability.isFixed(held, values.forms);
-                found.changeable |= !settled;
-                found.byObject.put(held, new Constant(name, settled ? null : content));
-            }
-        }
-    }
-
-    /** Null if it cannot be encoded. */
-    private @Nullable Key digest(Object value) {
-        return Encoder.tryDigest(values, value);
-    }
-
-    private @Nullable Field resolve(StaticField name) {
-        try {
-            return RawObjects.field(values.forms.load(name.owner()), name.name());
-        } catch (LinkageError _) {
-            return null; // It needs a class that the program lacks, so no code can have read it.
-        }
-    }
-
-    private static @Nullable Object read(Field field, Table found) {
-        try {
-            Object held = RawObjects.get(field, field.getDeclaringClass());
-            found.complete &= held != null || !Modifier.isFinal(field.getModifiers());
-            return held;
-        } catch (LinkageError _) {
-            return null; // Its initializer failed, and code that reads the field will be told so.
-        }
-    }
-
-    /** Goes by declared types, so that no class is initialized for nothing. */
-    private boolean mayHold(Slot slot, Set<Class<?>> seen) {
-        Class<?> declared = slot.type;
-        if (declared.isAssignableFrom(form.type)
-                || isItsContainer(slot)
-                || slot.arguments().stream().anyMatch(argument -> mayHold(argument, seen))) {
-            return true;
-        }
-        if (declared.isArray()) {
-            return mayHold(Slot.of(declared.componentType()), seen);
-        }
-        return isOwn(declared)
-                && seen.add(declared)
-                && (declared.isInterface()
-                        || Modifier.isAbstract(declared.getModifiers())
-                        || mayHold(Slot.of(declared.getGenericSuperclass()), seen, declared));
-    }
-
-    private boolean mayHold(Slot superclass, Set<Class<?>> seen, Class<?> owner) {
-        return (isOwn(superclass.type) && mayHold(superclass, seen))
-                || Member.declaredBy(owner).stream().anyMatch(field -> mayHold(Slot.of(field.getGenericType()), seen));
-    }
-
-    /**
-     * Whether a declaration gives this class as a type argument, as {@code Graph<String, Edge>} does, or {@link
-     * #isItsContainer may hold it anyway}. Only then are a library's objects searched, since the rest of what they hold is their own business and may differ between JVMs.
-     */
-    private boolean namesAsElement(Slot slot, Set<Class<?>> seen) {
-        return isItsContainer(slot)
-                || (slot.type.isArray() && namesAsElement(Slot.of(slot.type.componentType()), seen))
-                || (isOwn(slot.type)
-                        && slot.type.getSuperclass() != null
-                        && namesAsElement(Slot.of(slot.type.getGenericSuperclass()), seen))
-                || slot.arguments().stream()
-                        .anyMatch(
-                                argument -> (!Member.isJdk(argument.type) && argument.type.isAssignableFrom(form.type))
-                                        || namesAsElement(argument, seen))
-                || (isOwn(slot.type)
-                        && seen.add(slot.type)
-                        && Member.declaredBy(slot.type).stream()
-                                .anyMatch(field -> namesAsElement(Slot.of(field.getGenericType()), seen)));
-    }
-
-    /** A library's object may hold any class of that library, as a document holds its elements. */
-    private boolean isItsContainer(Slot slot) {
-        return form.isLibrary()
-                && values.program.isLibrary(slot.type)
-                && publisherOf(slot.type).equals(publisherOf(form.type));
-    }
-
-    private static List<String> publisherOf(Class<?> type) {
-        return Arrays.stream(type.getPackageName().split("\\.", -1)).limit(2).toList();
-    }
-
-    private boolean isOwn(Class<?> type) {
-        return !Member.isJdk(type) && !values.program.isLibrary(type);
-    }
-
-    /** The objects of this class that a value is, or if {@code deeply}, that it holds. */
-    private List<Object> within(@Nullable Object root, boolean deeply, boolean inLibraries) {
-        List<Object> found = new ArrayList<>();
-        Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-        Deque<Object> open = new ArrayDeque<>(root == null ? List.of() : List.of(root));
-        while (!open.isEmpty()) {
-            Object next = open.remove();
-            if (seen.add(next)) {
-                if (next.getClass() == form.type) {
-                    found.add(next);
-                }
-                if (deeply) {
-                    Arrays.stream(partsOf(next, inLibraries))
-                            .filter(Objects::nonNull)
-                            .forEach(open::add);
-                }
-            }
-        }
-        return found;
-    }
-
-    private @Nullable Object[] partsOf(Object value, boolean inLibraries) {
-        try {
-            if (value instanceof Enum && isOwn(value.getClass())) {
-                return Member.declaredBy(((Enum<?>) value).getDeclaringClass()).stream()
-                        .map(field -> RawObjects.get(field, value))
-                        .toArray();
-            }
-            Form holder = values.forms.bind(value.getClass()).form();
-            if (!(holder instanceof ObjectForm object && object.isLibrary())) {
-                return holder.parts(value);
-            }
-            return Stream.<@Nullable Object>concat(
-                            object.state().stream()
-                                    .filter(member -> inLibraries
-                                            && !FILLED_ON_USE
-                                                    .matcher(object.type.getName() + "." + member.field.getName())
-                                                    .find())
-                                    .map(member -> member.get(value)),
-                            object.inherited(value).filter(_ -> inLibraries))
-                    .toArray();
-        } catch (Refusal | LinkageError _) {
-            return new Object[0];
-        }
-    }
-
-    private static void addSupertypes(@Nullable Class<?> type, Set<Class<?>> found) {
+    static void addSupertypes(@Nullable Class<?> type, Set<Class<?>> found) {
         if (type != null && found.add(type)) {
             addSupertypes(type.getSuperclass(), found);
             for (Class<?> implemented : type.getInterfaces()) {

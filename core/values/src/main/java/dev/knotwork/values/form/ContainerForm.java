@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -54,9 +56,9 @@ final class ContainerForm extends Form {
 
     @Override
     void write(Encoder out, Object value, Slot slot) {
-        out.writeTrait(trait.apply(value));
+        out.writeTrait(out.isPortable() && HashTables.isInHashOrder(value) ? null : trait.apply(value));
         Object[] parts = parts(value);
-        if (unordered && parts.length > width) {
+        if ((unordered || (out.isPortable() && HashTables.isInHashOrder(value))) && parts.length > width) {
             parts = out.sort(value, parts, width, slot.argument(0));
         }
         out.writeNumber(parts.length);
@@ -86,6 +88,12 @@ final class ContainerForm extends Form {
             in.whenComplete(() -> HashTables.checkLookups(built));
         }
         return built;
+    }
+
+    @Override
+    @Nullable
+    Object traitOf(Object value) {
+        return value instanceof SortedMap || value instanceof SortedSet ? Traits.comparator(value) : null;
     }
 
     @Override

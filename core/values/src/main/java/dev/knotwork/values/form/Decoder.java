@@ -2,6 +2,7 @@ package dev.knotwork.values.form;
 
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ByteSource;
+import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Refusal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,6 +26,10 @@ public final class Decoder extends ByteSource {
     private @Nullable List<Runnable> checks;
     private @Nullable IdentityHashMap<Object, Object[]> entries;
     private boolean cycles;
+
+    /** The place among the open objects of the outermost one that has been referred back to. */
+    private int outermostReferred = Integer.MAX_VALUE;
+
     private boolean usesPieces;
 
     /** Counts what keeps an immutable value from being remembered as a piece. */
@@ -33,7 +38,11 @@ public final class Decoder extends ByteSource {
     private Object[] arguments = NO_ARGUMENTS;
 
     public Decoder(Values values, byte[] encoded) {
-        super(encoded, values.store);
+        this(values, encoded, values.store);
+    }
+
+    Decoder(Values values, byte[] encoded, ChunkStore store) {
+        super(encoded, store);
         this.values = values;
     }
 
@@ -98,6 +107,20 @@ public final class Decoder extends ByteSource {
         return input == null ? readObject(slot) : readAsPiece(input, slot);
     }
 
+    /** Reads what a codec is to be given, which must not lead to an object that is still being read. */
+    @Nullable
+    Object readFinished(Class<?> coded) {
+        int before = outermostReferred;
+        outermostReferred = Integer.MAX_VALUE;
+        Object value = read(Slot.ANY);
+        if (open != null && outermostReferred < open.size()) {
+            throw new Refusal("the codec of " + coded.getTypeName() + " would be given an object that is not complete,"
+                    + " since that object holds it in turn. Break the cycle");
+        }
+        outermostReferred = Math.min(before, outermostReferred);
+        return value;
+    }
+
     private @Nullable Object readAsPiece(byte[] input, Slot slot) {
         int start = (int) position();
         boolean trying = slot.reading.isLeft();
@@ -141,39 +164,76 @@ public final class Decoder extends ByteSource {
             mutablesRead++;
             return arguments[readInt()];
         }
-        if (tag > Form.VIEW) {
-            return readKnown(tag);
+        Object value;
+        if (tag > Form.VIEW || tag == Form.STATIC) {
+            value = readKnown(tag);
+        } else if (tag == Form.MEASURED) {
+            value = Objects.requireNonNull(readWhole(readByte(), slot, start, false));
+            StoredHashes hashes =
+                    ((RecordForm) values.forms.bind(value.getClass()).form()).hashes;
+            Runnable check = hashes == null ? null : hashes.read(this, value);
+            if (check == null) {
+                var _ = readInt(); // The code that kept one has been edited away.
+            } else {
+                whenComplete(check);
+            }
+        } else if (tag == Form.TIED) {
+            List<Object> own = values.constants.readNames(this, new ArrayList<>());
+            value = readWhole(readByte(), slot, start, true);
+            value = value == null ? null : values.constants.ownOr(value, own);
+            mutablesRead++;
+            remembered().add(value);
+        } else {
+            value = readWhole(tag, slot, start, false);
         }
+        if (depth == 0 && checks != null) {
+            List<Runnable> due = checks;
+            checks = null;
+            due.forEach(Runnable::run);
+        }
+        return value;
+    }
+
+    private @Nullable Object readWhole(int tag, Slot slot, long start, boolean tied) {
         Form form = switch (tag) {
-            case Form.DECLARED -> slot.bind(slot.type, values.forms).form();
-            case Form.NAMED -> readClass(false);
-            case Form.VIEW -> readClass(true);
+            case Form.DECLARED -> formOf(slot.bind(slot.type, values.forms), tag);
+            case Form.DECLARED_OBJECT -> slot.bind(slot.type, values.forms).form();
+            case Form.NAMED, Form.NAMED_OBJECT, Form.VIEW -> readClass(tag);
             default -> Forms.builtIn(tag);
         };
         Depth.check(++depth);
         Object value = form.read(this, slot);
         depth--;
-        if (form.nature == Form.Nature.MUTABLE) {
-            mutablesRead++;
-        }
-        if (form.isRemembered(value, start)) {
+        int numbering = tied
+                ? Encoder.UNNUMBERED
+                : form instanceof ObjectForm ? readByte() : Encoder.numbering(form, value, start);
+        mutablesRead += numbering == Encoder.MUTABLE || form.nature == Form.Nature.MUTABLE ? 1 : 0;
+        if (numbering != Encoder.UNNUMBERED) {
             remembered().add(value);
-        }
-        if (depth == 0 && checks != null) {
-            checks.forEach(Runnable::run);
-            checks = null;
         }
         return value;
     }
 
+    /** An ordinary object under any but its own tags is in the released encoding. */
+    private Form formOf(Forms.Binding binding, int tag) {
+        return binding.form() instanceof ObjectForm && tag != Form.NAMED_OBJECT
+                ? values.released().values.forms.bind(binding.type()).form()
+                : binding.form();
+    }
+
     private Object readKnown(int tag) {
+        if (tag == Form.STATIC) {
+            return values.constants.readByName(this);
+        }
         if (tag == Form.CONSTANT) {
-            return readClass(false).constant(new Key(readFixed(), readFixed()));
+            return readClass(tag).constant(new Key(readFixed(), readFixed()));
         }
         mutablesRead++;
         if (tag == Form.ENCLOSING) {
             cycles = true;
-            return Objects.requireNonNull(open).get(readInt());
+            int place = readInt();
+            outermostReferred = Math.min(outermostReferred, place);
+            return Objects.requireNonNull(open).get(place);
         }
         Object owner = Objects.requireNonNull(read(Slot.ANY));
         int position = readInt();
@@ -197,10 +257,10 @@ public final class Decoder extends ByteSource {
         return remembered;
     }
 
-    private Form readClass(boolean isView) {
+    private Form readClass(int tag) {
         int index = readInt();
         Class<?> type = index >= 0 ? classes().get(index) : values.forms.load(readString());
-        Form form = (isView ? Forms.view(type) : values.forms.bind(type)).form();
+        Form form = tag == Form.VIEW ? Forms.view(type).form() : formOf(values.forms.bind(type), tag);
         if (index >= 0) {
             return form;
         }

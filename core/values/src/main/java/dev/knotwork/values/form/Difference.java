@@ -42,13 +42,11 @@ public final class Difference {
         @Nullable Object[] now = form.parts(after);
         boolean named = false;
         for (int i = 0; old.length == now.length && i < old.length && looks-- > 0; i++) {
-            Member member =
-                    form instanceof ObjectForm object && i < object.state().size()
-                            ? object.state().get(i)
-                            : null;
+            Member member = form instanceof ObjectForm object && i < object.layout.state.size()
+                    ? object.layout.state.get(i)
+                    : null;
             if ((member != null && ((ObjectForm) form).isUnseen(member))
-                    || Objects.equals(
-                            Encoder.tryDigest(values, old[i], true), Encoder.tryDigest(values, now[i], true))) {
+                    || Objects.equals(Encoder.tryDigest(values, old[i]), Encoder.tryDigest(values, now[i]))) {
                 continue;
             }
             if (search(old[i], now[i], depth + 1)) {

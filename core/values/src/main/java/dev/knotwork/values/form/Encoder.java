@@ -10,16 +10,23 @@ import dev.knotwork.values.content.Passage;
 import dev.knotwork.values.content.Refusal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One walk over a value, which writes all that a function could observe in it. */
 public final class Encoder extends ByteSink {
+    // After an ordinary object comes whether it has been given a number, and why.
+    static final int UNNUMBERED = 0;
+    static final int MUTABLE = 1;
+    private static final int LATE = 2;
+
     private static final int UNFINISHED = -1;
 
     final Values values;
@@ -28,16 +35,34 @@ public final class Encoder extends ByteSink {
     private @Nullable IdentityHashMap<Object, Integer> remembered;
     private @Nullable List<Class<?>> classes;
     private @Nullable IdentityHashMap<Object, Object[]> sorted;
-    private @Nullable List<@Nullable Object> arguments;
-    private @Nullable IdentityHashMap<Object, Integer> argumentNumbers;
+    private @Nullable Originals arguments;
     private @Nullable IntUnaryOperator tables;
     private @Nullable ViewTies views = ViewTies.isRepeat() ? new ViewTies() : null;
     private int viewsOpen;
-    private boolean namesConstants = true;
     private boolean repeatsReceived;
+    private Forms forms;
+    Constants.Naming naming = Constants.Naming.ALL;
 
-    /** Whether it leaves out the fields whose changes no code can see. */
-    boolean skipsUnseen;
+    /** The class of the nearest ordinary object around what is being written. */
+    @Nullable
+    ObjectForm holder;
+
+    private @Nullable Set<StaticScope> refreshed;
+
+    /** The objects that a body was given, if this walk is to show whether they are still in their places. */
+    private @Nullable Originals originals;
+
+    /** How many of the objects around what is being written were made for the encoding. */
+    private int made;
+
+    /** A count that stands still for as long as nothing with an identity is written. */
+    private int mutables;
+
+    /** Null unless it leaves out what no code can see, for an encoding that is only compared. */
+    @Nullable
+    Comparison comparison;
+
+    private @Nullable Comparison ofFills;
 
     /** Null unless it writes a call's arguments. */
     private LargeArguments.@Nullable Fields largeFields;
@@ -65,18 +90,17 @@ public final class Encoder extends ByteSink {
     public Encoder(Values values, @Nullable ChunkStore store, int kind, long limit, int depth) {
         super(store, kind, limit);
         this.values = values;
+        this.forms = values.forms;
         this.depth = depth;
     }
 
     /** The digest of a value, with the content of its constants spelled out; or null if it cannot be encoded. */
     static @Nullable Key tryDigest(Values values, @Nullable Object value) {
-        return tryDigest(values, value, false);
-    }
-
-    static @Nullable Key tryDigest(Values values, @Nullable Object value, boolean skipsUnseen) {
         Encoder out = new Encoder(values, null, Envelope.VALUE, 0, 0);
-        out.skipsUnseen = skipsUnseen;
-        out.namesConstants = false;
+        out.naming = Constants.Naming.NONE;
+        if (!values.isReleased()) {
+            out.skipUnseen();
+        }
         try {
             return Depth.walk(() -> out.digestOf(value));
         } catch (Refusal _) {
@@ -114,7 +138,9 @@ public final class Encoder extends ByteSink {
         alone.equalParts = equalParts();
         alone.outlineDepth = depth;
         alone.tables = tables;
-        alone.skipsUnseen = skipsUnseen;
+        alone.comparison = comparison;
+        alone.holder = holder;
+        alone.naming = naming;
         alone.write(value, Slot.ANY);
         var _ = alone.takeUnsynced(); // The encoding itself will wait for that.
         return Key.ofContent(alone.finish());
@@ -125,16 +151,49 @@ public final class Encoder extends ByteSink {
         repeatsReceived = true;
     }
 
+    /** Has the encoding show which of these objects, that a decoder numbered, is in which place. */
+    public void follow(List<@Nullable Object> numbered) {
+        originals = new Originals(numbered);
+    }
+
     void unsettle() {
         unsettled++;
     }
 
     boolean namesConstants() {
-        return namesConstants;
+        return naming == Constants.Naming.ALL;
+    }
+
+    /** Whether it leaves out what may differ between JVMs in objects that were made alike. */
+    boolean isPortable() {
+        return naming == Constants.Naming.NONE && !forms.isReleased();
+    }
+
+    /** Whether it holds what {@link StoredHashes} measures. */
+    boolean isSent() {
+        return comparison == null || naming == Constants.Naming.AS_RELEASED;
+    }
+
+    Comparison comparisonOfFills() {
+        if (ofFills == null) {
+            ofFills = new Comparison(values);
+        }
+        return ofFills;
+    }
+
+    /** Brings the scope up to date, once in each walk. */
+    StaticScope fresh(StaticScope scope) {
+        if (!scope.isComplete()) {
+            refreshed = refreshed == null ? new HashSet<>() : refreshed;
+            if (refreshed.add(scope)) {
+                scope.refresh();
+            }
+        }
+        return scope;
     }
 
     /** The digest of a part of the value, taken by itself. */
-    Key digestOf(@Nullable Object part) {
+    private Key digestOf(@Nullable Object part) {
         return ViewTies.settle(() -> {
             Encoder alone = branch();
             alone.write(part, Slot.ANY);
@@ -142,19 +201,26 @@ public final class Encoder extends ByteSink {
         });
     }
 
-    /** Whether parts of two objects encode alike, where each may refer back to its own object, as a view does. */
-    boolean areAlike(Object part, Object owner, @Nullable Object otherPart, Object otherOwner) {
-        IdentityHashMap<Object, Integer> around = open;
-        IdentityHashMap<Object, Integer> both =
-                around == null ? new IdentityHashMap<>() : new IdentityHashMap<>(around);
-        both.putIfAbsent(owner, both.size());
-        both.put(otherOwner, both.get(owner));
-        open = both;
-        try {
-            return digestOf(part).equals(digestOf(otherPart));
-        } finally {
-            open = around;
+    /** Whether a part of an object encodes like that of its twin, where each may refer back, as a view does. */
+    boolean areAlike(Object part, Object owner, @Nullable Object otherPart, Object twin, Copies copies) {
+        Encoder both = branch();
+        IdentityHashMap<Object, Integer> around = both.open == null ? new IdentityHashMap<>() : both.open;
+        around.putIfAbsent(owner, around.size());
+        for (Object original : List.copyOf(around.keySet())) {
+            Object copy = original == owner ? twin : copies.known(original);
+            if (copy != null) {
+                around.put(copy, around.get(original));
+            }
         }
+        both.open = around;
+        both.sorted = null;
+        both.originals = null;
+        both.naming = namesConstants() || naming == Constants.Naming.AS_RELEASED ? Constants.Naming.UNCHANGING : naming;
+        Comparison fills = forms.isReleased() ? both.comparisonOfFills() : comparison;
+        Key digest = both.digestOf(part);
+        return fills == null
+                ? digest.equals(both.digestOf(otherPart))
+                : fills.amongCopies(() -> digest.equals(both.digestOf(otherPart)));
     }
 
     /** An encoder that stores nothing, for a part that may refer to the objects around it. */
@@ -162,17 +228,26 @@ public final class Encoder extends ByteSink {
         Encoder alone = new Encoder(values, null, Envelope.VALUE, Content.MAX_REF_BYTES, depth);
         alone.sorted = sorted;
         alone.open = open == null ? null : new IdentityHashMap<>(open);
-        alone.namesConstants = namesConstants;
-        alone.skipsUnseen = skipsUnseen;
+        alone.forms = forms;
+        alone.naming = naming;
+        alone.holder = holder;
+        alone.comparison = comparison;
+        alone.ofFills = ofFills;
+        alone.originals = comparison == null ? null : originals;
         return alone;
     }
 
     /** Until {@link #leave}, what is written may refer back to this object. */
     void enter(Object value) {
+        enter(value, true);
+    }
+
+    /** @param mayRecur false if the reader has no such object until all its fields are read */
+    void enter(Object value, boolean mayRecur) {
         if (open == null) {
             open = new IdentityHashMap<>(8);
         }
-        open.put(value, open.size());
+        open.put(value, mayRecur ? open.size() : UNFINISHED);
     }
 
     void leave(Object value) {
@@ -193,7 +268,7 @@ public final class Encoder extends ByteSink {
     @Override
     protected void checkComplete() {
         if (views != null && remembered != null) {
-            views.check(remembered.keySet(), arguments == null ? List.of() : arguments);
+            views.check(remembered.keySet(), arguments == null ? List.of() : arguments.inOrder);
         }
     }
 
@@ -211,7 +286,7 @@ public final class Encoder extends ByteSink {
 
     /** Has any of these mutable objects written as its number among the call's arguments. */
     public void referTo(@Nullable List<@Nullable Object> numbered) {
-        arguments = numbered;
+        arguments = numbered == null ? null : new Originals(numbered);
     }
 
     /** Has the logarithm of each hash table's size written as another, for an encoding that is only compared. */
@@ -221,7 +296,7 @@ public final class Encoder extends ByteSink {
 
     /** Has the fields whose changes no code can see written as empty, for an encoding that is only compared. */
     public void skipUnseen() {
-        skipsUnseen = true;
+        comparison = new Comparison(values);
     }
 
     /** Of a container's traits, only the size of a hash table is a number. */
@@ -241,7 +316,7 @@ public final class Encoder extends ByteSink {
             writeByte(Form.NULL);
             return;
         }
-        Forms.Binding binding = slot.bind(value.getClass(), values.forms);
+        Forms.Binding binding = slot.bind(value.getClass(), forms);
         if (depth > outlineDepth && binding.form().isRemembered(value, Long.MAX_VALUE)) {
             writeByte(Form.AGAIN);
             writeNumber(equalParts().numberOf(value, binding, this));
@@ -250,20 +325,83 @@ public final class Encoder extends ByteSink {
         if (binding.form().nature != Form.Nature.LEAF && writeAsKnown(value, binding.form())) {
             return;
         }
+        if (binding.form().nature != Form.Nature.LEAF
+                && !forms.isReleased()
+                && writeWithIdentity(value, binding, slot)) {
+            return;
+        }
         if (binding.form().nature == Form.Nature.MUTABLE) {
-            unsettled++;
+            noteIdentity();
         }
         if (!binding.form().isRemembered(value, position())) {
             if (largeFields != null && depth <= Pieces.MAX_DEPTH && binding.form().nature == Form.Nature.FIXED) {
                 writeAsPiece(value, binding, slot);
             } else {
-                writeWhole(value, binding, slot);
+                writeWhole(value, binding, slot, false);
             }
         } else if (binding.form().nature != Form.Nature.MUTABLE) {
-            writeOnce(mergesEqual ? firstLike(value, binding) : value, binding, slot);
+            writeOnce(mergesEqual ? firstLike(value, binding) : value, binding, slot, false);
         } else if (!writeAsArgument(value)) {
-            writeOnce(value, binding, slot);
+            writeOnce(value, binding, slot, false);
         }
+    }
+
+    /** Writes a constant, or an object that must stay one although it is not mutable itself, and says whether this is one. */
+    private boolean writeWithIdentity(Object value, Forms.Binding binding, Slot slot) {
+        Form form = binding.form();
+        boolean tied = form.isTied(value);
+        if (!tied && form.nature != Form.Nature.MUTABLE && !(form instanceof ObjectForm)) {
+            return false;
+        }
+        if (writeAsArgument(value)) {
+            noteIdentity();
+            return true;
+        }
+        boolean isRepeat = remembered != null && remembered.containsKey(value);
+        List<Holdings.Place> places = isRepeat ? null : values.constants.find(value, form, this);
+        if (places != null && values.constants.writeByName(this, value, form, places)) {
+            return true;
+        }
+        if (places == null && isMerged(binding)) {
+            writeOnce(firstLike(value, binding), binding, slot, true);
+            return true;
+        }
+        if (!isRepeat && !tied && places == null) {
+            return false;
+        }
+        noteIdentity();
+        if (!isRepeat) {
+            writeByte(Form.TIED);
+            values.constants.writeNames(this, places == null ? List.of() : places);
+        }
+        writeOnce(value, binding, slot, true);
+        return true;
+    }
+
+    /** Whether like objects count as one, in a comparison with {@link ReleasedEncoding}, which does not keep them one. */
+    boolean isMerged(Forms.Binding binding) {
+        return naming == Constants.Naming.AS_RELEASED
+                && values.released().values.forms.bind(binding.type()).form().nature == Form.Nature.FIXED;
+    }
+
+    private void noteIdentity() {
+        mutables++;
+        unsettled++;
+    }
+
+    /** Writes something that was made for the encoding, such as a codec's output. */
+    void writeMade(Runnable write) {
+        made++;
+        write.run();
+        made--;
+    }
+
+    /** Writes a declared cache in {@link ReleasedEncoding}, which lets a library's serialization empty it. */
+    void writeSerially(@Nullable Object cache, Slot slot) {
+        Forms usual = forms;
+        forms = values.released().values.forms;
+        write(cache, slot);
+        forms = usual;
     }
 
     /** Through a mutable object, a part can lie inside its like, and must then stay apart from it. */
@@ -298,7 +436,7 @@ public final class Encoder extends ByteSink {
         }
         int known = trying ? classes().size() : 0;
         int before = unsettled;
-        writeWhole(value, binding, slot);
+        writeWhole(value, binding, slot, false);
         slot.writing.missed(position() - start);
         if (trying && unsettled == before && views == null && position() - start >= Pieces.MIN_BYTES) {
             byte[] bytes = writtenSince(start);
@@ -331,8 +469,8 @@ public final class Encoder extends ByteSink {
 
     /** Writes an object that the reader can find without being told its content, and says whether this is one. */
     private boolean writeAsKnown(Object value, Form form) {
-        if (form instanceof ObjectForm || form instanceof ViewForm) {
-            Key name = namesConstants ? form.constantName(value) : null;
+        if (form instanceof ObjectForm || form instanceof ReleasedObjectForm || form instanceof ViewForm) {
+            Key name = naming == Constants.Naming.NONE ? null : form.constantName(value);
             unsettled += form.isSettled() ? 0 : 1;
             if (name != null) {
                 writeByte(Form.CONSTANT);
@@ -342,8 +480,11 @@ public final class Encoder extends ByteSink {
                 return true;
             }
             Integer enclosing = open == null ? null : open.get(value);
+            if (enclosing != null && enclosing == UNFINISHED) {
+                throw refuseCycle(value);
+            }
             if (enclosing != null) {
-                unsettled++;
+                noteIdentity();
                 writeByte(Form.ENCLOSING);
                 writeNumber(enclosing);
                 return true;
@@ -351,6 +492,7 @@ public final class Encoder extends ByteSink {
         }
         ViewTies.Place place = views == null ? null : views.placeOf(value);
         if (place != null) {
+            noteIdentity();
             writeByte(Form.PART);
             write(place.owner(), Slot.ANY);
             writeNumber(place.position());
@@ -363,22 +505,13 @@ public final class Encoder extends ByteSink {
     }
 
     private boolean writeAsArgument(Object value) {
-        if (arguments == null) {
-            return false;
-        }
-        if (argumentNumbers == null) {
-            argumentNumbers = new IdentityHashMap<>(arguments.size());
-            for (int number = 0; number < arguments.size(); number++) {
-                argumentNumbers.put(arguments.get(number), number);
-            }
-        }
-        Integer number = argumentNumbers.get(value);
-        if (number != null) {
+        int number = arguments == null ? -1 : arguments.numberOf(value);
+        if (number >= 0) {
             relabel(Envelope.ALIASING);
             writeByte(Form.ARGUMENT);
             writeNumber(number);
         }
-        return number != null;
+        return number >= 0;
     }
 
     /**
@@ -411,27 +544,57 @@ public final class Encoder extends ByteSink {
         return result;
     }
 
-    private void writeOnce(Object value, Forms.Binding binding, Slot slot) {
-        if (remembered == null) {
-            remembered = new IdentityHashMap<>(4);
-        }
-        IdentityHashMap<Object, Integer> seen = remembered;
-        Integer earlier = seen.putIfAbsent(value, UNFINISHED);
+    private void writeOnce(Object value, Forms.Binding binding, Slot slot, boolean tied) {
+        Integer earlier = remembered().putIfAbsent(value, UNFINISHED);
         if (earlier == null) {
-            writeWhole(value, binding, slot);
-            seen.put(value, finished++);
+            boolean mutable = writeWhole(value, binding, slot, tied);
+            number(value, mutable || tied);
         } else if (earlier == UNFINISHED) {
-            throw new Refusal("a " + value.getClass().getTypeName() + " in it contains itself. Break the cycle");
+            throw refuseCycle(value);
         } else {
+            mutables++;
             writeByte(Form.AGAIN);
             writeNumber(earlier);
         }
     }
 
-    private void writeWhole(Object value, Forms.Binding usual, Slot slot) {
+    private static Refusal refuseCycle(Object value) {
+        return new Refusal("a " + value.getClass().getTypeName() + " in it contains itself. Break the cycle");
+    }
+
+    private IdentityHashMap<Object, Integer> remembered() {
+        if (remembered == null) {
+            remembered = new IdentityHashMap<>(4);
+        }
+        return remembered;
+    }
+
+    private void number(Object value, boolean mutable) {
+        if (originals != null && mutable) {
+            if (comparison != null) {
+                writeNumber(originals.numberOf(value));
+            } else if (!originals.allows(value, finished, made > 0)) {
+                writeByte(Form.NULL); // Any byte will do, since the encoding must only differ.
+            }
+        }
+        remembered().put(value, finished++);
+    }
+
+    static int numbering(Form form, @Nullable Object value, long start) {
+        return form.nature == Form.Nature.MUTABLE ? MUTABLE : form.isRemembered(value, start) ? LATE : UNNUMBERED;
+    }
+
+    /** Returns whether the object has an identity. */
+    private boolean writeWhole(Object value, Forms.Binding usual, Slot slot, boolean tied) {
+        long start = position();
+        int before = mutables;
         boolean isView = usual.view() != Views.Kind.NONE && views().isWrittenWhole(value, usual.view());
         Forms.Binding binding = isView ? Forms.view(usual.type()) : usual;
         Form form = binding.form();
+        StoredHashes hashes = form instanceof RecordForm record && isSent() ? record.hashes : null;
+        if (hashes != null) {
+            writeByte(Form.MEASURED);
+        }
         if (isView) {
             writeByte(Form.VIEW);
             writeClass(form);
@@ -439,15 +602,28 @@ public final class Encoder extends ByteSink {
         } else if (binding.tag() != Form.NAMED) {
             writeByte(binding.tag());
         } else if (form.type == slot.type) {
-            writeByte(Form.DECLARED);
+            writeByte(form instanceof ObjectForm ? Form.DECLARED_OBJECT : Form.DECLARED);
         } else {
-            writeByte(Form.NAMED);
+            writeByte(form instanceof ObjectForm ? Form.NAMED_OBJECT : Form.NAMED);
             writeClass(form);
         }
         Depth.check(++depth);
         form.write(this, value, slot);
         viewsOpen -= isView ? 1 : 0;
         depth--;
+        if (hashes != null) {
+            hashes.write(this, value);
+        }
+        if (tied || !(form instanceof ObjectForm)) {
+            return form.nature == Form.Nature.MUTABLE;
+        }
+        int byNature = numbering(form, value, start);
+        int numbering = mutables == before ? byNature : MUTABLE;
+        writeByte(numbering);
+        if (byNature == UNNUMBERED && numbering == MUTABLE) {
+            number(value, true);
+        }
+        return numbering == MUTABLE;
     }
 
     /** A class is spelled out once in each encoding, and numbered after that. */

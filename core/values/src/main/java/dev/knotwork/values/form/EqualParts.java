@@ -29,7 +29,8 @@ final class EqualParts {
             return known;
         }
         firsts.add(part); // In a cycle, it stands for itself meanwhile.
-        Integer first = hasIdentity(binding) ? null : byOutline.putIfAbsent(out.outlineOf(part), own);
+        Integer first =
+                hasIdentity(binding) && !out.isMerged(binding) ? null : byOutline.putIfAbsent(out.outlineOf(part), own);
         if (first == null) {
             return own;
         }

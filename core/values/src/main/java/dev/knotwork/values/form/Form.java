@@ -30,13 +30,28 @@ public abstract class Form {
 
     static final int FIRST_BUILT_IN = 5;
 
+    /** A record that keeps a hash code. It is followed by what {@link StoredHashes} measures. */
+    static final int MEASURED = 247;
+
+    /** What a static field leads to. Its names and the digest of its content follow. */
+    static final int STATIC = 248;
+
+    /** An object that is given a number whatever its nature, after the names of any static fields that lead to it. */
+    static final int TIED = 249;
+
+    /** An ordinary object of exactly the declared class. With {@link #DECLARED}, it is in {@link ReleasedEncoding}. */
+    static final int DECLARED_OBJECT = 250;
+
+    /** An ordinary object of the class that is named next. */
+    static final int NAMED_OBJECT = 251;
+
     /** A wrapper or a view of the JDK's class that is named next, with what it views. */
     static final int VIEW = 252;
 
     /** An entry of the map that follows, or the map behind the view that follows. */
     static final int PART = 253;
 
-    /** What a static field holds. Its class and its name follow. */
+    /** In {@link ReleasedEncoding}, what a static field holds. Its class and its name follow. */
     static final int CONSTANT = 254;
 
     /** An object whose fields are still being written, in a cycle. */
@@ -62,7 +77,33 @@ public abstract class Form {
         return new Object[0];
     }
 
-    /** The name by which this very object is known in every process, if a static field holds it. */
+    /** Something that decides how the value behaves and is not among its parts, such as its comparator. */
+    @Nullable
+    Object traitOf(Object value) {
+        return null;
+    }
+
+    /** Whether code can tell this object from another like it, although it is not {@link Nature#MUTABLE}. */
+    boolean isTied(Object value) {
+        return false;
+    }
+
+    /** Whether it arrives as the receiver's own, and is never copied. */
+    boolean isConstant(Object value) {
+        return false;
+    }
+
+    /** Whether its own fields cannot change, whether or not it has an identity. */
+    boolean hasFixedFields() {
+        return nature != Nature.MUTABLE;
+    }
+
+    /** Whether it is a Joda bean that promises never to change. */
+    boolean isDeclaredImmutable() {
+        return false;
+    }
+
+    /** The name by which this very object is known in {@link ReleasedEncoding}, if a static field holds it. */
     @Nullable
     Key constantName(Object value) {
         return null;

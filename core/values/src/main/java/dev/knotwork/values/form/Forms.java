@@ -80,6 +80,10 @@ public final class Forms {
         return VIEWS.computeIfAbsent(type, _ -> new Binding(type, new ViewForm(type), Form.VIEW));
     }
 
+    boolean isReleased() {
+        return values.isReleased();
+    }
+
     public Binding bind(Class<?> type) {
         Binding binding = bindings.get(type);
         if (binding == null) {
@@ -115,7 +119,7 @@ public final class Forms {
             return new ArrayForm(type);
         }
         if (type.isRecord()) {
-            return new RecordForm(type);
+            return new RecordForm(type, this);
         }
         if (type.isHidden()) {
             lambdas.admit(type);
@@ -135,7 +139,9 @@ public final class Forms {
         if (Member.isJdk(type) || type.isInterface()) {
             throw Substitutes.refuse(type);
         }
-        return new ObjectForm(type, new Layout(type, values.program), values);
+        return isReleased()
+                ? new ReleasedObjectForm(type, new ReleasedLayout(type, values.program), values)
+                : ObjectForm.of(type, values);
     }
 
     /** A constant's position finds it, and its name guards against another version of the enum. */

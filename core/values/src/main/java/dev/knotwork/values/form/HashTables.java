@@ -66,6 +66,15 @@ final class HashTables {
 
     private HashTables() {}
 
+    /** Whether its order may differ on another JVM that fills it in the same way. */
+    static boolean isInHashOrder(Object table) {
+        return table.getClass() == HashMap.class
+                || table.getClass() == HashSet.class
+                || table instanceof OrderedMap
+                || table instanceof OrderedSet
+                || table instanceof ConcurrentHashMap;
+    }
+
     /** The trait of a {@code HashMap} or a {@code HashSet}. */
     static Object shape(Object table) {
         return switch (table) {

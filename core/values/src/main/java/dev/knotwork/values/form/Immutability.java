@@ -1,5 +1,6 @@
 package dev.knotwork.values.form;
 
+import dev.knotwork.Ref;
 import dev.knotwork.values.content.Refusal;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ public final class Immutability {
     private final Forms forms;
     private final boolean identityMatters;
     private @Nullable List<Object> vouchedFor;
+    private @Nullable List<Ref<?>> refs;
     private int looks = MAX_LOOKS;
 
     private Immutability(Forms forms, boolean identityMatters) {
@@ -53,6 +55,22 @@ public final class Immutability {
         return new Immutability(forms, false).holds(value);
     }
 
+    /** Like {@link #isFixed}, but it also takes a library's word. */
+    static boolean isUnchanging(@Nullable Object value, Values values) {
+        Immutability look = new Immutability(values.forms, false);
+        look.vouchedFor = new ArrayList<>(0);
+        return look.holds(value);
+    }
+
+    /** The {@code Ref}s in a value that {@link #isFixed}. */
+    static List<Ref<?>> refsIn(@Nullable Object value, Forms forms) {
+        Immutability look = new Immutability(forms, false);
+        List<Ref<?>> refs = new ArrayList<>(0);
+        look.refs = refs;
+        look.holds(value);
+        return refs;
+    }
+
     private static boolean isNumbers(@Nullable Object part) {
         Class<?> element = part == null ? Object.class : part.getClass();
         while (element.isArray()) {
@@ -74,23 +92,26 @@ public final class Immutability {
             return true;
         }
         Form form = forms.bind(value.getClass()).form();
-        if (form.nature == Form.Nature.LEAF || (identityMatters && form.constantName(value) != null)) {
+        if (refs != null && value instanceof Ref<?> ref) {
+            refs.add(ref);
+        }
+        Object trait = forms.isReleased() ? null : form.traitOf(value);
+        if (trait != null && (depth > MAX_DEPTH || !holds(trait, depth + 1))) {
+            return false;
+        }
+        if (form.nature == Form.Nature.LEAF || (identityMatters && form.isConstant(value))) {
             return true;
         }
         // The owner of a view can still change what it views, but nobody else has what a copy views.
         if (form instanceof ViewForm && !identityMatters) {
             return false;
         }
-        boolean fixed = form.nature == Form.Nature.FIXED
-                || (!identityMatters && form instanceof ObjectForm object && object.isFixed());
+        boolean fixed = identityMatters ? form.nature == Form.Nature.FIXED : form.hasFixedFields();
         if (!fixed || depth > MAX_DEPTH || looks-- < 0) {
             return false;
         }
         for (Object part : form.parts(value)) {
-            if (vouchedFor != null
-                    && isNumbers(part)
-                    && form instanceof ObjectForm object
-                    && object.isDeclaredImmutable()) {
+            if (vouchedFor != null && isNumbers(part) && form.isDeclaredImmutable()) {
                 vouchedFor.add(Objects.requireNonNull(part));
             } else if (!holds(part, depth + 1)) {
                 return false;

@@ -200,6 +200,12 @@ final class LambdaForm extends Form {
                 .getTarget();
     }
 
+    /** One that captures nothing is made only once. */
+    @Override
+    boolean isTied(Object value) {
+        return parts(value).length > 0;
+    }
+
     @Override
     public @Nullable Object[] parts(Object value) {
         Origin origin = origins.get(value.getClass());

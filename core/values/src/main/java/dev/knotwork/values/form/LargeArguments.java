@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.Ref;
 import dev.knotwork.values.content.HeldNames;
 import java.util.IdentityHashMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,11 @@ public final class LargeArguments {
             .maximumSize(MOST_REMEMBERED)
             .executor(Runnable::run)
             .build();
+
+    /** The program's own {@code Ref}s in each, whose content may change although the argument cannot. */
+    private final Cache<Ref<?>, List<Ref<?>>> inside =
+            Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
+
     private final Runnable release = known::invalidateAll;
 
     LargeArguments(Values values) {
@@ -82,6 +88,7 @@ public final class LargeArguments {
 
     /** Writes what decodes to the content itself. */
     public void write(Encoder out, Ref<?> ref) {
+        inside.get(ref, _ -> Immutability.refsIn(ref.get(), values.forms)).forEach(Refs::check);
         out.writeByte(values.forms.bind(Refs.StandIn.class).tag());
         values.refs.write(out, ref, false);
     }

@@ -1,21 +1,17 @@
 package dev.knotwork.values.form;
 
-import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.fields.FieldUse;
 import dev.knotwork.values.fields.ScratchFields;
-import java.io.Externalizable;
-import java.io.Serializable;
 import java.lang.constant.ConstantDesc;
-import java.lang.ref.SoftReference;
-import java.lang.ref.WeakReference;
+import java.lang.ref.Reference;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
-import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.AbstractList;
 import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,83 +26,93 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sorts the fields of a class into its state, which is copied and is in the key, and its caches, which are neither.
+ * The fields of an ordinary class, and what is written for each.
  *
- * <p>Taking state for a cache would let two values share a key, so a field is state unless one of these holds:
- *
- * <ul>
- *   <li>It is marked {@code @Cache}, or Error Prone's {@code @LazyInit}, or the program lists it as a cache.
- *   <li>Only a lazy getter uses it, and what it holds is what that getter would compute again ({@link LazyField}).
- *   <li>It is a transient field of a library's class, which has a way to get it back: the class fills it on demand, or
- *       in {@code readObject}, or makes a new object in {@code readResolve}. That is trust in the library's own
- *       serialization.
- *   <li>It is a library's, is filled on demand from the object's own state, and holds only numbers that stay as they are.
- *   <li>It is a library's transient view of the object itself, such as a map's key set.
- * </ul>
- *
- * <p>The last three are trust and not proof, so the program's own classes get none of them.
+ * <p>Every field has a place in the encoding, and the places follow from the declarations alone. What the class's code
+ * does with a field decides only whether an empty value is written there, so no edit to that code changes how an
+ * encoding is read.
  */
 final class Layout {
-    /** A field that is not copied, and what a copy starts with in its place. */
-    record Blank(Member member, @Nullable Object literal) {}
+    enum Role {
+        STATE,
+        /** State whose changes are listed as harmless. */
+        NOTE,
+        /** A declared cache, which is written as its initial literal. */
+        BLANK,
+        /** A declared cache that a constructor makes, which is written as an empty one of the same class. */
+        EMPTIED,
+        /** A declared cache that only its own serialization can empty. */
+        SERIAL,
+        /** See {@link LazyField}. */
+        LAZY,
+        /** A library's field for a view of the object, which is left out if the view proves to have no state of its own. */
+        VIEW,
+        /** A transient field that {@link Remaking} brings back. */
+        DERIVED,
+        /** A library's thread-local, of which a copy has a new one. */
+        THREAD_LOCAL
+    }
 
-    final List<Member> state = new ArrayList<>();
-    final List<LazyField> lazy = new ArrayList<>();
-    final List<Blank> blanks = new ArrayList<>();
+    record Entry(
+            Member member,
+            Role role,
+            @Nullable Object empty,
+            @Nullable LazyField lazy) {}
 
-    /** Caches that a constructor makes. A copy has an empty one of the same class. */
-    final List<Member> emptied = new ArrayList<>();
+    /** Numbers and strings come first, so that an object in a cycle has them by the time that a table hashes it. */
+    final List<Entry> entries = new ArrayList<>();
+
+    final List<Member> state;
 
     /** The members of a library's state that are {@link ScratchFields}, each with the names of its getters. */
     final Map<Member, Set<String>> scratch = new HashMap<>();
 
-    /** A library's thread-locals. A copy has new ones, as it is used on other threads anyway. */
-    final List<Member> threadLocals = new ArrayList<>();
+    /** The static fields that a library's class, or a class nested with it, reads. */
+    final List<ProgramClasses.StaticField> staticsRead = new ArrayList<>();
 
-    /** The {@code readObject} methods that bring transient fields back, from the top of the hierarchy down. */
-    final List<Method> restorers = new ArrayList<>();
-
-    final @Nullable Method resolver;
     final boolean library;
     final @Nullable CollectionBase base;
 
-    /** Whether no field of its state is assigned after construction. */
-    boolean fixed;
-
-    /** Whether its state may include a hash code that a constructor took. */
-    boolean storesHash;
+    /** Whether every field of its state is final. */
+    final boolean fixed;
 
     private final ProgramClasses program;
-
-    /** Whether the class serializes itself by hand, so that a transient field may well be state. */
-    private final boolean writesItself;
-
-    /** Whether this is the layout of what another's field holds, which stops the search from going round in circles. */
-    private final boolean nested;
+    private final boolean remade;
 
     Layout(Class<?> type, ProgramClasses program) {
-        this(type, program, false);
-    }
-
-    private Layout(Class<?> type, ProgramClasses program, boolean nested) {
         this.program = program;
-        this.nested = nested;
-        writesItself = Externalizable.class.isAssignableFrom(type)
-                || SerialHooks.inherited(type, "writeReplace") != null
-                || hierarchy(type).stream().anyMatch(owner -> SerialHooks.writer(owner) != null);
         library = program.isLibrary(type);
-        base = library ? CollectionBase.of(type) : null;
-        if (base == null && inheritsState(type)) {
-            throw Substitutes.refuse(type);
+        Class<?> inherited = library ? Member.nearestInJdk(type) : Object.class;
+        boolean isEntry =
+                inherited == AbstractMap.SimpleImmutableEntry.class || inherited == AbstractMap.SimpleEntry.class;
+        base = isEntry ? null : baseOf(type, library);
+        if (isEntry) {
+            Member.declaredBy(inherited)
+                    .forEach(field ->
+                            entries.add(new Entry(new Member(field, program.fieldAccess()), Role.STATE, null, null)));
         }
-        fixed = base == null;
-        resolver = SerialHooks.inherited(type, "readResolve");
+        remade = library && Remaking.derivesTransients(type);
         for (Class<?> owner : hierarchy(type)) {
             List<Field> fields = Member.declaredBy(owner);
             if (!fields.isEmpty()) {
-                add(owner, fields, program.isLibrary(owner));
+                FieldUse use = new FieldUse(owner);
+                boolean inLibrary = program.isLibrary(owner);
+                fields.forEach(field -> entries.add(entryOf(new Member(field, program.fieldAccess()), use, inLibrary)));
+                if (inLibrary) {
+                    use.staticsRead((holder, name) -> staticsRead.add(new ProgramClasses.StaticField(holder, name)));
+                }
             }
         }
+        entries.sort(Comparator.comparing(entry -> !isSimple(entry.member.field.getType())));
+        state = entries.stream()
+                .filter(entry -> entry.role == Role.STATE || entry.role == Role.NOTE || entry.role == Role.SERIAL)
+                .map(Entry::member)
+                .toList();
+        fixed = base == null && state.stream().allMatch(member -> Modifier.isFinal(member.field.getModifiers()));
+    }
+
+    private static boolean isSimple(Class<?> type) {
+        return type.isPrimitive() || Forms.isLeaf(type);
     }
 
     /** The class and its superclasses outside the JDK, from the top down. */
@@ -116,101 +122,70 @@ final class Layout {
                 .reversed();
     }
 
-    private static boolean inheritsState(Class<?> type) {
-        return Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
-                .filter(owner -> Member.isJdk(owner) && owner != AbstractList.class && owner != AbstractMap.class)
-                .anyMatch(owner -> !Member.declaredBy(owner).isEmpty());
-    }
-
-    private void add(Class<?> owner, List<Field> fields, boolean trusted) {
-        FieldUse use = new FieldUse(owner);
-        Method restorer = SerialHooks.reader(owner);
-        for (Field field : fields) {
-            Member member = new Member(field, program.fieldAccess());
-            boolean droppable = trusted && !writesItself && Modifier.isTransient(field.getModifiers());
-            Optional<String> getter = use.lazyGetter(field);
-            if ((use.isMarkedAsCache(field) || program.isListedAsCache(member.toString()))
-                    && addCache(member, use.initialValue(field))) {
-                continue;
-            }
-            if (droppable && restorer != null && use.isRestoredOnReading(field)) {
-                if (!restorers.contains(restorer)) {
-                    restorers.add(restorer);
-                }
-                continue;
-            }
-            if (droppable && resolver != null && restorer == null) {
-                continue;
-            }
-            if (trusted && field.getType() == ThreadLocal.class) {
-                threadLocals.add(member);
-            } else if (getter.isPresent()) {
-                lazy.add(new LazyField(member, getter.get(), trusted));
-            } else if (trusted && isLibraryCache(field, use, droppable)) {
-                addCache(member, use.initialValue(field));
-            } else {
-                state.add(member);
-                if (trusted && !nested) {
-                    ScratchFields.gettersOf(field, use).ifPresent(getters -> scratch.put(member, getters));
-                }
-                fixed &= use.isFixed(field);
-                storesHash |= field.getType() == int.class && use.hashesInConstructor();
-            }
+    /** Refuses a class that inherits any other state from the JDK. */
+    static @Nullable CollectionBase baseOf(Class<?> type, boolean library) {
+        CollectionBase base = library ? CollectionBase.of(type) : null;
+        if (base == null
+                && Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
+                        .filter(owner ->
+                                Member.isJdk(owner) && owner != AbstractList.class && owner != AbstractMap.class)
+                        .anyMatch(owner -> !Member.declaredBy(owner).isEmpty())) {
+            throw Substitutes.refuse(type);
         }
+        return base;
     }
 
-    private boolean isLibraryCache(Field field, FieldUse use, boolean droppable) {
+    private Entry entryOf(Member member, FieldUse use, boolean inLibrary) {
+        Field field = member.field;
         Class<?> type = field.getType();
-        if (Executor.class.isAssignableFrom(type)) {
-            return use.isDerived(field);
+        boolean isTransient = Modifier.isTransient(field.getModifiers());
+        boolean declared = use.isMarkedAsCache(field) || program.isListedAsCache(member.toString());
+        boolean harmless = inLibrary && program.isHarmless(member.toString());
+        if (inLibrary && type == ThreadLocal.class) {
+            return new Entry(member, remade && isTransient ? Role.DERIVED : Role.THREAD_LOCAL, null, null);
         }
-        if (type == WeakReference.class || type == SoftReference.class) {
-            return use.initialValue(field).isPresent(); // It may be empty at any time, so its class can do without it.
+        if ((inLibrary && program.isRefilled(member.toString()))
+                || (harmless && Executor.class.isAssignableFrom(type))) {
+            return new Entry(member, Role.BLANK, member.zero(), null);
         }
-        if (!use.isFilledOnDemand(field)) {
-            return false;
+        if (declared || (harmless && isTransient && isContainer(type))) {
+            Optional<ConstantDesc> initial = use.initialValue(field);
+            return initial.isPresent()
+                    ? new Entry(member, Role.BLANK, literal(initial.get(), member), null)
+                    : new Entry(member, isContainer(type) ? Role.EMPTIED : Role.SERIAL, null, null);
         }
-        if (Modifier.isTransient(field.getModifiers()) && use.holdsViewOfOwner(field)) {
-            return true;
+        if (remade && isTransient) {
+            return new Entry(member, Role.DERIVED, member.zero(), null);
         }
-        if (droppable && (!type.isPrimitive() || Serializable.class.isAssignableFrom(field.getDeclaringClass()))) {
-            return use.initialValue(field).isPresent();
+        if (harmless) {
+            return new Entry(member, Role.NOTE, member.zero(), null);
         }
-        return !type.isPrimitive() && use.isDerived(field) && (type.isArray() || holdsOnlyNumbers(type));
+        Optional<String> getter = use.lazyGetter(field);
+        if (getter.isPresent() && !use.isSnapshot(field)) {
+            return new Entry(member, Role.LAZY, member.zero(), new LazyField(member, getter.get(), false));
+        }
+        if (inLibrary && !type.isPrimitive() && use.isFilledOnDemand(field)) {
+            if (Reference.class.isAssignableFrom(type)
+                    && use.initialValue(field).isPresent()) {
+                return new Entry(member, Role.BLANK, null, null); // The collector may empty it at any time.
+            }
+            if (use.makesOneView(field)) {
+                return new Entry(member, Role.VIEW, null, null);
+            }
+        }
+        if (inLibrary) {
+            ScratchFields.gettersOf(field, use).ifPresent(getters -> scratch.put(member, getters));
+        }
+        return new Entry(member, Role.STATE, member.zero(), null);
     }
 
-    private boolean holdsOnlyNumbers(Class<?> type) {
-        if (nested || !program.isLibrary(type) || Modifier.isAbstract(type.getModifiers()) || type.isEnum()) {
-            return false;
-        }
-        try {
-            Layout held = new Layout(type, program, true);
-            return held.fixed
-                    && held.state.stream()
-                            .map(member -> member.field.getType())
-                            .map(each -> each.isArray() ? each.componentType() : each)
-                            .allMatch(each -> each.isPrimitive() || Forms.isLeaf(each));
-        } catch (Refusal _) {
-            return false;
-        }
-    }
-
-    /** Returns false if there is no telling what the cache holds when it is empty, so that it has to be copied. */
-    private boolean addCache(Member member, Optional<ConstantDesc> initial) {
-        Class<?> type = member.field.getType();
-        if (initial.isPresent()) {
-            blanks.add(new Blank(member, literal(initial.get(), member)));
-        } else if (Map.class.isAssignableFrom(type)
+    static boolean isContainer(Class<?> type) {
+        return Map.class.isAssignableFrom(type)
                 || Collection.class.isAssignableFrom(type)
-                || type == AtomicReference.class) {
-            emptied.add(member);
-        } else {
-            return false;
-        }
-        return true;
+                || type == AtomicReference.class;
     }
 
-    private static @Nullable Object literal(ConstantDesc constant, Member member) {
+    static @Nullable Object literal(ConstantDesc constant, Member member) {
         Class<?> type = member.field.getType();
         return switch (constant) {
             case Integer number when number == 0 -> member.zero();

@@ -2,7 +2,9 @@ package dev.knotwork.values.form;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.knotwork.values.fields.Effects;
 import java.lang.reflect.Method;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -11,14 +13,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It looks like a cache, but need not be one. The getter may hand out a list that its callers then fill, or draw a
  * random number, or have summed an array that has since changed. So the getter is run again, on a twin of the object
- * whose field is empty. If that gives the same value, the field tells nothing and is written as empty. Otherwise it is
- * state. A library's getter is trusted without that, if what it made is immutable.
+ * whose field is empty, and the field is state unless that gives the same value.
+ *
+ * <p>Even then it is left out of a copy only if neither the object nor that value can change, since the copy might fill
+ * it otherwise later. A comparison leaves it out in any case, so that a function may fill it.
  */
 final class LazyField {
     final Member member;
     private final Method getter;
-    private final boolean trusted;
     private final @Nullable Object empty;
+    private final boolean repeatable;
+
+    /** Whether the released encoding leaves an immutable value out with no check. */
+    private final boolean trusted;
 
     /** The immutable objects that have passed, and so need not be computed again each time that they are encoded. */
     private final Cache<Object, Boolean> passed =
@@ -30,6 +37,7 @@ final class LazyField {
         this.getter.setAccessible(true);
         this.trusted = trusted;
         this.empty = member.zero();
+        this.repeatable = isHashCode() || Effects.keepsToItsObjects(this.getter);
     }
 
     /** Whether a caller might change what the getter gives it. */
@@ -38,34 +46,58 @@ final class LazyField {
         return !type.isPrimitive() && !Forms.isLeaf(type);
     }
 
+    /** Whether filling it may be a change, even in an object that is otherwise immutable. */
+    boolean mayBecomeState() {
+        return mayHoldState() || !repeatable;
+    }
+
+    private boolean isHashCode() {
+        return getter.getName().equals("hashCode");
+    }
+
     /** What to write for the field. */
     @Nullable
-    Object state(Object owner, ObjectForm form, Encoder out) {
+    Object state(Object owner, Encoder out) {
         Object held = member.get(owner);
         if (held == null || (empty != null && empty.equals(held))) {
             return held;
         }
-        if (trusted ? Immutability.isFixed(held, out.values.forms) : passed.getIfPresent(owner) != null) {
+        if (passed.getIfPresent(owner) != null || (trusted && Immutability.isFixed(held, out.values.forms))) {
             return empty;
         }
-        if (!isComputedAgain(owner, form.twin(owner), held, out)) {
-            return held;
+        Values values = out.values.current();
+        ObjectForm form = (ObjectForm) values.forms.bind(owner.getClass()).form();
+        boolean settled = repeatable
+                && form.layout.fixed
+                && Immutability.isShareable(held, values.forms)
+                && Arrays.stream(form.parts(owner)).allMatch(part -> Immutability.isUnchanging(part, values));
+        if (settled || isHashCode()) {
+            boolean same = isComputedAgain(owner, form.twin(owner, true), held, out, new Copies(values));
+            if (same && settled) {
+                passed.put(owner, true);
+            }
+            return same ? empty : held;
         }
-        if (Immutability.isFixed(owner, out.values.forms) && Immutability.isFixed(held, out.values.forms)) {
-            passed.put(owner, true);
+        if (!repeatable && out.isPortable()) {
+            return empty; // Each JVM fills its own constants, and this getter must not be run again in main.
         }
-        return empty;
+        Comparison comparison = out.values.isReleased() ? out.comparisonOfFills() : out.comparison;
+        return comparison != null && comparison.isFill(this, owner, held, form, out) ? empty : held;
     }
 
-    private boolean isComputedAgain(Object owner, Object twin, Object held, Encoder out) {
+    /** @param copies has made the twin, or nothing */
+    boolean isComputedAgain(Object owner, Object twin, Object held, Encoder out, Copies copies) {
+        Object before = member.get(twin);
         member.set(twin, empty);
         try {
             Object returned = RawObjects.call(getter, twin);
             Object again = member.get(twin);
             return (returned == again || (getter.getReturnType().isPrimitive() && Objects.equals(returned, again)))
-                    && out.areAlike(held, owner, again, twin);
+                    && out.areAlike(held, owner, again, twin, copies);
         } catch (RuntimeException _) {
             return false;
+        } finally {
+            member.set(twin, before);
         }
     }
 }

@@ -34,6 +34,12 @@ final class Member {
         return type.getClassLoader() == null || type.getClassLoader() == ClassLoader.getPlatformClassLoader();
     }
 
+    /** The class's nearest superclass in the JDK. */
+    static Class<?> nearestInJdk(Class<?> type) {
+        Class<?> above = type.getSuperclass();
+        return isJdk(type) || above == null ? type : nearestInJdk(above);
+    }
+
     /** The instance fields that a class itself declares. Reflection promises no order, so they are sorted. */
     static List<Field> declaredBy(Class<?> type) {
         return Arrays.stream(type.getDeclaredFields())

@@ -1,10 +1,13 @@
 package dev.knotwork.values.form;
 
-import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Refusal;
+import dev.knotwork.values.fields.FieldUse;
+import dev.knotwork.values.fields.ScratchFields;
+import dev.knotwork.values.form.Layout.Entry;
+import dev.knotwork.values.form.Layout.Role;
+import dev.knotwork.values.form.Remaking.Way;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
-import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,27 +17,40 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An object of a class of the program or of a library, by its fields. No constructor runs on the copy.
  *
- * <p>A class that has its own {@code equals} and never assigns its fields again is a value, like a record. Any other is
- * told apart by identity, so it is treated like an array: one object stays one, wherever it is in the value.
+ * <p>A class that has its own {@code equals} and only final fields is a value, like a record, as long as it holds nothing
+ * mutable. Any other object is treated like an array: one stays one, wherever it is in the value.
  */
 final class ObjectForm extends Form {
-    private static final int WHOLE = 0;
-    private static final int REPLACED = 1;
+    // An object starts with a number, which has its way in the lowest bits.
+    private static final int WAY = 3;
+    private static final int MEASURED = 4;
+    private static final int SCRATCH_SHIFT = 3;
 
-    private final Layout layout;
-    private final Member[] state;
+    /** These are numbered by a static counter, and a number means nothing beside those of another JVM. */
+    private static final Set<String> NUMBERED_BY_JVM = Set.of(
+            "net.finmath.montecarlo.automaticdifferentiation.backward.RandomVariableDifferentiableAAD$OperatorTreeNode",
+            "net.finmath.montecarlo.automaticdifferentiation.forward.RandomVariableDifferentiableAD$OperatorTreeNode");
+
+    private static final int MAX_VIEW_DEPTH = 3;
+    private static final Way[] WAYS = Way.values();
+
+    final Layout layout;
+    final Remaking remaking;
+    final StoredHashes hashes;
+    final boolean hasIdentity;
+
+    private final Entry[] entries;
     private final Supplier<Object> allocator;
-    private final Constants constants;
+    private final Values values;
     private final boolean interned;
-    private final boolean hasOwnCaches;
+    private final boolean hasCaches;
+    private final boolean declaredImmutable;
     private final int shape;
-    private final ProgramClasses program;
 
     /**
      * A bit for each of its {@link ScratchFields} that the program asks for. It is written with each object, so that a call which was
@@ -42,31 +58,41 @@ final class ObjectForm extends Form {
      */
     private final int askedScratch;
 
-    /** A library's {@code writeReplace}. The program's own classes are always copied whole. */
-    private final @Nullable Method replacer;
+    static ObjectForm of(Class<?> type, Values values) {
+        if (NUMBERED_BY_JVM.contains(type.getName())) {
+            throw new Refusal(type.getTypeName() + " is numbered by a counter of its JVM, so a gradient that is taken"
+                    + " on another would be wrong. Pass plain values, and take the gradient in the function that makes"
+                    + " the variables");
+        }
+        return new ObjectForm(type, new Layout(type, values.program), comparesByIdentity(type), values);
+    }
 
-    ObjectForm(Class<?> type, Layout layout, Values values) {
-        super(type, layout.fixed && !hasIdentity(type) && !handsOutState(layout) ? Nature.FIXED : Nature.MUTABLE);
+    private ObjectForm(Class<?> type, Layout layout, boolean hasIdentity, Values values) {
+        super(type, layout.fixed && !hasIdentity && !mayGainState(layout) ? Nature.FIXED : Nature.MUTABLE);
         this.layout = layout;
-        state = layout.state.toArray(Member[]::new);
+        this.hasIdentity = hasIdentity;
+        this.values = values;
+        entries = layout.entries.toArray(Entry[]::new);
         allocator = allocatorOf(type, values.program.fieldAccess());
-        constants = new Constants(this, values);
-        replacer = layout.library ? SerialHooks.inherited(type, "writeReplace") : null;
-        interned = hasIdentity(type) && layout.resolver == null && replacer == null && keepsRegistry(type);
-        hasOwnCaches = !layout.library && !(layout.lazy.isEmpty() && layout.blanks.isEmpty());
-        program = values.program;
-        askedScratch = IntStream.range(0, state.length)
-                .filter(i ->
-                        layout.scratch.getOrDefault(state[i], Set.of()).stream().anyMatch(program::isCalled))
+        remaking = new Remaking(this, values);
+        hashes = new StoredHashes(
+                this, layout.state.stream().map(member -> member.field).toList(), values.forms);
+        interned = hasIdentity && keepsRegistry(type);
+        declaredImmutable = layout.library && Remaking.isImmutableBean(type);
+        hasCaches = !layout.library && entries.length > layout.state.size();
+        askedScratch = IntStream.range(0, entries.length)
+                .filter(i -> layout.scratch.getOrDefault(entries[i].member(), Set.of()).stream()
+                        .anyMatch(values.program::isCalled))
                 .map(i -> 1 << i)
                 .reduce(0, (a, b) -> a | b);
-        shape = members()
-                .map(member -> member + " " + member.field.getType().getName())
+        shape = Arrays.stream(entries)
+                .map(entry ->
+                        entry.member() + " " + entry.member().field.getType().getName())
                 .toList()
                 .hashCode();
     }
 
-    private static Supplier<Object> allocatorOf(Class<?> type, @Nullable FieldAccess direct) {
+    static Supplier<Object> allocatorOf(Class<?> type, @Nullable FieldAccess direct) {
         if (direct != null) {
             return () -> direct.allocate(type);
         }
@@ -74,215 +100,250 @@ final class ObjectForm extends Form {
         return () -> RawObjects.reflect(bare::newInstance);
     }
 
-    static boolean hasIdentity(Class<?> type) {
-        return RawObjects.reflect(() -> type.getMethod("equals", Object.class)).getDeclaringClass() == Object.class;
+    static Class<?> ownerOfEquals(Class<?> type) {
+        return RawObjects.reflect(() -> type.getMethod("equals", Object.class)).getDeclaringClass();
     }
 
-    /** A getter may make a list or an array for its callers to fill. */
-    private static boolean handsOutState(Layout layout) {
-        return layout.lazy.stream().anyMatch(LazyField::mayHoldState);
+    private static boolean comparesByIdentity(Class<?> type) {
+        Class<?> owner = ownerOfEquals(type);
+        return owner == Object.class || (!Member.isJdk(owner) && FieldUse.equalsLooksAtNothing(owner));
+    }
+
+    private static boolean mayGainState(Layout layout) {
+        return layout.entries.stream().map(Entry::lazy).anyMatch(lazy -> lazy != null && lazy.mayBecomeState());
     }
 
     /** Whether the class keeps a table of its instances, from which it would hand out the same one again. */
-    private static boolean keepsRegistry(Class<?> type) {
+    static boolean keepsRegistry(Class<?> type) {
         return Arrays.stream(type.getDeclaredFields())
                 .filter(field -> Modifier.isStatic(field.getModifiers()) && Map.class.isAssignableFrom(field.getType()))
                 .map(Field::getGenericType)
                 .anyMatch(table -> Slot.of(table).argument(1).type == type);
     }
 
-    boolean isFixed() {
-        return layout.fixed;
+    static Refusal refuseInterned(Class<?> type) {
+        return new Refusal(type.getTypeName() + " keeps a table of its instances and has no equals, so a copy would"
+                + " differ from the one in the table. Give it equals and hashCode, or a dev.knotwork.Codec");
     }
 
-    /** Whether it is a Joda bean that promises never to change. */
+    @Override
+    boolean hasFixedFields() {
+        return layout.fixed && !mayGainState(layout);
+    }
+
+    @Override
     boolean isDeclaredImmutable() {
-        return layout.library
-                && Arrays.stream(type.getInterfaces())
-                        .anyMatch(each -> each.getName().equals("org.joda.beans.ImmutableBean"));
+        return declaredImmutable;
     }
 
     boolean isLibrary() {
         return layout.library;
     }
 
-    /** Whether a copy is other than its fields say, since the class makes it itself. */
-    boolean isRemade() {
-        return replacer != null || layout.resolver != null;
-    }
-
-    /** What it inherits from one of the JDK's collections, which comes last among its {@link #parts}. */
-    Stream<Object> inherited(Object value) {
-        return layout.base == null ? Stream.empty() : Stream.of(layout.base.plain(value));
-    }
-
-    List<Member> state() {
-        return layout.state;
-    }
-
-    @Override
-    @Nullable
-    Key constantName(Object value) {
-        return constants.nameOf(value);
-    }
-
     /** The program's own caches and lazy fields may hold state, and may not be safe for threads. */
     @Override
     boolean isSettled() {
-        return !hasOwnCaches && constants.areSettled();
+        return !hasCaches;
     }
 
     @Override
-    Object constant(Key name) {
-        return constants.named(name);
+    boolean isConstant(Object value) {
+        return values.constants.travelsByName(value, this);
     }
 
     @Override
     void write(Encoder out, Object value, Slot slot) {
-        if (interned && out.namesConstants()) {
-            throw new Refusal(type.getTypeName() + " keeps a table of its instances and has no equals, so a copy would"
-                    + " differ from the one in the table. Give it equals and hashCode, or a dev.knotwork.Codec");
+        Object proxy = remaking.replacement(value);
+        Way way = proxy != null ? Way.REPLACED : remaking.wayOf(value);
+        if (interned && way == Way.BY_FIELDS && out.namesConstants()) {
+            throw refuseInterned(type);
         }
-        if (replacer != null) {
-            Object replacement = replacement(replacer, value, out.values.forms);
-            out.writeByte(replacement == null ? WHOLE : REPLACED);
-            if (replacement != null) {
-                out.write(replacement, Slot.ANY);
-                return;
+        out.enter(value, way == Way.BY_FIELDS);
+        if (proxy == null) {
+            writeFields(out, value, way);
+        } else {
+            out.writeNumber(way.ordinal());
+            out.writeString(proxy.getClass().getName());
+            out.writeMade(() -> formOf(proxy.getClass()).writeFields(out, proxy, Way.BY_FIELDS));
+        }
+        out.leave(value);
+    }
+
+    private ObjectForm formOf(Class<?> proxy) {
+        return (ObjectForm) values.forms.bind(proxy).form();
+    }
+
+    private void writeFields(Encoder out, Object value, Way way) {
+        @Nullable Object[] held = new Object[entries.length];
+        boolean measured = hashes.areKept();
+        for (int i = 0; i < held.length; i++) {
+            Field field = entries[i].member().field;
+            held[i] = way == Way.RESOLVED && Modifier.isTransient(field.getModifiers())
+                    ? entries[i].member().zero()
+                    : contentOf(entries[i], value, out);
+            measured |= entries[i].role() == Role.LAZY
+                    && !Objects.equals(held[i], entries[i].empty())
+                    && hashes.isKeptIn(field);
+        }
+        measured &= way == Way.BY_FIELDS && out.isSent();
+        out.writeNumber(
+                (Integer.toUnsignedLong(askedScratch) << SCRATCH_SHIFT) | (measured ? MEASURED : 0) | way.ordinal());
+        ObjectForm outer = out.holder;
+        out.holder = this;
+        for (int i = 0; i < held.length; i++) {
+            try {
+                writeMember(out, entries[i], held[i]);
+            } catch (Refusal refusal) {
+                throw refusal.in(entries[i].member().toString());
             }
         }
-        if (layout.resolver == null) {
-            out.enter(value);
+        CollectionBase base = layout.base;
+        if (base != null) {
+            out.writeMade(() -> out.write(base.plain(value), Slot.ANY));
         }
-        if (!layout.scratch.isEmpty()) {
-            out.writeNumber(askedScratch);
+        out.holder = outer;
+        if (measured) {
+            hashes.write(out, value);
         }
-        for (Member member : state) {
-            Object held = out.skipsUnseen && isUnseen(member) ? member.zero() : member.get(value);
-            writeMember(out, member, held, nature == Nature.MUTABLE);
+    }
+
+    private @Nullable Object contentOf(Entry entry, Object owner, Encoder out) {
+        Member member = entry.member();
+        return switch (entry.role()) {
+            case STATE, NOTE ->
+                (out.comparison != null && isUnseen(entry)) || (out.isPortable() && hashes.isKeptIn(member.field))
+                        ? entry.empty()
+                        : member.get(owner);
+            case BLANK, DERIVED -> entry.empty();
+            case EMPTIED -> Layout.emptyLike(member.get(owner));
+            case SERIAL, THREAD_LOCAL -> member.get(owner);
+            case LAZY ->
+                isView(member.get(owner), owner, out)
+                        ? null
+                        : Objects.requireNonNull(entry.lazy()).state(owner, out);
+            case VIEW -> isView(member.get(owner), owner, out) ? null : member.get(owner);
+        };
+    }
+
+    /** Anything but a collection may be compared by identity, so only a comparison leaves that out. */
+    private boolean isView(@Nullable Object held, Object owner, Encoder out) {
+        return (held instanceof Iterable || held instanceof Map || out.comparison != null)
+                && held != null
+                && held != owner
+                && !isSimple(held)
+                && layout.library
+                && isBareView(held, owner, 0);
+    }
+
+    /** Whether it holds nothing but its owner, what the owner holds, and other such views. */
+    private boolean isBareView(@Nullable Object view, Object owner, int depth) {
+        if (view == null
+                || view == owner
+                || (depth > 0 && !isSimple(view) && Arrays.stream(parts(owner)).anyMatch(own -> own == view))) {
+            return true;
         }
-        if (layout.base != null) {
-            out.write(layout.base.plain(value), Slot.ANY);
+        if (depth > MAX_VIEW_DEPTH) {
+            return false;
         }
-        for (LazyField lazy : layout.lazy) {
-            writeMember(out, lazy.member, lazy.state(value, this, out), false);
+        if (Views.kindOf(view.getClass()) != Views.Kind.NONE) {
+            Object backing = Views.backing(view);
+            return backing != null && isBareView(backing, owner, depth + 1);
         }
-        for (Member member : layout.emptied) {
-            writeMember(out, member, Layout.emptyLike(member.get(value)), false);
+        return values.program.isLibrary(view.getClass())
+                && values.forms.bind(view.getClass()).form() instanceof ObjectForm form
+                && Arrays.stream(form.parts(view)).allMatch(part -> isBareView(part, owner, depth + 1));
+    }
+
+    private void writeMember(Encoder out, Entry entry, @Nullable Object held) {
+        Slot slot = entry.member().slot;
+        if (slot.type == ThreadLocal.class
+                && values.program.isLibrary(entry.member().field.getDeclaringClass())) {
+            out.writeByte(held == null ? 0 : 1);
+            checkEmpty((ThreadLocal<?>) held, entry.member());
+        } else if (entry.role() == Role.EMPTIED) {
+            out.writeMade(() -> out.write(held, slot));
+        } else if (entry.role() == Role.SERIAL) {
+            out.writeMade(() -> out.writeSerially(held, slot));
+        } else if (nature == Nature.MUTABLE && entry.role() == Role.STATE) {
+            out.writeField(held, slot);
+        } else {
+            out.write(held, slot);
         }
-        for (Member member : layout.threadLocals) {
-            Object local = member.get(value);
-            if (local != null && local.getClass() != ThreadLocal.class) {
-                throw Substitutes.refuse(local.getClass()).in(member.toString());
-            }
-            out.writeByte(local == null ? 0 : 1);
+    }
+
+    private void checkEmpty(@Nullable ThreadLocal<?> local, Member member) {
+        if (local != null && local.getClass() != ThreadLocal.class) {
+            throw Substitutes.refuse(local.getClass());
         }
-        if (layout.storesHash) {
-            out.writeNumber(hashOfState(value));
-        }
-        if (layout.resolver == null) {
-            out.leave(value);
+        if (local != null
+                && !values.program.isListedAsCache(member.toString())
+                && !values.program.isHarmless(member.toString())
+                && local.get() != null) {
+            throw new Refusal("a thread-local has a value that a copy would lack. If it is only a cache, list the field"
+                    + " in META-INF/knotwork/caches");
         }
     }
 
     /** Whether no code in the program could tell that this field has changed. */
+    private boolean isUnseen(Entry entry) {
+        Set<String> getters = layout.scratch.get(entry.member());
+        return entry.role() == Role.NOTE || (getters != null && getters.stream().noneMatch(values.program::isCalled));
+    }
+
     boolean isUnseen(Member member) {
-        Set<String> getters = layout.scratch.get(member);
-        return getters != null && getters.stream().noneMatch(program::isCalled);
-    }
-
-    /** Null unless the replacement can turn back into the object by itself, with no serial stream to read. */
-    private static @Nullable Object replacement(Method replacer, Object value, Forms forms) {
-        Object replacement = RawObjects.call(replacer, value);
-        if (replacement == null
-                || replacement == value
-                || Member.isJdk(replacement.getClass())
-                || !(forms.bind(replacement.getClass()).form() instanceof ObjectForm form)
-                || form.layout.resolver == null) {
-            return null;
-        }
-        return Arrays.stream(form.parts(replacement)).anyMatch(part -> part == value) ? null : replacement;
-    }
-
-    private static void writeMember(Encoder out, Member member, @Nullable Object value, boolean mayGoByDigest) {
-        try {
-            if (mayGoByDigest) {
-                out.writeField(value, member.slot);
-            } else {
-                out.write(value, member.slot);
-            }
-        } catch (Refusal refusal) {
-            throw refusal.in(member.toString());
-        }
+        return Arrays.stream(entries).anyMatch(entry -> entry.member() == member && isUnseen(entry));
     }
 
     @Override
     Object read(Decoder in, Slot slot) {
-        if (replacer != null && in.readByte() == REPLACED) {
-            return Objects.requireNonNull(in.read(Slot.ANY));
-        }
-        if (hasOwnCaches) {
+        long start = in.readNumber();
+        Way way = WAYS[(int) (start & WAY)];
+        if (hasCaches) {
             in.unsettle();
         }
-        Object copy = allocator.get();
-        Method resolver = layout.resolver;
-        if (resolver == null) {
-            in.enter(copy);
-        }
-        if (!layout.scratch.isEmpty() && (askedScratch & ~in.readInt()) != 0) {
-            throw new Refusal(
-                    "it was saved before the program began to read the working fields of " + type.getTypeName()
-                            + ", which may be out of date in it. Drop the function's results with `knotwork forget`");
-        }
-        for (Member member : state) {
-            member.set(copy, in.read(member.slot));
-        }
-        if (layout.base != null) {
-            layout.base.fill(copy, in.read(Slot.ANY));
-        }
-        for (LazyField lazy : layout.lazy) {
-            lazy.member.set(copy, in.read(lazy.member.slot));
-        }
-        for (Member member : layout.emptied) {
-            member.set(copy, in.read(member.slot));
-        }
-        layout.threadLocals.forEach(member -> member.set(copy, in.readByte() == 0 ? null : new ThreadLocal<>()));
-        layout.blanks.forEach(blank -> blank.member().set(copy, blank.literal()));
-        layout.restorers.forEach(restorer -> SerialHooks.restore(restorer, copy));
-        if (layout.storesHash) {
-            int original = in.readInt();
-            in.whenComplete(() -> checkHash(copy, original));
-        }
-        if (resolver != null) {
-            return Objects.requireNonNull(RawObjects.call(resolver, copy));
-        }
+        ObjectForm form = way == Way.REPLACED ? formOf(values.forms.load(in.readString())) : this;
+        Object copy = form.allocator.get();
+        in.enter(copy);
+        form.readFields(in, copy, way == Way.REPLACED ? in.readNumber() : start);
         in.leave();
+        if (way != Way.BY_FIELDS) {
+            return form.remaking.finish(in, copy, way);
+        }
         if (copy instanceof Set || copy instanceof Map) {
             in.whenComplete(() -> HashTables.checkLookups(copy));
         }
         return copy;
     }
 
-    private int hashOfState(Object value) {
-        return Arrays.stream(parts(value))
-                .filter(part -> part != null && !part.getClass().isArray())
-                .toList()
-                .hashCode();
-    }
-
-    private void checkHash(Object copy, int original) {
-        if (hashOfState(copy) != original) {
-            throw new Refusal("the constructor of " + type.getTypeName() + " takes the hash code of something that has"
-                    + " another on this JVM, such as an enum. Compute it in hashCode()");
+    private void readFields(Decoder in, Object copy, long start) {
+        if ((askedScratch & ~(int) (start >>> SCRATCH_SHIFT)) != 0) {
+            throw refuseStaleScratch(type);
+        }
+        for (Entry entry : entries) {
+            Member member = entry.member();
+            boolean isLocal =
+                    member.slot.type == ThreadLocal.class && values.program.isLibrary(member.field.getDeclaringClass());
+            member.set(copy, !isLocal ? in.read(member.slot) : in.readByte() == 0 ? null : new ThreadLocal<>());
+        }
+        if (layout.base != null) {
+            layout.base.fill(copy, in.read(Slot.ANY));
+        }
+        if ((start & MEASURED) != 0) {
+            in.whenComplete(hashes.read(in, copy));
         }
     }
 
-    /** Another object with the same fields. */
-    Object twin(Object value) {
+    static Refusal refuseStaleScratch(Class<?> type) {
+        return new Refusal("it was saved before the program began to read the working fields of " + type.getTypeName()
+                + ", which may be out of date in it. Drop the function's results with `knotwork forget`");
+    }
+
+    /** Another object, which shares this one's parts. */
+    Object twin(Object value, boolean withTransients) {
         Object twin = allocator.get();
-        for (Class<?> owner : Layout.hierarchy(type)) {
-            for (Field field : Member.declaredBy(owner)) {
-                RawObjects.set(field, twin, RawObjects.get(field, value));
+        for (Entry entry : entries) {
+            if (withTransients || !Modifier.isTransient(entry.member().field.getModifiers())) {
+                entry.member().set(twin, entry.member().get(value));
             }
         }
         if (layout.base != null) {
@@ -291,21 +352,38 @@ final class ObjectForm extends Form {
         return twin;
     }
 
+    /** What serialization would read, which shares nothing that can change. It is null if that cannot be made. */
+    @Nullable
+    Object deepTwin(Object value) {
+        Object twin = twin(value, false);
+        Copies copies = new Copies(values);
+        for (Member member : layout.state) {
+            Object part = member.get(twin);
+            if (part != null && !isSimple(part)) {
+                Object copy = copies.apartFrom(value, part);
+                if (copy == null) {
+                    return null;
+                }
+                member.set(twin, copy);
+            }
+        }
+        return layout.base == null ? twin : null;
+    }
+
+    private static boolean isSimple(Object part) {
+        return Forms.isLeaf(part.getClass());
+    }
+
     @Override
     public @Nullable Object[] parts(Object value) {
         List<@Nullable Object> parts = new ArrayList<>();
-        for (Member member : state) {
+        for (Member member : layout.state) {
             parts.add(member.get(value));
         }
         if (layout.base != null) {
             parts.add(layout.base.plain(value));
         }
         return parts.toArray();
-    }
-
-    private Stream<Member> members() {
-        return Stream.of(layout.state.stream(), layout.lazy.stream().map(lazy -> lazy.member), layout.emptied.stream())
-                .flatMap(some -> some);
     }
 
     @Override

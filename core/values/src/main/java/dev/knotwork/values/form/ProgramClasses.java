@@ -22,6 +22,16 @@ public interface ProgramClasses {
         return false;
     }
 
+    /** Whether a well-known library's field is listed as one that is filled again on first use if it is null or zero. */
+    default boolean isRefilled(String field) {
+        return false;
+    }
+
+    /** Whether what a well-known library's field holds is listed as no part of any answer. */
+    default boolean isHarmless(String field) {
+        return false;
+    }
+
     /** Whether any code that the program can run calls a method with this name. The first answer may take a second. */
     default boolean isCalled(String method) {
         return true;
@@ -29,6 +39,11 @@ public interface ProgramClasses {
 
     /** The libraries' static final fields that are declared as one of these types, in one of their packages. */
     default List<StaticField> libraryConstants(Set<Class<?>> types) {
+        return List.of();
+    }
+
+    /** Their other static final fields in those packages that could lead to one of these types, which include the JDK's. */
+    default List<StaticField> libraryHolders(Set<Class<?>> types) {
         return List.of();
     }
 
@@ -40,5 +55,10 @@ public interface ProgramClasses {
     /** The authors' static fields that a function may read. */
     default List<StaticField> ownConstants() {
         return List.of();
+    }
+
+    /** Those, the libraries' fields that the same code names, and the constants of the authors' enums. */
+    default List<StaticField> staticRoots() {
+        return ownConstants();
     }
 }

@@ -3,6 +3,7 @@ package dev.knotwork.values.form;
 import dev.knotwork.values.content.Refusal;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -25,7 +26,28 @@ public final class RawObjects {
         static final Map<String, Method> METHODS = new ConcurrentHashMap<>();
     }
 
+    private static final class Initializers {
+        static final MethodHandle IS_DUE = reflect(() -> {
+            Class<?> internal = Class.forName("jdk.internal.misc.Unsafe");
+            MethodHandles.Lookup trusted = trustedLookup();
+            return MethodHandles.collectArguments(
+                    trusted.findVirtual(
+                            internal, "shouldBeInitialized", MethodType.methodType(boolean.class, Class.class)),
+                    0,
+                    trusted.findStatic(internal, "getUnsafe", MethodType.methodType(internal)));
+        });
+    }
+
     private RawObjects() {}
+
+    /** Whether the class's initializer has ended. Asking does not start it. */
+    static boolean isInitialized(Class<?> type) {
+        try {
+            return !(boolean) Initializers.IS_DUE.invokeExact(type);
+        } catch (Throwable e) {
+            throw impossible(e);
+        }
+    }
 
     public static Field field(Class<?> owner, String name) {
         return reflect(() -> owner.getDeclaredField(name));

@@ -10,6 +10,7 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,10 @@ final class RecordForm extends Form {
     private final RecordMaker maker;
     private final int shape;
 
-    RecordForm(Class<?> type) {
+    /** Null unless it keeps a hash code. */
+    final @Nullable StoredHashes hashes;
+
+    RecordForm(Class<?> type, Forms forms) {
         super(type, Nature.FIXED);
         Field[] fields = Arrays.stream(type.getRecordComponents())
                 .map(component -> RawObjects.field(type, component.getName()))
@@ -30,6 +34,14 @@ final class RecordForm extends Form {
         components = Arrays.stream(fields).map(RecordForm::component).toArray(Component[]::new);
         maker = new RecordMaker(type, fields, this::parts);
         shape = layout(type, new HashSet<>()).hashCode();
+        boolean mayKeep =
+                !forms.isReleased() && Arrays.stream(fields).anyMatch(field -> mayHashOtherwise(field.getType()));
+        StoredHashes stored = mayKeep ? new StoredHashes(this, List.of(fields), forms) : null;
+        hashes = stored != null && stored.areKept() ? stored : null;
+    }
+
+    private static boolean mayHashOtherwise(Class<?> type) {
+        return type.isEnum() || !(type.isPrimitive() || Forms.isLeaf(type));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.knotwork.values.form;
 
 import dev.knotwork.values.content.Refusal;
+import dev.knotwork.values.fields.Effects;
 import dev.knotwork.values.fields.FieldUse;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeElement;
@@ -37,6 +38,7 @@ final class RecordMaker {
 
     // Worked out when first needed. A race only repeats the work.
     private volatile @Nullable Boolean onlyAssigns;
+    private volatile @Nullable Boolean keepsToItsObjects;
     private volatile long @Nullable [] offsets;
 
     RecordMaker(Class<?> type, Field[] fields, Function<Object, @Nullable Object[]> reader) {
@@ -58,7 +60,7 @@ final class RecordMaker {
 
     /** @param immutable whether the values are deeply immutable, so that a constructor cannot spoil them */
     Object make(@Nullable Object[] values, boolean immutable) {
-        if (offsets == null && (immutable || onlyAssigns())) {
+        if (offsets == null && ((immutable && keepsToItsObjects()) || onlyAssigns())) {
             Object record = construct(values);
             if (record != null && holds(record, values)) {
                 return record;
@@ -134,6 +136,16 @@ final class RecordMaker {
                 .toArray();
     }
 
+    private boolean keepsToItsObjects() {
+        Boolean known = keepsToItsObjects;
+        if (known == null) {
+            known = Effects.keepsToItsObjects(
+                    RawObjects.reflect(() -> type.getDeclaredConstructor(signature.parameterArray())));
+            keepsToItsObjects = known;
+        }
+        return known;
+    }
+
     private boolean onlyAssigns() {
         Boolean known = onlyAssigns;
         if (known == null) {
@@ -143,12 +155,14 @@ final class RecordMaker {
         return known;
     }
 
-    /** Whether the code has only what the compiler writes by itself: one call to super, loads and field stores. */
+    /** Whether the code has only what the compiler writes by itself: one call to super, loads, and stores to its own fields. */
     private boolean onlyAssigns(MethodModel canonical) {
         int others = 0;
         for (CodeElement element : canonical.code().orElseThrow()) {
             boolean assigns = element instanceof LoadInstruction
-                    || (element instanceof FieldInstruction field && field.opcode() == Opcode.PUTFIELD);
+                    || (element instanceof FieldInstruction field
+                            && field.opcode() == Opcode.PUTFIELD
+                            && field.owner().asSymbol().descriptorString().equals(type.descriptorString()));
             if (element instanceof Instruction && !assigns) {
                 others++;
             }

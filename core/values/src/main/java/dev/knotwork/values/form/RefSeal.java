@@ -28,6 +28,7 @@ final class RefSeal implements Seal {
     private final ReentrantLock checking = new ReentrantLock();
     private final Set<String> readers = ConcurrentHashMap.newKeySet();
 
+    private volatile @Nullable Key storedLikeness;
     private volatile boolean broken;
     private volatile int checks;
     private volatile long cost;
@@ -106,9 +107,17 @@ final class RefSeal implements Seal {
             broken = true; // It could be encoded before.
             return;
         }
-        // A copy need not encode quite as its original did.
-        if (!now.equals(key) && !now.equals(refs.digest(refs.fetch(key).content()))) {
+        // A copy need not encode quite as its original did, and its getters may have filled their fields.
+        if (!now.equals(key) && !refs.likenessOf(content).equals(storedLikeness())) {
             broken = true;
         }
+    }
+
+    private Key storedLikeness() {
+        Key known = storedLikeness;
+        if (known == null) {
+            storedLikeness = known = refs.likenessOf(refs.fetch(key).content());
+        }
+        return known;
     }
 }

@@ -76,12 +76,24 @@ final class Refs {
 
     /** @param mayChange whether to watch for a change to the content */
     void write(Encoder out, Ref<?> ref, boolean mayChange) {
+        out.unsettle();
+        if (out.naming == Constants.Naming.AS_RELEASED) {
+            return;
+        }
+        // The program's own Ref has one receipt, which is for the current encoding.
+        Refs keeper = mayChange ? values.current().refs : this;
         Key key = null;
         while (key == null) {
-            key = tryToStore(ref, out, mayChange);
+            key = keeper.tryToStore(ref, out, mayChange);
         }
-        out.unsettle();
-        out.writeName(key);
+        out.writeName(keeper == this ? key : values.released().nameOf(ref, key));
+    }
+
+    /** Throws if the content is found changed, as when the {@code Ref} is written. */
+    static void check(Ref<?> ref) {
+        if (RECEIPT.getVolatile(ref) instanceof Receipt receipt) {
+            receipt.check();
+        }
     }
 
     Ref<?> read(Decoder in) {
@@ -103,9 +115,7 @@ final class Refs {
                                     fetched::unwatched));
                     return ref;
                 }));
-        if (RECEIPT.getVolatile(known) instanceof Receipt receipt) {
-            receipt.check();
-        }
+        check(known);
         return known;
     }
 
@@ -117,6 +127,16 @@ final class Refs {
     /** The key that {@link #store} would return. */
     Key digest(@Nullable Object content) {
         return Depth.walk(() -> encode(content, null, 0, false).finishAsContent());
+    }
+
+    /** A digest that leaves out what no code can see. */
+    Key likenessOf(@Nullable Object content) {
+        return Depth.walk(() -> {
+            Encoder out = new Encoder(values, null, Envelope.VALUE, Content.MAX_REF_BYTES, 0);
+            out.skipUnseen();
+            out.write(content, Slot.ANY);
+            return out.finishAsContent();
+        });
     }
 
     Copy fetch(Key key) {

@@ -46,6 +46,28 @@ public final class ScalarForms {
     /** A class as a value. Only the runtime makes these. */
     public record ClassName(Class<?> type) {}
 
+    /** It counts as a leaf when objects are numbered, but it is only as immutable as the order that it reverses. */
+    private static final class ReversedOrderForm extends Form {
+        ReversedOrderForm() {
+            super(String.CASE_INSENSITIVE_ORDER.reversed().getClass(), Nature.LEAF);
+        }
+
+        @Override
+        void write(Encoder out, Object value, Slot slot) {
+            out.write(traitOf(value), Slot.ANY);
+        }
+
+        @Override
+        Object read(Decoder in, Slot slot) {
+            return Collections.reverseOrder((Comparator<?>) in.read(Slot.ANY));
+        }
+
+        @Override
+        Object traitOf(Object value) {
+            return ((Comparator<?>) value).reversed();
+        }
+    }
+
     private ScalarForms() {}
 
     static List<Form> all() {
@@ -97,11 +119,7 @@ public final class ScalarForms {
                 Comparator.<String>naturalOrder(), Comparator.<String>reverseOrder(), String.CASE_INSENSITIVE_ORDER)) {
             forms.add(leaf(order.getClass(), (_, _) -> {}, _ -> order));
         }
-        forms.add(new SimpleForm<>(
-                String.CASE_INSENSITIVE_ORDER.reversed().getClass(),
-                Form.Nature.LEAF,
-                (out, order) -> out.write(order.reversed(), Slot.ANY),
-                in -> Collections.reverseOrder((Comparator<?>) in.read(Slot.ANY))));
+        forms.add(new ReversedOrderForm());
         forms.add(leaf(
                 Currency.class,
                 (out, currency) -> out.writeString(currency.getCurrencyCode()),

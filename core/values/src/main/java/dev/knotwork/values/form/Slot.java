@@ -23,7 +23,9 @@ public final class Slot {
     boolean hadLarge;
 
     /** The first class seen here. The race is harmless: a binding is immutable. */
-    private Forms.@Nullable Binding usual;
+    private @Nullable Usual usual;
+
+    private record Usual(Forms forms, Forms.Binding binding) {}
 
     private Slot(Class<?> type, Slot[] arguments) {
         this.type = type;
@@ -62,9 +64,9 @@ public final class Slot {
     }
 
     Forms.Binding bind(Class<?> actual, Forms forms) {
-        Forms.Binding known = usual;
-        if (known != null && known.type() == actual) {
-            return known;
+        Usual known = usual;
+        if (known != null && known.binding.type() == actual && known.forms == forms) {
+            return known.binding;
         }
         // A function's identity covers only the code of the types that it declares.
         if (!type.isAssignableFrom(actual) && actual != Refs.StandIn.class) {
@@ -74,7 +76,7 @@ public final class Slot {
         Forms.Binding found = forms.bind(actual);
         // ANY is static, and must keep no class loader alive.
         if (known == null && this != ANY) {
-            usual = found;
+            usual = new Usual(forms, found);
         }
         return found;
     }

@@ -18,10 +18,18 @@ public final class Values {
 
     final Refs refs;
     final Pieces pieces;
+    final Constants constants;
     final ProgramClasses program;
 
     /** Whether the program's code asks {@code LostFields} before it reads a field of an exception. */
     public final boolean woven;
+
+    private final ClassLoader loader;
+
+    /** Null unless these are the values of a {@link ReleasedEncoding}. */
+    private final @Nullable Values current;
+
+    private volatile @Nullable ReleasedEncoding released;
 
     /** For classes as they were compiled. */
     public Values(ClassLoader loader, ChunkStore store) {
@@ -33,12 +41,20 @@ public final class Values {
     }
 
     public Values(ClassLoader loader, ChunkStore store, boolean woven, ProgramClasses program) {
+        this(loader, store, woven, program, null);
+    }
+
+    private Values(
+            ClassLoader loader, ChunkStore store, boolean woven, ProgramClasses program, @Nullable Values current) {
+        this.loader = loader;
+        this.current = current;
         this.program = program;
         this.woven = woven;
         this.store = store;
         this.pieces = new Pieces(store);
         this.forms = new Forms(this, loader);
         this.refs = new Refs(this);
+        this.constants = new Constants(this);
         this.large = new LargeArguments(this);
         this.largeMerged = new LargeArguments(this);
     }
@@ -54,5 +70,26 @@ public final class Values {
         } catch (RuntimeException e) {
             throw Refusal.explain("Cannot send a captured value", e);
         }
+    }
+
+    boolean isReleased() {
+        return current != null;
+    }
+
+    Values current() {
+        return current == null ? this : current;
+    }
+
+    public ReleasedEncoding released() {
+        ReleasedEncoding known = released;
+        return known != null ? known : current().makeReleased();
+    }
+
+    private synchronized ReleasedEncoding makeReleased() {
+        ReleasedEncoding known = released;
+        if (known == null) {
+            released = known = new ReleasedEncoding(new Values(loader, store, woven, program, this));
+        }
+        return known;
     }
 }

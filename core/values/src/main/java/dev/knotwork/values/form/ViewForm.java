@@ -122,6 +122,12 @@ final class ViewForm extends Form {
                 : declared;
     }
 
+    /** What it views can change, and some wrappers have no {@code equals}. */
+    @Override
+    boolean isTied(Object value) {
+        return nature == Nature.FIXED;
+    }
+
     /** A read-only wrapper around a plain container is as fixed as that container's elements. */
     @Override
     public @Nullable Object[] parts(Object value) {

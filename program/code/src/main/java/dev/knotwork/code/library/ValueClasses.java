@@ -1,6 +1,7 @@
 package dev.knotwork.code.library;
 
 import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.guard.runtime.Trust;
 import dev.knotwork.values.fields.FieldUse;
 import dev.knotwork.values.form.FieldAccess;
 import dev.knotwork.values.form.ProgramClasses;
@@ -23,6 +24,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,12 +35,18 @@ public final class ValueClasses implements ProgramClasses {
     private static final Comparator<StaticField> BY_NAME =
             Comparator.comparing(StaticField::owner).thenComparing(StaticField::name);
 
+    private static final Pattern CONTAINER = Pattern.compile(
+            "\\[+L(?!java/lang/String;).*|L(java/util|com/google/common/collect)/\\w*(List|Set|Map|Collection|Optional);");
+
+    /** The static fields that functions may read. */
+    private record Read(List<StaticField> own, List<StaticField> roots) {}
+
     private final Classes classes;
     private final Set<String> caches;
     private final CalledNames called;
     private final LibraryConstants constants;
     private final @Nullable FieldAccess fields;
-    private volatile @Nullable List<StaticField> own;
+    private volatile @Nullable Read read;
 
     public ValueClasses(Classes classes, Collection<String> caches, @Nullable FieldAccess fields) {
         this.fields = fields;
@@ -67,13 +76,36 @@ public final class ValueClasses implements ProgramClasses {
     }
 
     @Override
+    public boolean isRefilled(String field) {
+        return Trust.isLazy(field);
+    }
+
+    @Override
+    public boolean isHarmless(String field) {
+        return Trust.isHarmless(field);
+    }
+
+    @Override
     public List<StaticField> libraryConstants(Set<Class<?>> types) {
         Set<String> declared = types.stream().map(Class::descriptorString).collect(Collectors.toSet());
+        return constantsBeside(types, declared::contains);
+    }
+
+    @Override
+    public List<StaticField> libraryHolders(Set<Class<?>> types) {
+        Set<String> declared = types.stream().map(Class::descriptorString).collect(Collectors.toSet());
+        return constantsBeside(
+                types,
+                descriptor -> declared.contains(descriptor)
+                        || CONTAINER.matcher(descriptor).matches());
+    }
+
+    private List<StaticField> constantsBeside(Set<Class<?>> types, Predicate<String> isDeclared) {
         return types.stream()
                 .map(ValueClasses::internalName)
                 .filter(this::isLibrary)
                 .flatMap(name -> constants.beside(name).stream())
-                .filter(constant -> declared.contains(constant.descriptor()))
+                .filter(constant -> isDeclared.test(constant.descriptor()))
                 .map(LibraryConstants.Constant::field)
                 .distinct()
                 .sorted(BY_NAME)
@@ -87,9 +119,18 @@ public final class ValueClasses implements ProgramClasses {
 
     @Override
     public List<StaticField> ownConstants() {
-        List<StaticField> known = own;
+        return read().own;
+    }
+
+    @Override
+    public List<StaticField> staticRoots() {
+        return read().roots;
+    }
+
+    private Read read() {
+        Read known = read;
         if (known == null) {
-            own = known = readByFunctions();
+            read = known = readByFunctions();
         }
         return known;
     }
@@ -98,9 +139,10 @@ public final class ValueClasses implements ProgramClasses {
      * Follows static calls from the functions and from a client's lambdas. A library may call back any instance method,
      * so all of those are taken to be reached.
      */
-    private List<StaticField> readByFunctions() {
+    private Read readByFunctions() {
         Set<Symbol> seen = new HashSet<>();
-        Set<StaticField> read = new HashSet<>();
+        Set<StaticField> own = new HashSet<>();
+        Set<StaticField> roots = new HashSet<>();
         Queue<MethodModel> open = classes.authored().stream()
                 .flatMap(type -> classes.methods(type).stream())
                 .filter(ValueClasses::isEntry)
@@ -112,9 +154,15 @@ public final class ValueClasses implements ProgramClasses {
             }
             for (CodeElement element : method.code().orElseThrow()) {
                 if (element instanceof FieldInstruction access && access.opcode() == Opcode.GETSTATIC) {
+                    if (isLibrary(access.owner().asInternalName())
+                            && !access.typeSymbol().isPrimitive()) {
+                        roots.add(new StaticField(
+                                access.owner().asInternalName().replace('/', '.'),
+                                access.name().stringValue()));
+                    }
                     FieldModel field = isOwn(access.field()) ? classes.resolveField(symbol(access.field())) : null;
                     if (field != null && !FieldUse.isMarkedAsCache(field)) {
-                        read.add(named(field));
+                        own.add(named(field));
                         classes.methods(access.owner().asInternalName()).stream()
                                 .filter(each -> each.methodName().equalsString(ConstantDescs.CLASS_INIT_NAME))
                                 .forEach(open::add);
@@ -127,7 +175,15 @@ public final class ValueClasses implements ProgramClasses {
                         .forEach(open::add);
             }
         }
-        return read.stream().sorted(BY_NAME).toList();
+        roots.addAll(own);
+        classes.authored().stream()
+                .flatMap(type -> Stream.ofNullable(classes.model(type)))
+                .flatMap(model -> model.fields().stream())
+                .filter(field -> field.flags().has(AccessFlag.ENUM))
+                .forEach(constant -> roots.add(named(constant)));
+        return new Read(
+                own.stream().sorted(BY_NAME).toList(),
+                roots.stream().sorted(BY_NAME).toList());
     }
 
     private static boolean isEntry(MethodModel method) {

@@ -1,0 +1,198 @@
+package dev.knotwork.values.fields;
+
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.ArrayStoreInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+
+/** Follows the hash codes that a class takes of other objects, to see whether its own objects keep a trace of them. */
+public final class HashUse {
+    private static final int MAX_DEPTH = 5;
+    private static final String LOOKUP = "(Ljava/lang/Object;)Z";
+    private static final Pattern NUMBER = Pattern.compile("[IJSB]|Ljava/lang/(Integer|Long);");
+    private static final Pattern ALWAYS_THE_SAME =
+            Pattern.compile("java/lang/(String|Integer|Long|Double|Float|Boolean|Character|Short|Byte)|java/math/.*");
+
+    /** What one method does with hash codes. */
+    private static final class Flow {
+        boolean takes;
+        boolean returns;
+        boolean places;
+        final Set<String> fields = new HashSet<>();
+        final Set<String> constructed = new HashSet<>();
+        final List<InvokeInstruction> ownCalls = new ArrayList<>();
+    }
+
+    private final String type;
+    private final MethodCode code;
+    private final Set<String> line = new HashSet<>();
+    private final Map<MethodModel, Flow> flows = new HashMap<>();
+    private final Set<String> fields = new HashSet<>();
+    private final Set<String> lookups = new TreeSet<>();
+    private boolean keepsElsewhere;
+
+    public HashUse(Class<?> examined) {
+        type = MethodCode.nameOf(examined);
+        code = new MethodCode(examined);
+        List<ClassModel> models = code.lineOf(type).distinct().toList();
+        models.forEach(model -> line.add(model.thisClass().asInternalName()));
+        for (ClassModel model : models) {
+            model.methods().forEach(this::addOwn);
+        }
+        for (Class<?> neighbour : examined.getNestMembers()) {
+            code.file(MethodCode.nameOf(neighbour))
+                    .ifPresent(model -> model.methods().forEach(this::addMaker));
+        }
+    }
+
+    /** Whether a hash code is stored in this field. */
+    public boolean isKeptIn(Field field) {
+        return fields.contains(MethodCode.nameOf(field.getDeclaringClass()) + "." + field.getName());
+    }
+
+    /** Whether one is given to a constructor, or decides where something is put. */
+    public boolean keepsElsewhere() {
+        return keepsElsewhere;
+    }
+
+    /** The names of its methods like {@code containsKey} that hash the object which they are asked about. */
+    public Set<String> lookups() {
+        return lookups;
+    }
+
+    private void addOwn(MethodModel method) {
+        String name = method.methodName().stringValue();
+        addMaker(method);
+        keepsElsewhere |= flowOf(method, 0).places;
+        if (name.startsWith("contains")
+                && method.methodType().equalsString(LOOKUP)
+                && takesAny(method, new HashSet<>())) {
+            lookups.add(name);
+        }
+    }
+
+    private void addMaker(MethodModel method) {
+        Flow flow = flowOf(method, 0);
+        fields.addAll(flow.fields);
+        keepsElsewhere |= flow.constructed.stream().anyMatch(line::contains);
+    }
+
+    private boolean takesAny(MethodModel method, Set<MethodModel> seen) {
+        Flow flow = flowOf(method, 0);
+        return seen.add(method)
+                && (flow.takes
+                        || flow.ownCalls.stream()
+                                .flatMap(call -> target(call).stream())
+                                .anyMatch(callee -> takesAny(callee, seen)));
+    }
+
+    private Optional<MethodModel> target(InvokeInstruction call) {
+        boolean dispatches = call.opcode() == Opcode.INVOKEVIRTUAL || call.opcode() == Opcode.INVOKEINTERFACE;
+        return dispatches && line.contains(call.owner().asInternalName())
+                ? code.find(type, call.name().stringValue(), call.type().stringValue())
+                : code.target(call);
+    }
+
+    /** One pass in the order of the code. An expression is taken to hold a hash code from its first to its use. */
+    private Flow flowOf(MethodModel method, int depth) {
+        Flow flow = new Flow();
+        Flow known = flows.putIfAbsent(method, flow);
+        if (known != null) {
+            return known;
+        }
+        Set<Integer> locals = new HashSet<>();
+        boolean hashed = false;
+        for (Instruction step : MethodCode.stepsOf(method)) {
+            switch (step) {
+                case InvokeInstruction call -> hashed = follow(call, hashed, flow, depth);
+                case LoadInstruction load -> hashed |= locals.contains(load.slot());
+                case StoreInstruction store -> {
+                    if (hashed && (store.typeKind() == TypeKind.INT || store.typeKind() == TypeKind.LONG)) {
+                        locals.add(store.slot());
+                    } else if (store.typeKind() == TypeKind.REFERENCE) {
+                        locals.remove(store.slot());
+                    }
+                    hashed = false;
+                }
+                case FieldInstruction field
+                when field.opcode() == Opcode.PUTFIELD -> {
+                    if (hashed && isNumber(field.typeSymbol())) {
+                        flow.fields.add(field.owner().asInternalName() + "." + field.name());
+                    }
+                    hashed = false;
+                }
+                case ArrayStoreInstruction store -> {
+                    flow.places |= hashed && store.typeKind() != TypeKind.DOUBLE;
+                    hashed = false;
+                }
+                case ReturnInstruction _ -> {
+                    flow.returns |= hashed;
+                    hashed = false;
+                }
+                case InvokeDynamicInstruction _ -> hashed = false;
+                default -> {}
+            }
+        }
+        return flow;
+    }
+
+    /** Returns whether the expression holds a hash code after this call. */
+    private boolean follow(InvokeInstruction call, boolean hashed, Flow flow, int depth) {
+        String owner = call.owner().asInternalName();
+        String name = call.name().stringValue();
+        if (line.contains(owner)) {
+            flow.ownCalls.add(call);
+        }
+        if (isNumber(call.typeSymbol().returnType()) && givesHash(call, depth)) {
+            flow.takes = true;
+            return true;
+        }
+        if (hashed && name.equals(ConstantDescs.INIT_NAME)) {
+            if (call.typeSymbol().parameterList().stream().anyMatch(HashUse::isNumber)) {
+                flow.constructed.add(owner);
+            }
+        } else if (hashed && owner.startsWith("java/util/")) {
+            flow.places |= name.matches("put.*|add|set|merge|compute.*");
+        }
+        return hashed && !call.typeSymbol().returnType().equals(ConstantDescs.CD_void);
+    }
+
+    private boolean givesHash(InvokeInstruction call, int depth) {
+        String owner = call.owner().asInternalName();
+        String name = call.name().stringValue();
+        List<ClassDesc> parameters = call.typeSymbol().parameterList();
+        boolean ofObjects = parameters.stream()
+                .anyMatch(each -> each.isArray() ? !each.componentType().isPrimitive() : !each.isPrimitive());
+        if (name.equals("hashCode") && parameters.isEmpty()) {
+            return !ALWAYS_THE_SAME.matcher(owner).matches();
+        }
+        Optional<MethodModel> callee =
+                depth < MAX_DEPTH && (ofObjects || line.contains(owner)) ? target(call) : Optional.empty();
+        return callee.map(method -> flowOf(method, depth + 1).returns)
+                .orElseGet(() -> ofObjects && name.matches("(?i).*hash(code)?"));
+    }
+
+    private static boolean isNumber(ClassDesc type) {
+        return NUMBER.matcher(type.descriptorString()).matches();
+    }
+}

@@ -1,0 +1,215 @@
+package dev.knotwork.values.form;
+
+import dev.knotwork.Cache;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Refusal;
+import dev.knotwork.values.form.ProgramClasses.StaticField;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.ConcurrentModificationException;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedCollection;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The objects with an identity that one static field leads to, each with a path that is the same on every JVM.
+ *
+ * <p>A path is a hash of steps. A step is a position where positions are the same everywhere, and in a hash table it is
+ * the content of the key. Objects that a hash table's order alone tells apart have no path.
+ */
+final class Holdings {
+    static final long ITSELF = 0;
+
+    /** A library's static fields lead to much that is its own business. */
+    private static final int LIBRARY_DEPTH = 4;
+
+    /** @param ownWay whether no library's object lies on the way, so that every JVM has the same object there */
+    record Place(Holdings holdings, long path, boolean ownWay, boolean ambiguous) {}
+
+    private record Visit(Object object, Place place, int depth, boolean hashed) {}
+
+    final StaticField name;
+    final boolean isFinal;
+    final boolean inLibrary;
+    final IdentityHashMap<Object, Place> places = new IdentityHashMap<>(2);
+    private final Map<Long, Object> byPath = new HashMap<>();
+
+    Holdings(Field field, Object root, Values values) {
+        name = new StaticField(field.getDeclaringClass().getName(), field.getName());
+        isFinal = Modifier.isFinal(field.getModifiers());
+        inLibrary = values.program.isLibrary(field.getDeclaringClass());
+        new Search(values).from(root);
+    }
+
+    @Nullable
+    Object at(long path) {
+        return byPath.get(path);
+    }
+
+    private final class Search {
+        private final Values values;
+        private final Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        private final Deque<Visit> open = new ArrayDeque<>();
+
+        /** These wait, in case there is a better way to them. */
+        private final Deque<Visit> doubtful = new ArrayDeque<>();
+
+        Search(Values values) {
+            this.values = values;
+        }
+
+        void from(Object root) {
+            open.add(new Visit(root, new Place(Holdings.this, ITSELF, true, false), 0, false));
+            while (!open.isEmpty() || !doubtful.isEmpty()) {
+                Visit next = open.isEmpty() ? doubtful.remove() : open.remove();
+                Form form = formOf(next.object);
+                if (isTied(next, form)) {
+                    places.putIfAbsent(next.object, next.place);
+                    if (!next.place.ambiguous) {
+                        byPath.putIfAbsent(next.place.path, next.object);
+                    }
+                }
+                try {
+                    if ((!inLibrary || next.depth < LIBRARY_DEPTH) && seen.add(next.object)) {
+                        visit(next, form);
+                    }
+                } catch (ConcurrentModificationException _) {
+                    // What another thread is changing is not the same on every JVM.
+                }
+            }
+        }
+
+        private @Nullable Form formOf(Object object) {
+            try {
+                return object.getClass().getName().startsWith("dev.knotwork.")
+                                && !(object instanceof Collection || object instanceof Map)
+                        ? null
+                        : values.forms.bind(object.getClass()).form();
+            } catch (Refusal | LinkageError _) {
+                return null;
+            }
+        }
+
+        private boolean isTied(Visit visit, @Nullable Form form) {
+            return form != null
+                    && (form.nature == Form.Nature.MUTABLE
+                            || form.isTied(visit.object)
+                            || (form instanceof ObjectForm
+                                    && (visit.depth == 0 || !Immutability.isUnchanging(visit.object, values))));
+        }
+
+        private void visit(Visit at, @Nullable Form form) {
+            Object object = at.object;
+            boolean listed = form instanceof ContainerForm || (form == null && Member.isJdk(object.getClass()));
+            if (form instanceof ObjectForm ordinary) {
+                if (!ordinary.isDeclaredImmutable() || !inLibrary) {
+                    addInOrder(at, ordinary.parts(object), !ordinary.isLibrary(), ordinary.hashes.areKept());
+                }
+            } else if (object instanceof Enum<?> constant) {
+                addInOrder(at, fieldsOf(constant), true, false);
+            } else if (object instanceof AtomicReference<?> holder && Member.isJdk(object.getClass())) {
+                addInOrder(at, new Object[] {holder.get()}, false, false);
+            } else if (form instanceof ViewForm) {
+                addInOrder(at, new Object[] {Views.backing(object)}, true, false);
+            } else if (listed && (object instanceof Map || object instanceof Set)) {
+                if (!inLibrary || !(object instanceof ConcurrentMap)) {
+                    addByContent(at, ContainerForm.elements(object), object instanceof Map ? 2 : 1, isOrdered(object));
+                }
+            } else if (listed && object instanceof Collection) {
+                addInOrder(at, ContainerForm.elements(object), true, false);
+            } else if (at.hashed && object instanceof Object[] table) {
+                addByContent(at, table, 1, false);
+            } else if (form != null) {
+                addInOrder(at, form.parts(object), true, false);
+            }
+        }
+
+        private @Nullable Object[] fieldsOf(Enum<?> constant) {
+            return Layout.hierarchy(constant.getDeclaringClass()).stream()
+                    .filter(owner -> !values.program.isLibrary(owner))
+                    .flatMap(owner -> Member.declaredBy(owner).stream())
+                    .filter(field -> !field.isAnnotationPresent(Cache.class))
+                    .map(field -> RawObjects.get(field, constant))
+                    .toArray();
+        }
+
+        private static boolean isOrdered(Object table) {
+            return table instanceof SequencedMap
+                    || table instanceof SequencedCollection
+                    || !Member.isJdk(table.getClass());
+        }
+
+        private void addInOrder(Visit from, @Nullable Object[] parts, boolean ownWay, boolean hashed) {
+            for (int i = 0; i < parts.length; i++) {
+                add(from, parts[i], i + 1, ownWay, false, hashed);
+            }
+        }
+
+        /** @param entries runs of {@code width} values, each starting with its key */
+        private void addByContent(Visit from, @Nullable Object[] entries, int width, boolean ordered) {
+            Map<Long, List<Integer>> byKey = new HashMap<>();
+            for (int at = 0; at < entries.length; at += width) {
+                if (mayLead(entries[at]) || mayLead(entries[at + width - 1])) {
+                    byKey.computeIfAbsent(contentOf(entries[at]), _ -> new ArrayList<>(1))
+                            .add(at);
+                }
+            }
+            Map<Long, List<Integer>> byEntry = new TreeMap<>();
+            byKey.forEach((key, alike) -> alike.forEach(at -> byEntry.computeIfAbsent(
+                            alike.size() == 1 ? key : step(key, contentOf(entries[at + width - 1])),
+                            _ -> new ArrayList<>(1))
+                    .add(at)));
+            byEntry.forEach((key, alike) -> {
+                for (int i = 0; i < alike.size(); i++) {
+                    for (int side = 0; side < width; side++) {
+                        long step = step(key, 2L * i + side);
+                        add(from, entries[alike.get(i) + side], step, true, alike.size() > 1 && !ordered, false);
+                    }
+                }
+            });
+        }
+
+        private long contentOf(@Nullable Object part) {
+            Key digest = Encoder.tryDigest(values, part);
+            return digest == null ? 0 : digest.high();
+        }
+
+        private boolean mayLead(@Nullable Object part) {
+            return part != null
+                    && (part instanceof Enum
+                            ? !Member.isJdk(part.getClass()) && !values.program.isLibrary(part.getClass())
+                            : !Forms.isLeaf(part.getClass()));
+        }
+
+        private void add(
+                Visit from, @Nullable Object part, long step, boolean ownWay, boolean ambiguous, boolean hashed) {
+            if (part != null && mayLead(part)) {
+                Place place = new Place(
+                        Holdings.this,
+                        step(from.place.path, step),
+                        from.place.ownWay && ownWay && !inLibrary,
+                        from.place.ambiguous || ambiguous);
+                (place.ambiguous ? doubtful : open).add(new Visit(part, place, from.depth + 1, hashed));
+            }
+        }
+    }
+
+    private static long step(long path, long step) {
+        long mixed = (Long.rotateLeft(path, 23) + step + 1) * 0x9E3779B97F4A7C15L;
+        mixed = (mixed ^ (mixed >>> 31)) * 0xBF58476D1CE4E5B9L;
+        return mixed ^ (mixed >>> 29);
+    }
+}

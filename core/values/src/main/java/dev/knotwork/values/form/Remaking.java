@@ -1,0 +1,124 @@
+package dev.knotwork.values.form;
+
+import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Refusal;
+import dev.knotwork.values.fields.Effects;
+import java.lang.reflect.Method;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a library's {@code writeReplace} and {@code readResolve} make an object's copy.
+ *
+ * <p>Serialization is allowed to lose state, so in general they do not. They are used where they are shown to give back
+ * the very same object, which is then one that the library keeps in a registry. They are also used for Guava's immutable
+ * collections, Strata's values and Joda's immutable beans, which are known to lose nothing.
+ */
+final class Remaking {
+    /** Their order is part of the format. */
+    enum Way {
+        BY_FIELDS,
+        /** Its transient fields are written as empty, and {@code readResolve} is called on the copy. */
+        RESOLVED,
+        /** The same with all its fields, for one that can change. The receiver's own must be in the same state. */
+        LOOKED_UP,
+        /** What {@code writeReplace} gave is written, and {@code readResolve} is called on the copy of that. */
+        REPLACED
+    }
+
+    private final ObjectForm form;
+    private final Values values;
+    private final @Nullable Method replacer;
+    private final @Nullable Method resolver;
+    private final boolean derives;
+    private final boolean looksUp;
+
+    Remaking(ObjectForm form, Values values) {
+        this.form = form;
+        this.values = values;
+        replacer = form.isLibrary() ? SerialHooks.inherited(form.type, "writeReplace") : null;
+        resolver = form.isLibrary() ? SerialHooks.inherited(form.type, "readResolve") : null;
+        derives = form.isLibrary() && derivesTransients(form.type);
+        looksUp = resolver != null && !derives && Effects.mayLookUp(resolver);
+    }
+
+    /** Whether it is a Joda bean that promises never to change. */
+    static boolean isImmutableBean(Class<?> type) {
+        return Arrays.stream(type.getInterfaces())
+                .anyMatch(each -> each.getName().equals("org.joda.beans.ImmutableBean"));
+    }
+
+    /** Whether a library's class is known to work out all its transient fields in {@code readResolve}. */
+    static boolean derivesTransients(Class<?> type) {
+        return (isImmutableBean(type) || type.getName().startsWith("com.opengamma.strata."))
+                && SerialHooks.inherited(type, "readResolve") != null;
+    }
+
+    /** Whether the object is never written by its fields. */
+    boolean isGuavas() {
+        return replacer != null
+                && Layout.hierarchy(form.type).stream()
+                        .anyMatch(owner -> owner.getName().startsWith("com.google.common.collect.Immutable"));
+    }
+
+    /** The object to write in its place, if any. */
+    @Nullable
+    Object replacement(Object value) {
+        Object proxy = replacer == null ? null : RawObjects.call(replacer, value);
+        if (proxy == null
+                || proxy == value
+                || Member.isJdk(proxy.getClass())
+                || !(values.forms.bind(proxy.getClass()).form() instanceof ObjectForm other)
+                || other.remaking.resolver == null
+                || Arrays.stream(other.parts(proxy)).anyMatch(part -> part == value)) {
+            return null;
+        }
+        return isGuavas() || (other.remaking.looksUp && other.remaking.resolvesTo(proxy, value)) ? proxy : null;
+    }
+
+    Way wayOf(Object value) {
+        if (derives) {
+            return Way.RESOLVED;
+        }
+        if (!looksUp) {
+            return Way.BY_FIELDS;
+        }
+        if (Immutability.isUnchanging(value, values)) {
+            return resolvesTo(form.twin(value, false), value) ? Way.RESOLVED : Way.BY_FIELDS;
+        }
+        return resolvesTo(form.deepTwin(value), value) ? Way.LOOKED_UP : Way.BY_FIELDS;
+    }
+
+    private boolean resolvesTo(@Nullable Object stand, Object value) {
+        try {
+            return stand != null && resolve(stand) == value;
+        } catch (Refusal _) {
+            return false;
+        }
+    }
+
+    /** Turns what was read into the object that it stands for. */
+    Object finish(Decoder in, Object copy, Way way) {
+        Key sent = way == Way.LOOKED_UP ? Encoder.tryDigest(values, form.parts(copy)) : null;
+        Object made = resolve(copy);
+        if (sent != null
+                && (made.getClass() != form.type || !sent.equals(Encoder.tryDigest(values, form.parts(made))))) {
+            throw new Refusal("it holds a " + form.type.getTypeName() + " from its library's registry, which has"
+                    + " another value on this JVM. Pass a copy, or make its value the same everywhere");
+        }
+        if (in.hasCycles() && (made instanceof Collection || made instanceof Map)) {
+            in.whenComplete(() -> HashTables.checkLookups(made));
+        }
+        return made;
+    }
+
+    private Object resolve(Object copy) {
+        if (resolver == null) {
+            throw new Refusal("it was made with a different version of " + form.type.getTypeName());
+        }
+        return Objects.requireNonNull(RawObjects.call(resolver, copy));
+    }
+}

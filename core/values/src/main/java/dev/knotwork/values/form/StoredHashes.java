@@ -1,0 +1,124 @@
+package dev.knotwork.values.form;
+
+import dev.knotwork.values.content.Refusal;
+import dev.knotwork.values.fields.HashUse;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that the hash codes which an object has stored, or by which it has placed things, are those of its copy's parts.
+ *
+ * <p>The sender measures the original, and the receiver measures the copy. A table is asked how many of the objects in it
+ * it can find. Of any other object, the measure is the hash codes of its parts.
+ */
+final class StoredHashes {
+    private final Form form;
+    private final Forms forms;
+    private final HashUse use;
+    private final List<Method> lookups;
+    private final boolean kept;
+
+    /** @param state the fields that are always copied */
+    StoredHashes(Form form, List<Field> state, Forms forms) {
+        this.form = form;
+        this.forms = forms;
+        use = new HashUse(form.type);
+        lookups = use.lookups().stream()
+                .flatMap(name -> Arrays.stream(form.type.getMethods())
+                        .filter(method -> method.getName().equals(name)
+                                && Arrays.equals(method.getParameterTypes(), new Class<?>[] {Object.class})))
+                .filter(Method::trySetAccessible)
+                .toList();
+        kept = !lookups.isEmpty() || use.keepsElsewhere() || state.stream().anyMatch(use::isKeptIn);
+    }
+
+    /** Whether every object of the class must be measured. */
+    boolean areKept() {
+        return kept;
+    }
+
+    boolean isKeptIn(Field field) {
+        return use.isKeptIn(field);
+    }
+
+    void write(Encoder out, Object value) {
+        out.writeNumber(measure(value));
+    }
+
+    /** Returns the check to make of the copy, once all that it holds is complete. */
+    Runnable read(Decoder in, Object copy) {
+        int original = in.readInt();
+        return () -> {
+            if (measure(copy) != original) {
+                throw new Refusal("a " + form.type.getTypeName() + " in it keeps the hash codes of objects whose copies"
+                        + " have others, such as enums or objects with no hashCode. Give those a hashCode or use their"
+                        + " names, compute the hash code in hashCode(), or use a LinkedHashMap");
+            }
+        };
+    }
+
+    private int measure(Object value) {
+        int sum = 0;
+        for (Object part : within(value)) {
+            if (lookups.isEmpty()) {
+                sum += answer(part::hashCode);
+            } else if (!(part instanceof String || part instanceof Number)) {
+                for (Method lookup : lookups) {
+                    sum += answer(() -> Boolean.TRUE.equals(lookup.invoke(value, part)) ? 1 : 0);
+                }
+            }
+        }
+        return sum;
+    }
+
+    /** An object that cannot be hashed or looked up has not been. */
+    private static int answer(RawObjects.Reflection<Integer> question) {
+        try {
+            return question.run();
+        } catch (ReflectiveOperationException | RuntimeException | StackOverflowError _) {
+            return 0;
+        }
+    }
+
+    /** What it holds: directly, in arrays and plain containers, or in a table's own nodes. */
+    private List<Object> within(Object value) {
+        List<Object> found = new ArrayList<>();
+        Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        Deque<Object> open = new ArrayDeque<>(List.of(value));
+        seen.add(value);
+        while (!open.isEmpty()) {
+            Object holder = open.remove();
+            for (Object part : forms.bind(holder.getClass()).form().parts(holder)) {
+                if (part == null || (!Forms.isLeaf(part.getClass()) && !seen.add(part))) {
+                    continue;
+                }
+                boolean isPlain = part.getClass().isArray()
+                        || (Member.isJdk(part.getClass()) && (part instanceof Collection || part instanceof Map));
+                if (isPlain || isNode(part)) {
+                    open.add(part);
+                }
+                if (!isPlain ? part.getClass() != Object.class : !lookups.isEmpty()) {
+                    found.add(part);
+                }
+            }
+        }
+        return found;
+    }
+
+    private boolean isNode(@Nullable Object part) {
+        return !lookups.isEmpty()
+                && part != null
+                && part.getClass().getPackageName().equals(form.type.getPackageName());
+    }
+}

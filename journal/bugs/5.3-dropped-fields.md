@@ -1,0 +1,27 @@
+# 5.3: Fields were dropped, and hooks and constructors run, with no check
+
+**Found by** independent testers, which were models, at ca269c89. Our own journal had part of it as G22.
+
+**How it showed.** A library's EUR arrived as USD, a Guava cache arrived empty, and a generator arrived at its seed. A lazy getter took a second seed from the caller's queue. A record's constructor
+ran twice. Sixty lazily made months were not encoded in 40 seconds.
+
+**Cause.** A library's transient, lazy and derived fields were left out by the shape of its code, and its serial hooks were trusted. The check of a lazy field ran the getter on a twin that shared the original's parts.
+
+**Fix.** Every field is copied, unless it is declared as a cache, is on the write barrier's list, or is shown to come back.
+
+- `readObject` is never run. `readResolve` and `writeReplace` are used where a trial gives back the very same object, and for Guava's immutable collections, Strata and Joda's immutable beans (`form/Remaking`).
+- A filled lazy field is left out of a copy only if it and its owner are immutable, or it is a hash code. That the getter gives the same value now is not enough, since the copy might be changed before it asks.
+- A function may still fill one. That is judged after the body, on a deep copy, and each verdict is kept for the walk (`form/Comparison`). A getter that reads a field which another method assigns takes a snapshot, and its field is state.
+- A record's constructor runs only if it stores to its own fields alone, or if its arguments are immutable and it is seen to use no static state (`fields/Effects`).
+
+To keep the listed libraries working, the old rules were run over every class of finmath, Strata, Commons Math, Guava and Joda-Time. They dropped about 90 fields that nothing declares. The caches among those went on the list.
+
+**What failed.** Views were first recognized only if they held nothing but their owner. Commons Collections wraps a view of the owner's map, so that counts too.
+
+**Tests.** The first rows of `copies.txt`, and `GeneratedCopiesTest`. Before the fix the former did not end, in the row with sixty months.
+Three older tests asserted the trust, and were changed. `NaturalTypesTest` now lists the two caches of its curve. `ObjectTest` expects the sum of a mutable array to travel. The view in `LibraryCollectionTest` is now iterable.
+
+**Cost.** A mutable object has another key once a getter has filled one of its fields. A function that fills an unlisted library's cache is refused, unless a single getter owns the field or it is a plain view, and the error names the field to list.
+
+**Still open.** A function may fill a lazy field of an argument, and the caller's object stays unfilled. That shows if the caller then changes an array that the getter reads, or an object that the getter made and the function returned.
+A library's working field whose getter is called only by reflection is still taken for unseen.
