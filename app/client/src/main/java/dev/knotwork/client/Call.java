@@ -35,6 +35,16 @@ public final class Call {
     /** When the loop first saw it. */
     long since;
 
+    /** Its name in the latest job that it was put in. Only the loop uses this. */
+    @Nullable
+    Ticket ticket;
+
+    /** Its program may never reach it, so it does not outlast its client. */
+    volatile boolean isEarly;
+
+    /** The call that was sent in its place, or itself. */
+    private Call carrier = this;
+
     /** Encodes the arguments, which can block. */
     public Call(Key bundle, String routine, Signature signature, @Nullable Object[] arguments) {
         this.bundle = bundle;
@@ -85,6 +95,8 @@ public final class Call {
 
     /** Takes the answer of an identical call that has been sent, in place of being sent itself. */
     public void follow(Call sent) {
+        carrier = sent;
+        sent.isEarly = false;
         var _ = sent.outcome.whenComplete((bytes, failure) -> {
             if (failure == null) {
                 answer(bytes);
@@ -105,12 +117,34 @@ public final class Call {
         }
     }
 
-    void whenDone(Runnable action) {
+    /** Says, before it is sent, that its program may never reach it. */
+    public void markEarly() {
+        isEarly = true;
+    }
+
+    /** Takes back a call of a stream that its program will not reach after all. It then fails, unless it has ended. */
+    public void withdraw() {
+        CallStream sentOn = carrier.stream;
+        if (sentOn != null && !isDone()) {
+            sentOn.endpoint.withdraw(carrier);
+        }
+    }
+
+    /** Tells the cluster that the program is waiting for this call of a stream, so that early ones do not hold it up. */
+    public void urge() {
+        CallStream sentOn = carrier.stream;
+        if (sentOn != null) {
+            sentOn.endpoint.urge(carrier);
+        }
+    }
+
+    public void whenDone(Runnable action) {
         var _ = outcome.whenComplete((_, _) -> action.run());
     }
 
-    Task task(Ticket ticket) {
-        return new Task(bundle, routine, abridged, 0, ticket);
+    Task task(Ticket name) {
+        ticket = name;
+        return new Task(bundle, routine, abridged, 0, name);
     }
 
     /** At most what it adds to a job's message. */

@@ -10,7 +10,7 @@ public final class CallStream {
     /** One of its calls has been accepted. */
     volatile boolean begun;
 
-    private final RunEndpoint endpoint;
+    final RunEndpoint endpoint;
 
     CallStream(RunEndpoint endpoint, SendWindow window, boolean patient) {
         this.endpoint = endpoint;

@@ -11,7 +11,9 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +72,11 @@ final class Jobs {
 
     boolean isEmpty() {
         return open.isEmpty() && eager.isEmpty() && patient.isEmpty();
+    }
+
+    /** The unanswered calls that have been put in jobs. */
+    Stream<Call> sent() {
+        return open.values().stream().flatMap(job -> job.calls.stream()).filter(Objects::nonNull);
     }
 
     /** The next job to send now, if there is one. */

@@ -49,6 +49,7 @@ public final class RunEndpoint implements Endpoint {
     private final Announcement announcement;
     private final Jobs jobs;
     private final Arrivals arrivals;
+    private final Withdrawals withdrawals;
     private final Progress progress = new Progress();
     private final SendWindow window = new SendWindow();
     private final Transfers transfers;
@@ -78,12 +79,28 @@ public final class RunEndpoint implements Endpoint {
         outage = new Outage(notices);
         jobs = new Jobs(run);
         arrivals = new Arrivals(loop, jobs);
+        withdrawals = new Withdrawals(run, uplink);
         startedAt = loop.now();
     }
 
     /** Any thread. */
     public void submit(Call call) {
         call.release(arrivals::add);
+    }
+
+    /** Any thread. */
+    void withdraw(Call call) {
+        withdrawals.add(call);
+    }
+
+    /** Any thread. */
+    void urge(Call call) {
+        loop.execute(() -> {
+            withdrawals.send();
+            if (call.ticket != null && uplink.isOpen()) {
+                uplink.send(new RunMessage.Urge(run, call.ticket), 0);
+            }
+        });
     }
 
     /** Any thread. */
@@ -146,8 +163,10 @@ public final class RunEndpoint implements Endpoint {
         leave();
     }
 
-    /** Fails whatever still waits. The cluster finishes what it has accepted. */
+    /** Fails whatever still waits. The cluster finishes what it has accepted, but for calls that were sent early. */
     void leave() {
+        jobs.sent().filter(call -> call.isEarly).forEach(withdrawals::add);
+        withdrawals.send();
         arrivals.end(new KnotworkException(
                 CLOSED + " Accepted calls still finish, and making them again fetches the results."));
         questions.failAskedBy(Long.MAX_VALUE, CLOSED);
@@ -269,6 +288,7 @@ public final class RunEndpoint implements Endpoint {
             transfers.failBegunBy(overdue, outage.reason() + " The call was not accepted.");
         }
         announcement.sendExpected();
+        withdrawals.send();
         if (!jobs.isEmpty()) {
             outage.notice(now);
         }
@@ -283,6 +303,7 @@ public final class RunEndpoint implements Endpoint {
     private void repeat() {
         announcement.repeat();
         jobs.repeatAll();
+        withdrawals.repeat();
         questions.repeatAll(loop.now());
     }
 

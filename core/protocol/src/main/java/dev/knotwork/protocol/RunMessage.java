@@ -47,6 +47,12 @@ public sealed interface RunMessage extends Message {
     /** Up: how many top-level calls the run expects to make in all, for showing its progress. */
     record Expect(long run, long calls) implements RunMessage {}
 
+    /** Up: these calls were sent ahead of their turn, which never came. Each is answered with a failure, and stopped. */
+    record Withdraw(long run, List<Ticket> tickets) implements RunMessage {}
+
+    /** Up, and repeated while it lasts: the program cannot go on without this call. */
+    record Urge(long run, Ticket ticket) implements RunMessage {}
+
     /** Up: the client is leaving. Its accepted jobs still finish. */
     record Close(long run) implements RunMessage {}
 

@@ -50,4 +50,18 @@ public sealed interface WorkMessage extends Message {
 
     /** Down, to all workers: a cycle of this run was just broken, so steal none of its calls for a while. */
     record Abstain(long run) implements WorkMessage {}
+
+    /**
+     * Up to the control leader, and down to all workers: whoever gave these calls away no longer wants them.
+     *
+     * @param tickets top-level calls
+     * @param keys lent calls
+     */
+    record Unwanted(long run, List<Ticket> tickets, List<Key> keys) implements WorkMessage {}
+
+    /**
+     * The same way, and repeated while it lasts: plain Java would be running these calls now, so work that was started
+     * early must not keep them from a slot.
+     */
+    record Due(long run, List<Ticket> tickets, List<Key> keys) implements WorkMessage {}
 }

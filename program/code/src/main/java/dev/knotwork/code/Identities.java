@@ -1,6 +1,7 @@
 package dev.knotwork.code;
 
 import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.Reach;
 import dev.knotwork.values.Key;
@@ -46,6 +47,10 @@ final class Identities {
     /** What a function's identity covers, in words. */
     synchronized String explain(Symbol function) {
         return reachOf(function).explain();
+    }
+
+    synchronized boolean reachesFirstAnswer(Symbol function) {
+        return reachOf(function).methods.values().stream().anyMatch(Classes::acceptsFirstAnswer);
     }
 
     private Reach reachOf(Symbol function) {

@@ -36,6 +36,7 @@ final class LoadedRoutine implements Routine {
     // Made on first use. Threads that race make equal values, except for the attachment, which is made under a lock.
     private volatile @Nullable Key identity;
     private volatile @Nullable Boolean acceptsFirstAnswer;
+    private volatile @Nullable Boolean mayReadOutside;
     private volatile @Nullable Signature signature;
     private volatile Hooks.@Nullable Body body;
     private volatile @Nullable Object attachment;
@@ -88,6 +89,16 @@ final class LoadedRoutine implements Routine {
         Boolean known = acceptsFirstAnswer;
         if (known == null) {
             acceptsFirstAnswer = known = program.acceptsFirstAnswer(method);
+        }
+        return known;
+    }
+
+    @Override
+    public boolean mayReadOutside() {
+        Boolean known = mayReadOutside;
+        if (known == null) {
+            mayReadOutside =
+                    known = program.readsOutside() && program.identities().reachesFirstAnswer(method);
         }
         return known;
     }

@@ -51,7 +51,6 @@ public final class Program {
         this.runsMain = !fetched;
         this.statics = new StaticChecks(catalog, loader);
         this.values = ProgramValues.of(bundle, loader, chunks);
-        loader.readsOutside = this::readsOutside;
         loader.immutables = object -> Immutability.isImmutable(object, values);
     }
 
@@ -149,7 +148,7 @@ public final class Program {
         }
     }
 
-    private boolean readsOutside() {
+    boolean readsOutside() {
         Boolean known = readsOutside;
         if (known == null) {
             readsOutside = known = classes.functions().stream().map(Symbol::of).anyMatch(this::acceptsFirstAnswer);

@@ -3,6 +3,7 @@ package dev.knotwork.code;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.ahead.ProgramCode;
 import dev.knotwork.code.branch.Branching;
+import dev.knotwork.code.branch.ProgramClasses;
 import dev.knotwork.code.classfile.CodeAnnotations;
 import dev.knotwork.code.deadlock.Suspects;
 import dev.knotwork.code.hooks.Dispatcher;
@@ -23,16 +24,16 @@ import dev.knotwork.guard.weave.WriteChecks;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
+import java.lang.reflect.AccessFlag;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Weaves one bundle's classes as they load, and is their way to the program that they belong to. */
 final class ProgramLoader extends BundleLoader
-        implements Hooks.Host, GuardedLoader, Machine.Owner, Suspects.Owner, ProgramCode {
+        implements Hooks.Host, GuardedLoader, Machine.Owner, Suspects.Owner, ProgramCode, ProgramClasses {
     static {
         registerAsParallelCapable();
     }
@@ -54,8 +55,6 @@ final class ProgramLoader extends BundleLoader
 
     /** It is set once the program has its values, which need this loader. */
     volatile Predicate<Object> immutables = _ -> false;
-
-    volatile BooleanSupplier readsOutside = () -> true;
 
     /** Few programs bind a scoped value, and this spares the rest a check in each call. */
     volatile boolean hasBound;
@@ -80,7 +79,7 @@ final class ProgramLoader extends BundleLoader
         this.machine = place == StaticState.Place.WORKER ? new Machine(bundle.environment(), isOwn, dispatcher) : null;
         this.staticState = new StaticState(place, isOwn, Set.copyOf(classes.listedIn(StaticChecks.VOUCHED)));
         this.suspects = new Suspects(this, bundle.key(), staticState, place);
-        this.branching = new Branching(dispatcher, staticState, () -> catalog);
+        this.branching = new Branching(dispatcher, staticState);
         try (InputStream in = Objects.requireNonNull(Hooks.class.getResourceAsStream("Hooks.class"))) {
             byte[] hooks = in.readAllBytes();
             lookup = (MethodHandles.Lookup) defineClass(Hooks.class.getName(), hooks, 0, hooks.length)
@@ -142,8 +141,11 @@ final class ProgramLoader extends BundleLoader
     }
 
     @Override
-    public boolean readsOutside() {
-        return readsOutside.getAsBoolean();
+    public boolean hasNativeMethods(Class<?> type) {
+        return !type.isHidden()
+                && !type.isArray()
+                && bundle.classes().methods(type.getName().replace('.', '/')).stream()
+                        .anyMatch(method -> method.flags().has(AccessFlag.NATIVE));
     }
 
     @Override

@@ -36,6 +36,9 @@ final class Foreseer extends Recorder {
         }
 
         @Override
+        protected void withdraw(TailCall call) {}
+
+        @Override
         protected long bytesOf(TailCall call) {
             return 0;
         }

@@ -111,14 +111,14 @@ class LookaheadTest {
     }
 
     @Test
-    void mainStartsNothingEarlyIfAFunctionMayReadWhatItWrites() throws Throwable {
+    void noCallThatCanReadAFileIsStartedEarly() throws Throwable {
         Foreseer foreseer = new Foreseer();
-        Sample sample = Sample.of(
-                MODEL
-                        + "@Knot(acceptFirstAnswer = true) static int read() { return 1; } static Object test() { return f(1) + f(2) + read(); }");
+        Sample sample = Sample.of(MODEL
+                + "@Knot(acceptFirstAnswer = true) static int read() { return 1; } @Knot static int via() { return read(); }"
+                + "static Object test() { return f(1) + read() + via() + f(2); }");
         Sample.test(sample.load(foreseer).loader());
-        assertThat(foreseer.made).hasSize(3);
-        assertThat(foreseer.started).isEmpty();
+        assertThat(foreseer.made).hasSize(4);
+        assertThat(foreseer.started).containsExactly("Model.f(int)[2]");
     }
 
     static Stream<String> dependent() {

@@ -79,7 +79,7 @@ class WeaverTest {
             Knotwork.map(xs, i -> { if (i == 1) return f(i); return 1 + g(i); })                 | tail call
             Knotwork.map(xs, i -> wide(i, xs.size(), "c"))                                       | tail tail
             Knotwork.map(xs, i -> switch (held(i)) { case One(int n) -> f(n); case Two t -> g(i); }) | tail tail
-            Knotwork.map(xs, i -> same(i))                                                       | tail tail
+            Knotwork.map(xs, i -> same(i))                                                       | call call
             Knotwork.map(xs, i -> boxed(i))                                                      | tail tail
             Knotwork.<Integer, Object>map(xs, i -> i == 1 ? new int[0] : array(i)).size()        | tail
             Knotwork.map(xs, i -> helper(i))                                                     | tail tail

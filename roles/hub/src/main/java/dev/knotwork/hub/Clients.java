@@ -12,6 +12,8 @@ import dev.knotwork.protocol.RunMessage.Open;
 import dev.knotwork.protocol.RunMessage.Resync;
 import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.protocol.RunMessage.Unavailable;
+import dev.knotwork.protocol.RunMessage.Urge;
+import dev.knotwork.protocol.RunMessage.Withdraw;
 import dev.knotwork.protocol.relay.Patience;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -90,7 +92,7 @@ final class Clients {
             }
             case Submit submit when routes.containsKey(submit.run()) -> control.send(submit, Patience.upFrom(client));
             case Expect expect -> control.send(expect, Patience.LAZY);
-            case Cancel cancel -> control.send(cancel, 0);
+            case Cancel _, Withdraw _, Urge _ -> control.send(message, 0);
             case Close close -> close(client, close.run());
             default -> {
                 return false;

@@ -7,12 +7,14 @@ import dev.knotwork.protocol.WorkMessage.Abstain;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Break;
 import dev.knotwork.protocol.WorkMessage.Demand;
+import dev.knotwork.protocol.WorkMessage.Due;
 import dev.knotwork.protocol.WorkMessage.Give;
 import dev.knotwork.protocol.WorkMessage.OpenRun;
 import dev.knotwork.protocol.WorkMessage.Runs;
 import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.protocol.WorkMessage.Stalled;
 import dev.knotwork.protocol.WorkMessage.Tasks;
+import dev.knotwork.protocol.WorkMessage.Unwanted;
 import dev.knotwork.protocol.relay.Patience;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -71,6 +73,7 @@ final class Relays {
             }
             case Tasks tasks -> with(tasks.run(), relay -> relay.fromWorker(worker, tasks.tasks()));
             case Scatter scatter -> control.send(scatter, 0);
+            case Unwanted _, Due _ -> control.send(message, 0);
             case Stalled stalled -> control.send(stalled, Patience.LAZY);
             default -> {}
         }
@@ -82,7 +85,7 @@ final class Relays {
             case Give give -> with(give.run(), relay -> relay.give(give.count()));
             case Scatter scatter -> workers.scatter(scatter);
             case Runs open -> open(open);
-            case Break _, Abstain _ -> workers.tellAll(message);
+            case Break _, Abstain _, Unwanted _, Due _ -> workers.tellAll(message);
             default -> {}
         }
     }

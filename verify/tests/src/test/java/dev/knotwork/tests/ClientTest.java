@@ -299,7 +299,8 @@ class ClientTest {
                     }
                 }""");
         assertThat(cluster.knotwork("run", program.jar()).await().err())
-                .containsOnlyOnce("The map at Serial.main(Serial.java:5) made its calls one at a time");
+                .containsOnlyOnce(
+                        "(Serial.java:5) run one at a time, because their arguments depend on an earlier result");
     }
 
     @Test

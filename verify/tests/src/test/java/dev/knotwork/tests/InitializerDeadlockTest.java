@@ -71,13 +71,9 @@ class InitializerDeadlockTest {
     }
 
     @Test
-    void mainEndsWithAnErrorAndThenGivesWhatPlainJavaGives() throws Exception {
+    void theLambdasOfMainStartClassesInTheirTurn() throws Exception {
         UserProgram program = programOf(CYCLE, "Knotwork.map(List.of(0, 1), i -> use(i) + id(i) + id(2))");
 
-        Command.Result first = cluster.knotwork("run", program.jar()).await();
-
-        assertThat(first.status()).isEqualTo(1);
-        assertThat(first.err()).contains("Main$A", "Main$B", "are deadlocked");
         assertThat(cluster.run(program)).isEqualTo(program.plainOutput());
     }
 

@@ -101,23 +101,21 @@ class SharedStateTest {
     }
 
     @Test
-    void whatMainCannotPutRightIsAnError() throws Exception {
+    void mainRunsInOrderWhatItCouldNotPutRight() throws Exception {
         UserProgram program = programOf("""
                 class Hard {
                     @Knot static int picky(int n) { if (n == 1) throw new IllegalArgumentException(); return n; }
                     static Object overrun() {
                         List<Integer> seen = new ArrayList<>();
-                        return Knotwork.map(List.of(0, 1, 2), i -> { seen.add(i); return picky(i); });
+                        try { return Knotwork.map(List.of(0, 1, 2), i -> { seen.add(i); return picky(i); }); }
+                        catch (IllegalArgumentException e) { return seen; }
                     }
                     static Object hidden() {
                         Object label = new Object() { int n; public String toString() { return "row" + n++; } };
                         return Knotwork.fork(() -> picky(0) + " " + label).join();
                     }
                 }""", "attempt(0, Hard::overrun); attempt(1, Hard::hidden);");
-        Command.Result result = cluster.knotwork("run", program.jar()).await();
-        assertThat(result.out()).contains("after later items had changed what they share");
-        assertThat(result.err()).contains("The fork in Hard could not run beside its parent");
-        assertThat(result.status()).isOne();
+        assertThat(cluster.run(program)).isEqualTo(program.plainOutput());
     }
 
     /** Each call returns when it began and ended, which shows whether any two ran at the same time. */

@@ -20,11 +20,7 @@ record LocalCall(Routine function, byte[] encoded) {
 
     @Nullable
     Object runHere() throws Throwable {
-        try {
-            return function.runBody(arguments());
-        } finally {
-            MainDispatcher.finishThread();
-        }
+        return function.runBody(arguments());
     }
 
     String inShort() {

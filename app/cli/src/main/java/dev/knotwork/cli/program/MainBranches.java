@@ -3,8 +3,12 @@ package dev.knotwork.cli.program;
 import dev.knotwork.Fork;
 import dev.knotwork.client.Blocking;
 import dev.knotwork.code.branch.Batch;
+import dev.knotwork.code.branch.ItemScope;
 import dev.knotwork.code.branch.Limits;
 import dev.knotwork.code.hooks.TailCall;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -16,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * lambdas. If not, helper threads take items in order, and another helper starts whenever all are inside the lambda.
  */
 final class MainBranches {
+    /** So many items may be under way however full the heap seems, since much of that may be garbage. */
+    private static final int LEAST_HELPERS = 2;
+
     private record Returned(@Nullable Object value) {}
 
     private record Threw(Throwable thrown) {}
@@ -33,9 +40,19 @@ final class MainBranches {
     /** No item from here on is started, because an earlier one has failed. */
     private final AtomicInteger end;
 
+    /** How many items have their results. */
+    private final AtomicInteger ended = new AtomicInteger();
+
     /** The helpers that are not inside the lambda. */
     private final AtomicInteger spare = new AtomicInteger();
 
+    /** The helper of each item that is running on one. */
+    private final Map<Integer, MainWait> helpers = new ConcurrentHashMap<>(0);
+
+    /** Helpers are added while the heap is less full than this, since each waiting item keeps what it has made. */
+    private final long mostHeapBytes = (usedBytes() + Runtime.getRuntime().maxMemory()) / 2;
+
+    private volatile boolean isOver;
     private boolean helped;
     private volatile int awaited = -1;
     private volatile @Nullable Thread taker;
@@ -49,23 +66,60 @@ final class MainBranches {
         this.end = new AtomicInteger(size);
     }
 
-    /** Hands the batch its results. Once it turns one down, the rest are only waited for. */
+    /** Hands the batch its results. Once it turns one down, the rest are only waited for, while they keep ending. */
     void finish() {
+        long began = System.nanoTime();
+        int index = 0;
         try {
-            boolean wanted = true;
-            for (int index = 0; index < size && hasOutcome(index); index++) {
-                Object outcome = take(index);
-                wanted = wanted && batch.accept(valueOf(outcome));
+            while (index < size && hasOutcome(index) && batch.accept(valueOf(await(index)))) {
+                outcomes.setRelease(index, null);
+                index++;
+            }
+            if (helped) {
+                awaitRest(index + 1, Limits.patience(System.nanoTime() - began));
             }
         } finally {
             end.set(0);
+            isOver = true;
+            for (int last = Math.min(size, next.get()); index < last; index++) {
+                withdraw(index);
+            }
         }
+    }
+
+    private void awaitRest(int from, long patience) {
+        taker = Thread.currentThread();
+        long until = System.nanoTime() + patience;
+        for (int index = from, seen = ended.get(); index < end.get(); ) {
+            ItemScope.stopIfWithdrawn();
+            awaited = index;
+            if (isReady(outcomes.get(index))) {
+                index++;
+            } else if (System.nanoTime() - until < 0 && !Thread.currentThread().isInterrupted()) {
+                LockSupport.parkNanos(this, until - System.nanoTime());
+            } else if (seen != ended.get()) {
+                seen = ended.get();
+                until = System.nanoTime() + patience;
+            } else {
+                return;
+            }
+        }
+    }
+
+    private void withdraw(int index) {
+        if (outcomes.get(index) instanceof MainDispatcher.Sent sent) {
+            sent.call().withdraw();
+        }
+    }
+
+    private static long usedBytes() {
+        return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
     }
 
     void start() {
         helped = !batch.isOrdered() && addHelper();
         if (!helped) {
-            runNext();
+            runNext(null);
         }
     }
 
@@ -74,19 +128,12 @@ final class MainBranches {
         // Sending later items' calls before waiting for this one's is what makes them parallel.
         boolean more = !helped;
         while (more && !isReady(outcomes.get(index))) {
-            more = runNext();
+            more = runNext(null);
             // What kept helpers away may have passed.
             helped = more && !batch.isOrdered() && addHelper();
             more &= !helped;
         }
         return index < end.get() || outcomes.get(index) != null;
-    }
-
-    /** Waits for an item's lambda. One thread at a time may call it. */
-    private Object take(int index) {
-        Object outcome = await(index);
-        outcomes.setRelease(index, null);
-        return outcome;
     }
 
     /** Starts the only item, for any number of joins. */
@@ -99,8 +146,14 @@ final class MainBranches {
             public synchronized @Nullable Object join() {
                 if (joined == null) {
                     MainDispatcher.beforeWaiting();
+                    // The call is the forker's, so a joiner that is withdrawn leaves it be.
+                    if (await(0) instanceof MainDispatcher.Sent sent) {
+                        Thread joiner = Thread.currentThread();
+                        sent.call().whenDone(() -> LockSupport.unpark(joiner));
+                        MainWait.until(sent.call()::isDone, sent.call()::urge);
+                    }
                     try {
-                        joined = new Returned(valueOf(take(0)));
+                        joined = new Returned(valueOf(await(0)));
                     } catch (Throwable thrown) {
                         joined = new Threw(thrown);
                     }
@@ -122,6 +175,7 @@ final class MainBranches {
         };
     }
 
+    /** Waits for an item's lambda. One thread at a time may call it. */
     private Object await(int index) {
         Object outcome = outcomes.get(index);
         if (outcome != null) {
@@ -129,17 +183,18 @@ final class MainBranches {
         }
         taker = Thread.currentThread();
         awaited = index;
-        while ((outcome = outcomes.get(index)) == null) {
-            LockSupport.park(this);
-            if (Thread.interrupted()) {
-                throw Blocking.interrupted(new InterruptedException());
+        MainWait.until(() -> outcomes.get(index) != null, () -> {
+            MainWait helper = helpers.get(index);
+            if (helper != null) {
+                helper.urge();
             }
-        }
-        return outcome;
+        });
+        return Objects.requireNonNull(outcomes.get(index));
     }
 
     private boolean addHelper() {
         if (next.get() >= end.get()
+                || (helpers.size() >= LEAST_HELPERS && usedBytes() > mostHeapBytes)
                 || !MainDispatcher.unchecked(dispatcher.deadlocks::allowHelper)
                 || !threads.tryAcquire()) {
             return false;
@@ -147,9 +202,10 @@ final class MainBranches {
         spare.incrementAndGet();
         MainDispatcher.unchecked(() -> Thread.startVirtualThread(() -> {
             try {
+                MainWait helper = MainWait.beginHelper();
                 boolean more = true;
                 while (more) {
-                    more = runNext();
+                    more = runNext(helper);
                 }
             } finally {
                 threads.release();
@@ -158,19 +214,26 @@ final class MainBranches {
         return true;
     }
 
-    private boolean runNext() {
+    private boolean runNext(@Nullable MainWait helper) {
         int index = next.getAndUpdate(place -> Math.min(place + 1, size));
         if (index >= end.get()) {
             return false;
         }
         long began = System.nanoTime();
         Object outcome;
+        if (helper != null) {
+            helpers.put(index, helper);
+        }
         try {
             Object value = apply(index);
-            outcome = value instanceof TailCall tail ? dispatcher.send(tail) : new Returned(value);
+            outcome = value instanceof TailCall tail && !isOver ? dispatcher.send(tail) : new Returned(value);
         } catch (Throwable thrown) {
             end.accumulateAndGet(index + 1, Math::min);
             outcome = new Threw(thrown);
+        }
+        if (helper != null) {
+            helpers.remove(index);
+            dispatcher.withdrawEarlyCalls();
         }
         // Sending counts too, since passing a new Ref waits for a sync, which items side by side can share.
         if (System.nanoTime() - began > Limits.SLOW_ITEM_NANOS) {
@@ -180,10 +243,27 @@ final class MainBranches {
         if (batch.hasStopped() && end.getAndAccumulate(index + 1, Math::min) > index + 1) {
             batch.stopped();
         }
+        if (isOver) {
+            withdraw(index);
+        }
+        if (outcome instanceof MainDispatcher.Sent sent) {
+            wake(index);
+            sent.call().whenDone(() -> ended(index));
+        } else {
+            ended(index);
+        }
+        return true;
+    }
+
+    private void ended(int index) {
+        ended.incrementAndGet();
+        wake(index);
+    }
+
+    private void wake(int index) {
         if (awaited == index) {
             LockSupport.unpark(taker);
         }
-        return true;
     }
 
     private @Nullable Object apply(int index) {

@@ -11,6 +11,7 @@ import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.TailCall;
+import dev.knotwork.code.hooks.TurnCheck;
 import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.protocol.RunSummary;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the {@code @Knot} calls of a program that runs here into top-level calls on a cluster. */
 sealed class MainDispatcher implements Dispatcher permits Children {
-    /** How many lambdas of maps may be under way at once, and likewise of forks. Beyond it their callers run them. */
+    /** How many lambdas of maps may be under way at once. Beyond it their callers run them. */
     private static final int MOST_THREADS = 16_384;
 
     /** A smaller map may be one of thousands, and says nothing about the size of the run. */
@@ -37,7 +38,6 @@ sealed class MainDispatcher implements Dispatcher permits Children {
     private final BiConsumer<Integer, Boolean> exit;
     private final RecentCalls recent = new RecentCalls();
     private final Semaphore mapThreads = new Semaphore(MOST_THREADS);
-    private final Semaphore forkThreads = new Semaphore(MOST_THREADS);
 
     /** The locks and class initializers that a thread is inside. A branch on another thread could wait for those. */
     private final ThreadLocal<int[]> held = ThreadLocal.withInitial(() -> new int[1]);
@@ -57,6 +57,7 @@ sealed class MainDispatcher implements Dispatcher permits Children {
     static final ThreadLocal<@Nullable Batch> BATCH = new ThreadLocal<>();
 
     static {
+        TurnCheck.runsMain();
         Guard.listen(target -> {
             Sequence sequence = SEQUENCE.get();
             if (sequence != null) {
@@ -93,18 +94,32 @@ sealed class MainDispatcher implements Dispatcher permits Children {
 
     @Override
     public @Nullable Object call(Routine function, @Nullable Object[] arguments) {
+        Sequence sequence = SEQUENCE.get();
+        if (sequence != null) {
+            sequence.beforeCall(function.mayReadOutside());
+        }
         checkStatics(function, arguments);
         Call call = encode(function, arguments);
         Call same = recent.find(function, call);
-        if (same != null) {
-            return same.result();
-        }
-        beforeWaiting();
         try {
+            if (same != null) {
+                return same.result();
+            }
+            beforeWaiting();
             return receive(lookahead.get().send(function, call, !mayBranch()));
+        } catch (Throwable thrown) {
+            lookahead.get().threw();
+            throw thrown;
         } finally {
-            recent.keep(function, call);
+            if (same == null) {
+                recent.keep(function, call);
+            }
         }
+    }
+
+    /** This thread has come to the end of its item. */
+    void withdrawEarlyCalls() {
+        lookahead.get().withdrawAll();
     }
 
     @Override
@@ -142,14 +157,6 @@ sealed class MainDispatcher implements Dispatcher permits Children {
         }
     }
 
-    /** Waits for the lambdas of this thread's forks, and throws if one could not run beside it. */
-    static void finishThread() {
-        Sequence sequence = SEQUENCE.get();
-        if (sequence != null) {
-            sequence.finish();
-        }
-    }
-
     Sent send(TailCall tail) {
         checkStatics(tail.function(), tail.arguments());
         return send(tail.function(), encode(tail.function(), tail.arguments()));
@@ -176,6 +183,7 @@ sealed class MainDispatcher implements Dispatcher permits Children {
 
     @Nullable
     Object receive(Sent sent) {
+        MainWait.forCall(sent.call);
         if (sent.sample != null) {
             sent.sample.check();
         }
@@ -200,7 +208,7 @@ sealed class MainDispatcher implements Dispatcher permits Children {
 
     @Override
     public Fork<?> fork(Batch batch) {
-        return new MainBranches(this, batch, forkThreads).fork();
+        return new MainBranches(this, batch, mapThreads).fork();
     }
 
     @Override
@@ -255,12 +263,6 @@ sealed class MainDispatcher implements Dispatcher permits Children {
         return held.get()[0] == 0;
     }
 
-    /** Plain Java runs a fork's lambda whether or not it is joined. */
-    void awaitForks() {
-        forkThreads.acquireUninterruptibly(MOST_THREADS);
-        forkThreads.release(MOST_THREADS);
-    }
-
     @Override
     public void initializing(int change) {
         held.get()[0] += change;
@@ -277,7 +279,6 @@ sealed class MainDispatcher implements Dispatcher permits Children {
         if (scope != null && scope.kind() == Scope.Kind.TRIAL) {
             throw Scope.refuse("its lambda exits");
         }
-        finishThread();
         exit.accept(status, halt);
     }
 }

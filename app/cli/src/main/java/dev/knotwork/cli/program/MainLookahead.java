@@ -1,9 +1,11 @@
 package dev.knotwork.cli.program;
 
 import dev.knotwork.client.Call;
+import dev.knotwork.code.ahead.EarlyResults;
 import dev.knotwork.code.ahead.Forecast;
 import dev.knotwork.code.ahead.Lookahead;
 import dev.knotwork.code.hooks.Routine;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The plain calls that one thread of {@code main} has sent before reaching them. */
@@ -14,16 +16,37 @@ final class MainLookahead extends Lookahead<RecentCalls.Name, MainLookahead.Earl
     /** The call that the thread is waiting for. If that fails, a repeat of it must be a new try. */
     private RecentCalls.@Nullable Name awaited;
 
+    private final EarlyResults results = new EarlyResults();
+
     static final class Early {
         private final Routine function;
-        private Call call;
+        private final RecentCalls.Name name;
+        private final long bytes;
+        private final EarlyResults.Slot<MainDispatcher.Sent> answered;
 
-        /** Null if it was answered here, or once the thread has taken it. */
-        private MainDispatcher.@Nullable Sent sent;
+        /** Its call, until that is answered or the thread has taken it. */
+        private volatile MainDispatcher.@Nullable Sent pending;
 
-        private Early(Routine function, Call call) {
+        private boolean isStarted;
+
+        private Early(Routine function, Call call, EarlyResults results) {
             this.function = function;
-            this.call = call;
+            name = RecentCalls.Name.of(function, call);
+            bytes = call.heldBytes();
+            answered = results.new Slot<>();
+            pending = new MainDispatcher.Sent(call, null);
+        }
+
+        private void keepAnswer(MainDispatcher.Sent sent) {
+            answered.offer(sent, sent.call().heldBytes());
+            pending = null;
+        }
+
+        private MainDispatcher.@Nullable Sent take() {
+            MainDispatcher.Sent sent = pending;
+            pending = null;
+            MainDispatcher.Sent kept = answered.take();
+            return sent != null ? sent : kept;
         }
     }
 
@@ -38,47 +61,63 @@ final class MainLookahead extends Lookahead<RecentCalls.Name, MainLookahead.Earl
         RecentCalls.Name name = RecentCalls.Name.of(function, call);
         awaited = name;
         Early early = reached(name);
-        MainDispatcher.Sent sent = early == null ? null : early.sent;
-        if (early != null && sent != null) {
-            early.sent = null;
+        MainDispatcher.Sent sent = early == null ? null : early.take();
+        if (sent != null) {
             call.follow(sent.call());
             return new MainDispatcher.Sent(call, sent.sample());
         }
         sent = dispatcher.send(function, call);
-        beforeWaiting(isLocked);
+        if (early == null || !early.isStarted) {
+            beforeWaiting(isLocked);
+        }
         return sent;
     }
 
     @Override
     protected Early prepare(Routine function, @Nullable Object[] arguments) {
         function.checkStatics();
-        return new Early(function, dispatcher.encode(function, arguments));
+        return new Early(function, dispatcher.encode(function, arguments), results);
     }
 
     @Override
     protected RecentCalls.Name keyOf(Early early) {
-        return RecentCalls.Name.of(early.function, early.call);
+        return early.name;
     }
 
     @Override
     protected boolean start(Early early) {
-        Call same = recent.peek(early.function, early.call);
+        Call call = Objects.requireNonNull(early.pending).call();
+        Call same = recent.peek(early.function, call);
+        early.pending = null;
         if (same != null) {
-            early.call = same;
-        } else if (!keyOf(early).equals(awaited)) {
-            early.sent = dispatcher.send(early.function, early.call);
+            early.keepAnswer(new MainDispatcher.Sent(same, null));
+        } else if (!early.name.equals(awaited)) {
+            call.markEarly();
+            MainDispatcher.Sent sent = dispatcher.send(early.function, call);
+            early.pending = sent;
+            early.isStarted = true;
+            call.whenDone(() -> early.keepAnswer(sent));
         }
-        return early.sent != null;
+        return early.isStarted;
+    }
+
+    @Override
+    protected void withdraw(Early early) {
+        MainDispatcher.Sent sent = early.take();
+        if (sent != null) {
+            sent.call().withdraw();
+        }
     }
 
     @Override
     protected long bytesOf(Early early) {
-        return early.call.heldBytes();
+        return early.bytes;
     }
 
     @Override
     protected @Nullable Object resultOf(Early early) {
-        return early.call.isSaved() ? early.call.result() : PENDING;
+        MainDispatcher.Sent sent = early.answered.peek();
+        return sent != null && sent.call().isSaved() ? sent.call().result() : PENDING;
     }
 
     @Override

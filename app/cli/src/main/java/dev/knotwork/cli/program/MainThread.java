@@ -51,11 +51,7 @@ final class MainThread {
 
     private void runMain() {
         try {
-            try {
-                run.program().runMain(arguments.toArray(String[]::new));
-            } finally {
-                MainDispatcher.finishThread();
-            }
+            run.program().runMain(arguments.toArray(String[]::new));
         } catch (Throwable thrown) {
             uncaught = thrown;
             thrown.setStackTrace(withoutLauncher(thrown.getStackTrace()));
@@ -83,7 +79,6 @@ final class MainThread {
             for (Thread thread = anyUserThread(); thread != null; thread = anyUserThread()) {
                 thread.join();
             }
-            run.dispatcher().awaitForks();
             ended.accept(uncaught != null ? 1 : 0);
         } catch (InterruptedException e) {
             ended.accept(1);

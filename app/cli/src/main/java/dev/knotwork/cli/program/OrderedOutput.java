@@ -1,5 +1,6 @@
 package dev.knotwork.cli.program;
 
+import dev.knotwork.guard.runtime.Effects;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -17,6 +18,7 @@ final class OrderedOutput extends OutputStream {
     static void install() {
         System.setOut(new PrintStream(new OrderedOutput(System.out), false, System.out.charset()));
         System.setErr(new PrintStream(new OrderedOutput(System.err), false, System.err.charset()));
+        Effects.printsInOrder(System.out, System.err);
     }
 
     @Override

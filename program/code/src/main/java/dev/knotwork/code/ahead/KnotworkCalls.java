@@ -54,6 +54,7 @@ final class KnotworkCalls {
                         ? invoker.apply(fork, arguments, site.parameters, 'L')
                         : Unknown.VALUE;
             case "lambda$fork$0" -> first;
+            case "complete" -> arguments[1];
             case "of" -> refTo(pass.heap.realize(first));
             case "get" -> first instanceof Ref<?> ref ? ref.get() : Unknown.VALUE;
             case "compute", "computeIfAbsent", "computeIfPresent", "merge" -> invoker.invoke(ofMap(site), arguments);

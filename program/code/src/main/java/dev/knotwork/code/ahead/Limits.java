@@ -12,6 +12,9 @@ final class Limits {
     /** The arguments and results that a body may hold for calls that it has not reached. */
     static final long MOST_BYTES = 32 << 20;
 
+    /** A pass may be cut short, so a call is withdrawn only once so many in a row have not found it. */
+    static final int MOST_MISSES = 16;
+
     /** A pass gives up on code that takes this many steps without reaching a call. */
     static final long MOST_GAP_STEPS = 1_000_000;
 

@@ -1,5 +1,6 @@
 package dev.knotwork.code.ahead;
 
+import dev.knotwork.code.branch.InOrder;
 import java.lang.StackWalker.Option;
 import java.lang.StackWalker.StackFrame;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -76,10 +77,18 @@ final class LiveStack {
     private static List<StackFrame> ofProgram(Stream<StackFrame> stack) {
         List<StackFrame> frames = new ArrayList<>();
         int bundled = 0;
+        // The frames that lead from the program to a branch in order only pass its result on.
+        boolean isInBranch = false;
         for (Iterator<StackFrame> each = stack.iterator(); each.hasNext() && frames.size() < Limits.MOST_FRAMES; ) {
             StackFrame frame = each.next();
             Shape shape = Shape.of(frame.getDeclaringClass());
-            if (shape.isLambda || (frames.isEmpty() && !shape.isBundled())) {
+            if (shape.type == InOrder.class) {
+                frames.add(frame);
+                isInBranch = true;
+                continue;
+            }
+            isInBranch &= !shape.isBundled();
+            if (shape.isLambda || isInBranch || (frames.isEmpty() && !shape.isBundled())) {
                 continue;
             }
             if (shape.author == Shape.Author.KNOTWORK || shape.type.isHidden() || isReflection(shape.type)) {

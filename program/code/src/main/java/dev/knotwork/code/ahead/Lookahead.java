@@ -2,8 +2,10 @@ package dev.knotwork.code.ahead;
 
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.guard.runtime.Scope;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,9 @@ public abstract class Lookahead<K, C> {
 
         boolean isReached;
 
+        /** How many passes in a row have not found it. */
+        int misses;
+
         Early(C call, int rank) {
             this.call = call;
             this.rank = rank;
@@ -41,6 +46,15 @@ public abstract class Lookahead<K, C> {
     private final Forecast forecast;
     private final boolean inMain;
     private Map<K, Early<C>> early = Map.of();
+
+    /** The keys of the latest pass by rank, and how many of them the thread has left behind. */
+    private List<K> foreseen = List.of();
+
+    private int passed;
+
+    /** A call has thrown since the thread last reached one that was foreseen. No pass follows an exception. */
+    private boolean hasThrown;
+
     private int window = Limits.FIRST_WINDOW;
     private int refillAt = Integer.MAX_VALUE;
 
@@ -67,13 +81,16 @@ public abstract class Lookahead<K, C> {
     /** Starts a call, unless its answer is at hand, and returns whether it did. */
     protected abstract boolean start(C call);
 
+    /** Takes back a call that was started, and that the thread will not reach. */
+    protected abstract void withdraw(C call);
+
     /** About how much memory a call holds. */
     protected abstract long bytesOf(C call);
 
     /** A new copy of a call's result, or {@link #PENDING}. It throws what the call threw. */
     protected abstract @Nullable Object resultOf(C call) throws Throwable;
 
-    /** A pass has ended. */
+    /** A pass has ended, or calls have been withdrawn. */
     protected void flush() {}
 
     protected abstract void notice(String message);
@@ -82,15 +99,50 @@ public abstract class Lookahead<K, C> {
     public final @Nullable C reached(K key) {
         Early<C> found = early.get(key);
         if (found == null) {
+            if (hasThrown) {
+                withdrawAll();
+            }
             return null;
         }
+        hasThrown = false;
         aloneCalls = 0;
         found.isReached = true;
+        withdrawBefore(found.rank);
         if (found.rank >= refillAt) {
             window = Math.min(Limits.MOST_WINDOW, 2 * window);
             look();
         }
         return found.call;
+    }
+
+    /** The call that the thread reached last has thrown. */
+    public final void threw() {
+        hasThrown = true;
+    }
+
+    /** Takes back all that the thread has not reached. */
+    public final void withdrawAll() {
+        hasThrown = false;
+        early.values().stream().filter(each -> !each.isReached).forEach(each -> withdraw(each.call));
+        early = Map.of();
+        foreseen = List.of();
+        flush();
+    }
+
+    /** The thread has jumped over these. */
+    private void withdrawBefore(int rank) {
+        boolean any = false;
+        for (; passed < rank; passed++) {
+            Early<C> skipped = early.get(foreseen.get(passed));
+            if (skipped != null && !skipped.isReached) {
+                early.remove(foreseen.get(passed));
+                withdraw(skipped.call);
+                any = true;
+            }
+        }
+        if (any) {
+            flush();
+        }
     }
 
     /**
@@ -133,15 +185,22 @@ public abstract class Lookahead<K, C> {
         Search search = new Search();
         Pass pass = new Pass(search, inMain, mostGap);
         quietly(() -> pass.run(LiveStack.read()));
-        flush();
         refillAt = pass.isCutShort && !search.found.isEmpty() ? search.found.size() / 2 : Integer.MAX_VALUE;
         early.forEach((key, older) -> {
             older.rank = -1;
-            if (!older.isReached && search.found.size() < 2 * window) {
-                search.found.putIfAbsent(key, older);
+            if (older.isReached || search.found.containsKey(key)) {
+                return;
+            }
+            if (++older.misses < Limits.MOST_MISSES && search.found.size() < 2 * window) {
+                search.found.put(key, older);
+            } else {
+                withdraw(older.call);
             }
         });
+        flush();
         early = search.found;
+        foreseen = search.order;
+        passed = 0;
         needsResults |= pass.held > 0;
         alonePlaces.add(pass.waitingAt);
         complaint = pass.complaint != null || mostGap == Limits.MOST_GAP_STEPS ? pass.complaint : complaint;
@@ -159,7 +218,7 @@ public abstract class Lookahead<K, C> {
         Scope scope = new Scope(Scope.Kind.RUNTIME, "").enter();
         try {
             work.run();
-        } catch (IllegalAccessException | RuntimeException | LinkageError | StackOverflowError failure) {
+        } catch (IllegalAccessException | RuntimeException | LinkageError | VirtualMachineError failure) {
             LOG.log(System.Logger.Level.DEBUG, "A pass ended early", failure);
         } finally {
             scope.exit();
@@ -168,6 +227,7 @@ public abstract class Lookahead<K, C> {
 
     private final class Search implements Pass.Finder {
         final Map<K, Early<C>> found = new HashMap<>();
+        final List<K> order = new ArrayList<>();
         int started;
         private int seen;
         private long bytes;
@@ -182,6 +242,7 @@ public abstract class Lookahead<K, C> {
                 Early<C> older = early.get(key);
                 known = new Early<>(older == null ? fresh : older.call, found.size());
                 found.put(key, known);
+                order.add(key);
                 started += older == null && start(fresh) ? 1 : 0;
                 bytes += bytesOf(known.call);
             }

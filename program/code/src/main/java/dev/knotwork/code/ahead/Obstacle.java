@@ -6,7 +6,7 @@ enum Obstacle {
     CONDITION("whether they are made depends on an earlier result, or on an input that cannot be read twice"),
     LONG("the code between them does too much work"),
 
-    OUTSIDE("the program has a function with acceptFirstAnswer, which could read what main has yet to write"),
+    OUTSIDE("they can reach a function with acceptFirstAnswer, which could read what has yet to be written"),
     LOCK("they are made under a lock, or inside a method such as computeIfAbsent");
 
     final String reason;

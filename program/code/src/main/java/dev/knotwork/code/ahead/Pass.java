@@ -61,12 +61,12 @@ final class Pass {
         if (stack.isEmpty()) {
             return;
         }
-        program = (ProgramCode) stack.getFirst().code.owner.type.getClassLoader();
+        program = stack.stream()
+                .filter(frame -> frame.code.owner.isBundled())
+                .map(frame -> (ProgramCode) frame.code.owner.type.getClassLoader())
+                .findFirst()
+                .orElseThrow();
         waitingAt = placeOf(stack);
-        if (inMain && program.readsOutside()) {
-            hold(Obstacle.OUTSIDE);
-            return;
-        }
         try {
             new Interpreter(this).resume(stack);
         } catch (Halt halt) {
@@ -155,6 +155,8 @@ final class Pass {
         Object result = Unknown.VALUE;
         if (heap.doubt > 0) {
             hold(Obstacle.CONDITION);
+        } else if (function.mayReadOutside()) {
+            hold(Obstacle.OUTSIDE);
         } else {
             @Nullable Object[] arguments = new Object[Array.getLength(array)];
             for (int i = 0; i < arguments.length; i++) {

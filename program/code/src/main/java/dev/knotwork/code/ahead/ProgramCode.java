@@ -14,8 +14,5 @@ public interface ProgramCode {
     /** Whether nothing can change an object, or anything that it holds. */
     boolean isImmutable(Object object);
 
-    /** Whether any of its functions may read files, the network or the date. */
-    boolean readsOutside();
-
     Routine routine(String name);
 }

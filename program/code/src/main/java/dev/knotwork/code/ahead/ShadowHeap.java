@@ -48,17 +48,26 @@ final class ShadowHeap {
     /** Counts the places that have become unknown. */
     int version;
 
+    /** The arrays that it has made stay in the table until the pass ends. */
+    private long arrayBytes;
+
     static Set<Object> identitySet() {
         return Collections.newSetFromMap(new IdentityHashMap<>());
     }
 
     <T> T adopt(T made) {
+        if (made.getClass().isArray()) {
+            arrayBytes += Shape.of(made.getClass()).offsetOf(Array.getLength(made));
+            if (arrayBytes > 2 * Limits.MOST_BYTES) {
+                throw Halt.END;
+            }
+        }
         shadowOf(made).isMadeHere = true;
         return made;
     }
 
     boolean isFull() {
-        return shadows.size() > MOST_OBJECTS;
+        return shadows.size() > MOST_OBJECTS || arrayBytes > Limits.MOST_BYTES;
     }
 
     boolean isMadeHere(Object object) {

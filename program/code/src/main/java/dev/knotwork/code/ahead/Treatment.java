@@ -3,10 +3,12 @@ package dev.knotwork.code.ahead;
 import static org.objectweb.asm.Opcodes.*;
 
 import dev.knotwork.code.hooks.StopCheck;
+import dev.knotwork.code.hooks.TurnCheck;
 import dev.knotwork.guard.runtime.Barrier;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.reflect.Modifier;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -19,7 +21,7 @@ enum Treatment {
     /** A method of one of the JDK's value classes. Given values, it is called for real. */
     VALUE,
 
-    /** A static method that touches nothing but numbers and arrays of its own. It is called for real too. */
+    /** A static method that touches nothing but numbers and arrays of its own, and has no loop. It is called for real too. */
     NUMERIC,
 
     /** It writes nothing and makes no call, so with an unknown argument there is nothing to learn from it. */
@@ -71,7 +73,7 @@ enum Treatment {
     /** Whether a method and all that it calls are {@link #NUMERIC}, or else whether they are {@link #READ}. */
     private static boolean isClosed(Code code, boolean numeric, Set<Code> seen) {
         if (!seen.add(code)) {
-            return true;
+            return !numeric; // A recursion or a loop may never end for arguments that the program would have rejected.
         }
         if (!code.hasBody || seen.size() > MOST_METHODS || (numeric && !code.owner.isReady())) {
             return false;
@@ -79,6 +81,10 @@ enum Treatment {
         Op[] ops = code.ops();
         try {
             for (int at = 0; at < ops.length; at++) {
+                int from = at;
+                if (numeric && Arrays.stream(ops[at].next).anyMatch(next -> next <= from)) {
+                    return false;
+                }
                 if ((numeric || code.joins().returnsFrom(at)) && !isClosed(code, ops[at], numeric, seen)) {
                     return false;
                 }
@@ -107,7 +113,7 @@ enum Treatment {
 
     private static boolean isClosed(Site site, boolean numeric, Set<Code> seen) {
         Class<?> owner = site.owner.type;
-        if (owner == StopCheck.class || owner == Barrier.class) {
+        if (owner == StopCheck.class || owner == TurnCheck.class || owner == Barrier.class) {
             return true;
         }
         if (site.declared == null || site.isVirtual) {

@@ -4,6 +4,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Some items of a {@code map}, or the one of a {@code fork}, as a {@link Runner} sees them. */
 public interface Batch {
+    /** Takes the place of the result of an item that was stopped. No later item's result counts. */
+    Object STOPPED = new Object();
+
     int size();
 
     /** Whether the parent's own thread must run the items, one after another. If not, any threads may. */

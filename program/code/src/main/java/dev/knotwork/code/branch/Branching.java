@@ -2,8 +2,6 @@ package dev.knotwork.code.branch;
 
 import dev.knotwork.Fork;
 import dev.knotwork.Knotwork;
-import dev.knotwork.code.classfile.Symbol;
-import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.guard.runtime.StaticState;
 import dev.knotwork.values.call.Traces;
 import java.lang.reflect.Modifier;
@@ -11,8 +9,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,60 +29,114 @@ public final class Branching {
         }
     };
 
+    /** Native code can change such an object, or what it stands for, with no write that the barrier could see. */
+    private static final ClassValue<Boolean> HAS_NATIVE_STATE = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+            if (!(type.getClassLoader() instanceof ProgramClasses program)) {
+                return type.getName().matches("java\\.nio\\.Direct\\w*Buffer[SU]?|jdk\\.internal\\.foreign\\..*");
+            }
+            return program.hasNativeMethods(type) || (type.getSuperclass() != null && get(type.getSuperclass()));
+        }
+    };
+
     final Runner runner;
 
     private final StaticState statics;
-    private final Supplier<Catalog> catalog;
-    private final Map<String, ChangeForecast> forecasts = new ConcurrentHashMap<>();
 
-    /** @param catalog is asked only if {@code main} forks */
-    public Branching(Runner runner, StaticState statics, Supplier<Catalog> catalog) {
+    /** The thread of {@code main} that has marks on. Another's would rely on them, and they could come off at any time. */
+    private @Nullable Sequence marker;
+
+    public Branching(Runner runner, StaticState statics) {
         this.runner = runner;
         this.statics = statics;
-        this.catalog = catalog;
+    }
+
+    static boolean hasHiddenState(Object object) {
+        return HAS_NATIVE_STATE.get(object.getClass());
     }
 
     public List<@Nullable Object> map(Collection<?> items, Function<@Nullable Object, ?> lambda, Style style) {
-        return items.size() < 2 || !runner.mayBranch()
-                ? mapHere(items, lambda)
-                : new MapRun(this, items.toArray(), lambda, style).run();
+        return map(items, lambda, style, runner.mayBranch() && !Site.of(lambda).conflicted ? Items.of(items) : null);
     }
 
     /** A {@code map} whose items, with their calls, go one after another on the calling thread. */
     public List<@Nullable Object> mapHere(Collection<?> items, Function<@Nullable Object, ?> lambda) {
-        int[] index = {-1};
+        return map(items, lambda, Style.PLAIN, null);
+    }
+
+    private List<@Nullable Object> map(
+            Collection<?> items, Function<@Nullable Object, ?> lambda, Style style, @Nullable Items ahead) {
+        List<@Nullable Object> results = new ArrayList<>(items.size());
         try {
-            return Knotwork.<@Nullable Object, @Nullable Object>map(items, item -> {
-                index[0]++;
-                return runner.complete(lambda.apply(item));
-            });
+            return ahead == null
+                    ? InOrder.map(runner, Items.iteratorOf(items), lambda, results)
+                    : new MapRun(this, ahead, lambda, style, results).run();
         } catch (Throwable thrown) {
-            Traces.leavingMap(thrown, index[0]);
+            Traces.leavingMap(thrown, results.size());
             throw thrown;
         }
     }
 
-    /** @param body the lambda's method, or nothing if it was made somewhere else */
-    public Fork<?> fork(Supplier<?> lambda, Style style, String body) {
+    /** A fork that is stopped can be put right only by starting its parent over, so {@code main} tries none. */
+    public Fork<?> fork(Supplier<?> lambda, Style style) {
         if (!runner.mayBranch()) {
             return forkHere(lambda);
         }
         Site site = Site.of(lambda);
-        if (!site.conflicted && (style != Style.ONLY_CALL || site.waits) && !isTooRisky(lambda, body)) {
+        if (runner.canStartOver() && !site.conflicted && (style != Style.ONLY_CALL || site.waits)) {
             Sequence parent = Sequence.of(runner);
             parent.makeRoom();
-            TriedFork fork = new TriedFork(runner, parent, lambda, style != Style.PLAIN, makerOf(body));
-            fork.trial.loan.add(lambda);
-            if (!fork.trial.loan.holdsAny(object -> LOCKS_ITSELF.get(object.getClass()))) {
-                markStatics(fork.trial);
+            TriedFork fork = new TriedFork(runner, parent, lambda, style != Style.PLAIN);
+            mark(fork.trial, lambda);
+            if (!fork.trial.loan.holdsAny(object -> LOCKS_ITSELF.get(object.getClass()) || hasHiddenState(object))) {
                 parent.add(fork);
                 return shareable(fork.start());
             }
             fork.trial.loan.close();
         }
-        Function<@Nullable Object, ?> item = _ -> lambda.get();
-        return shareable(runner.fork(
-                new OrderedRun(site, new Object[1], item, new ArrayList<>(), true, OrderedRun.Until.END, _ -> {})));
+        long waits = runner.waits();
+        Fork<?> ordered = InOrder.fork(this, lambda);
+        if (!site.waits && runner.waits() != waits) {
+            site.waits = true;
+        }
+        return shareable(ordered);
+    }
+
+    /** Sends the call that a fork's lambda has ended with. One that can read a file must end before its parent goes on. */
+    Fork<?> send(@Nullable Object result) {
+        if (result != null && runner.isCall(result) && !runner.mayReadOutside(result)) {
+            return runner.fork(new LastCall(result));
+        }
+        Object value = runner.complete(result);
+        return () -> value;
+    }
+
+    private record LastCall(Object call) implements Batch {
+        @Override
+        public int size() {
+            return 1;
+        }
+
+        @Override
+        public boolean isOrdered() {
+            return true;
+        }
+
+        @Override
+        public boolean isDeferring() {
+            return true;
+        }
+
+        @Override
+        public Object run(int index) {
+            return call;
+        }
+
+        @Override
+        public boolean accept(@Nullable Object result) {
+            return true;
+        }
     }
 
     /** A {@code fork} that runs to its end on the calling thread. */
@@ -107,33 +157,25 @@ public final class Branching {
         };
     }
 
-    /** In {@code main} a conflict is an error, so a fork that looks as if it would have one is not tried. */
-    private boolean isTooRisky(Supplier<?> lambda, String body) {
-        if (runner.canStartOver()) {
-            return false;
+    /** Whether a sequence may mark objects now. If so, no other thread of {@code main} may until it has none marked. */
+    boolean mayMark(Sequence parent) {
+        if (runner.canStartOver() || parent.isTried()) {
+            return true;
         }
-        ChangeForecast forecast = body.isEmpty()
-                ? ChangeForecast.OBJECTS
-                : forecasts.computeIfAbsent(body, _ -> ChangeForecast.of(catalog.get(), Symbol.parse(body)));
-        return forecast == ChangeForecast.ANYTHING
-                || (forecast == ChangeForecast.OBJECTS && !Immutables.contains(lambda));
+        synchronized (this) {
+            if (marker == null || !marker.hasMarks) {
+                marker = parent;
+            }
+            parent.hasMarks = marker == parent;
+            return parent.hasMarks;
+        }
     }
 
-    private static String makerOf(String body) {
-        int dot = body.indexOf('.');
-        return dot < 0 ? "your program" : body.substring(0, dot).replace('/', '.');
-    }
-
-    /** Marks all that lambdas could change, and returns false if that is more than so many objects. */
-    boolean mark(Marks marks, Object root, int most) {
-        markStatics(marks);
-        return marks.loan.add(root, most);
-    }
-
-    /** The barrier watches the rest of the static state by itself. */
-    private void markStatics(Marks marks) {
+    /** Marks all that lambdas could change. The barrier watches the rest of the static state by itself. */
+    void mark(Trial trial, Object root) {
         if (!runner.canStartOver()) {
-            marks.loan.addChanged(statics).add(System.in);
+            trial.loan.addChanged(statics).add(System.in);
         }
+        trial.loan.add(root);
     }
 }

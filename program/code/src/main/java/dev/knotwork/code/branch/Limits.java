@@ -13,10 +13,11 @@ public final class Limits {
     /** How often one map is tried. A lambda that fills a lazy field is stopped only the first time. */
     static final int MOST_TRIALS = 3;
 
-    /** A map of tail calls in {@code main} marks at most this many objects, and so many more for each item. */
-    static final int WATCHED_OBJECTS = 50_000;
+    /** Once an item is stopped, the later ones only warm the cache. They are given up if none ends for at least this long. */
+    private static final long LEAST_PATIENCE_NANOS = 1_000_000_000;
 
-    static final int WATCHED_OBJECTS_PER_ITEM = 100;
+    /** How long withdrawn items have to end before their loops begin to check. */
+    static final Duration STOP_AFTER = Duration.ofMillis(100);
 
     /** With this many forks still holding their marks, the parent waits for them. */
     static final int MOST_OPEN_FORKS = 65_536;
@@ -26,8 +27,10 @@ public final class Limits {
 
     static final int DEADLOCK_POLLS = 30;
 
-    /** A map that spends this long making calls one at a time is named to the user. */
-    static final Duration NOTICE_AFTER = Duration.ofSeconds(1);
-
     private Limits() {}
+
+    /** How long to wait for the next of the items after a stopped one, given how long that one took. */
+    public static long patience(long nanosToStop) {
+        return Math.max(LEAST_PATIENCE_NANOS, 2 * nanosToStop);
+    }
 }

@@ -1,5 +1,7 @@
 package dev.knotwork.code.branch;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -8,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The remaining items of a map, run one after another on the parent's thread. It needs no marks, so this is the cheap
  * way. It stops early if its lambda turns out to wait or to be slow, and the rest can then be tried side by side.
+ *
+ * <p>Only in a function does it go on while an item's last call is under way. The later items are then ahead of their
+ * turn: their output is held back, and before an effect the body starts over, since nothing could undo that.
  */
 final class OrderedRun implements Batch {
     /** What makes it stop early. */
@@ -16,14 +21,19 @@ final class OrderedRun implements Batch {
         WAITING,
 
         /** It has taken as long as marking would have. */
-        MARKING_PAYS,
-        END
+        MARKING_PAYS
     }
 
     private static final long SLOW_FOR_NANOS = 250_000_000;
     private static final long SLOW_ONE_IN = 3;
 
-    private final @Nullable Object[] items;
+    private record Print(int index, Runnable print) {}
+
+    private final Runner runner;
+    private final Sequence parent;
+    private final @Nullable OrderedRun outer;
+    private final Deque<Print> held = new ArrayDeque<>(0);
+    private final Items items;
     private final int first;
     private final Function<@Nullable Object, ?> lambda;
     private final List<@Nullable Object> results;
@@ -37,21 +47,27 @@ final class OrderedRun implements Batch {
     private long firstSlowAt;
     private boolean isSlow;
     private int waits;
+    private boolean hasEffects;
+    private boolean isRunning;
 
     /** @param startRest is given the index of the first item that it leaves out, before its calls are waited for */
     OrderedRun(
+            Runner runner,
             Site site,
-            @Nullable Object[] items,
+            Items items,
             Function<@Nullable Object, ?> lambda,
             List<@Nullable Object> results,
-            boolean deferring,
             Until until,
             IntConsumer startRest) {
         this.site = site;
         this.items = items;
         this.lambda = lambda;
         this.results = results;
-        this.deferring = deferring;
+        this.runner = runner;
+        parent = Sequence.of(runner);
+        outer = parent.ordered;
+        deferring = until == Until.WAITING_OR_SLOW
+                || (until == Until.MARKING_PAYS && runner.canStartOver() && !site.careful);
         this.until = until;
         this.startRest = startRest;
         first = results.size();
@@ -60,16 +76,46 @@ final class OrderedRun implements Batch {
 
     /** After an exception: whether lambdas have run that a loop would not have reached. */
     boolean hasOverrun() {
-        return first + started > results.size() + 1;
+        return deferring && first + started > results.size() + 1;
     }
 
-    int waits() {
-        return waits;
+    void runAll() {
+        parent.ordered = this;
+        try {
+            runner.map(this);
+        } finally {
+            parent.ordered = outer;
+        }
+    }
+
+    /** Whether the item that is running, or one around it, may yet turn out never to be reached. */
+    boolean isAhead() {
+        return isItemAhead() || (outer != null && outer.isAhead());
+    }
+
+    private boolean isItemAhead() {
+        return deferring && isRunning && first + started > results.size() + 1;
+    }
+
+    /** Returns false if the output need not wait. */
+    boolean holds(Runnable print) {
+        return isItemAhead() ? held.add(new Print(started - 1, print)) : outer != null && outer.holds(print);
+    }
+
+    /** Notes that the item that is running is about to have an effect, which later ones are then likely to have too. */
+    void beforeEffect() {
+        if (deferring && isRunning) {
+            hasEffects = true;
+            site.careful = true;
+        }
+        if (outer != null) {
+            outer.beforeEffect();
+        }
     }
 
     @Override
     public int size() {
-        return items.length - first;
+        return items.forecast.size() - first;
     }
 
     @Override
@@ -85,12 +131,22 @@ final class OrderedRun implements Batch {
     @Override
     public @Nullable Object run(int index) {
         started = index + 1;
-        return lambda.apply(items[first + index]);
+        isRunning = true;
+        try {
+            Object result = lambda.apply(items.iterator.next());
+            return deferring ? result : runner.complete(result);
+        } finally {
+            isRunning = false;
+        }
     }
 
     @Override
     public boolean accept(@Nullable Object result) {
-        return results.add(result);
+        results.add(result);
+        while (!held.isEmpty() && first + held.getFirst().index <= results.size()) {
+            parent.output(outer, held.removeFirst().print);
+        }
+        return true;
     }
 
     /**
@@ -99,12 +155,13 @@ final class OrderedRun implements Batch {
      */
     @Override
     public boolean hasStopped() {
-        return switch (until) {
-            case WAITING_OR_SLOW -> waits > 0 || isSlow;
-            case WAITING -> waits > 0;
-            case MARKING_PAYS -> System.nanoTime() - began > site.dearMarkingNanos;
-            case END -> false;
-        };
+        return hasEffects
+                || !items.iterator.hasNext()
+                || switch (until) {
+                    case WAITING_OR_SLOW -> waits > 0 || isSlow;
+                    case WAITING -> waits > 0;
+                    case MARKING_PAYS -> System.nanoTime() - began > site.dearMarkingNanos;
+                };
     }
 
     @Override

@@ -11,7 +11,8 @@ public interface Runner {
 
     /**
      * Runs a batch, and hands it the results in order. The first exception in order is thrown. If the batch turns a
-     * result down, the other items still run, so that their calls are cached.
+     * result down, the other items still run so that their calls are cached, for as long as they keep ending. Whatever
+     * is left when this returns or throws is withdrawn.
      */
     void map(Batch batch);
 
@@ -22,6 +23,15 @@ public interface Runner {
 
     /** Starts a batch of one item. If it is ordered, its lambda has returned when this does. */
     Fork<?> fork(Batch batch);
+
+    /** Whether a lambda has returned a call in place of its result. */
+    boolean isCall(@Nullable Object result);
+
+    /** Whether it has returned one that can read files, the network or the date. */
+    boolean mayReadOutside(@Nullable Object result);
+
+    /** One more (+1) or one fewer (-1) trial needs the program's loops to check whether they are to stop. */
+    void needChecks(int change);
 
     /** Encodes the arguments of the call that a lambda returned, if it did, so that no later change shows in them. */
     @Nullable
@@ -40,10 +50,15 @@ public interface Runner {
     /** Parks this thread until a condition holds. Whoever makes it true unparks the thread. */
     void await(BooleanSupplier condition);
 
+    /** Changes whenever this thread waits for a call. Only a runner that can start over need count. */
+    default long waits() {
+        return 0;
+    }
+
     /** Whether this thread's code is a function's, which may be run again. */
     boolean canStartOver();
 
-    /** Returns what to throw after a conflict. It starts the body over if that can be done, and else is the error. */
+    /** Returns what to throw after a conflict, to start the body over. */
     RuntimeException conflict(String message);
 
     /** Tells the user what is holding the program back. */

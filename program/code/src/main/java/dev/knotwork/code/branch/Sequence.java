@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +23,18 @@ import org.jspecify.annotations.Nullable;
  * An object that is still marked once a sequence has given back its own must belong to a parent.
  */
 public final class Sequence {
+    static final String READS_OUTSIDE = "calls a function that can read a file";
+
     private final Runner runner;
     private final boolean tried;
+
+    /** What it is an item of, if it is tried. */
+    private final @Nullable Trial trial;
 
     /** The thread-locals that have a value on the threads that it stands in for. */
     private final Set<Object> parentsLocals;
 
-    private final Deque<Marks> open = new ArrayDeque<>(2);
+    private final Deque<Trial> open = new ArrayDeque<>(2);
 
     /** The forks on trial and the output, in plain Java's order, from the first that cannot be passed on yet. */
     private final Deque<Object> pending = new ArrayDeque<>(2);
@@ -36,16 +42,29 @@ public final class Sequence {
     /** Its thread is doing the work of a branch, so a write is not the program's. */
     boolean suspended;
 
-    Sequence(Runner runner, boolean tried, Set<Object> parentsLocals) {
+    /** In {@code main}, whether it has marks on or is about to. Other threads read it. */
+    volatile boolean hasMarks;
+
+    /** A fork of its own that was stopped, and that it has therefore run ahead of. */
+    private volatile @Nullable TriedFork overtaken;
+
+    private final Thread thread = Thread.currentThread();
+
+    /** The innermost map that it is running in order. */
+    @Nullable
+    OrderedRun ordered;
+
+    Sequence(Runner runner, @Nullable Trial trial, Set<Object> parentsLocals) {
         this.runner = runner;
-        this.tried = tried;
+        this.trial = trial;
+        tried = trial != null;
         this.parentsLocals = parentsLocals;
     }
 
     static Sequence of(Runner runner) {
         Sequence sequence = runner.sequence();
         if (sequence == null) {
-            sequence = new Sequence(runner, false, Set.of());
+            sequence = new Sequence(runner, null, Set.of());
             runner.setSequence(sequence);
         }
         return sequence;
@@ -53,6 +72,10 @@ public final class Sequence {
 
     boolean isTried() {
         return tried;
+    }
+
+    boolean isWithdrawn() {
+        return trial != null && trial.isWithdrawn();
     }
 
     /** Those that a lambda would see on this thread, and would miss on another. */
@@ -66,16 +89,43 @@ public final class Sequence {
      * @param target null for static state, and {@link Effects#ANY} for an effect outside the heap
      */
     public void beforeWrite(@Nullable Object target) {
-        if (suspended || (!tried && open.isEmpty()) || (target == Effects.ANY && !Effects.isPrograms())) {
+        if (suspended || (!tried && open.isEmpty() && ordered == null)) {
+            return;
+        }
+        if (target == Effects.ANY) {
+            if (Effects.isPrograms()) {
+                beforeEffect("uses a stream, a lock, native code or another thread");
+            }
             return;
         }
         settle();
         if (tried && target == null) {
             throw stop("changes static state");
-        } else if (tried && target == Effects.ANY) {
-            throw stop("writes a file or uses another thread");
         } else if (tried && target != null && Loan.isLent(target)) {
             throw stop("changes a shared " + target.getClass().getTypeName());
+        }
+    }
+
+    /** Comes before the program waits for a call. One that can read a file is made only in its turn. */
+    public void beforeCall(boolean mayReadOutside) {
+        ItemScope.stopIfWithdrawn();
+        stopIfAheadOfFork();
+        if (mayReadOutside) {
+            beforeEffect(READS_OUTSIDE);
+        }
+    }
+
+    /** Comes before something that cannot be undone, and returns only if plain Java would do it now. */
+    private void beforeEffect(String what) {
+        if (tried) {
+            throw stop(what);
+        }
+        settle();
+        if (ordered != null) {
+            ordered.beforeEffect();
+            if (ordered.isAhead()) {
+                throw runner.conflict("A lambda " + what + " while an earlier item's call is under way.");
+            }
         }
     }
 
@@ -92,9 +142,20 @@ public final class Sequence {
     }
 
     /** Prints something, now or when plain Java would have got this far. */
-    public synchronized void output(Runnable print) {
-        pending.add(print);
-        flush();
+    public void output(Runnable print) {
+        Scope scope = Scope.current();
+        if (tried && scope != null && scope.kind() == Scope.Kind.INITIALIZER) {
+            print.run(); // It will not run again, even if this item does.
+        } else {
+            output(ordered, print);
+        }
+    }
+
+    synchronized void output(@Nullable OrderedRun within, Runnable print) {
+        if (within == null || !within.holds(print)) {
+            pending.add(print);
+            flush();
+        }
     }
 
     /** Passes on the output that no fork holds up. A fork that was stopped holds up all that follows, for good. */
@@ -123,8 +184,8 @@ public final class Sequence {
         return Collections.unmodifiableList(output);
     }
 
-    void add(Marks marks) {
-        open.add(marks);
+    void add(Trial marked) {
+        open.add(marked);
     }
 
     /** Comes before a fork's objects are marked, since it may take off marks that those would rely on. */
@@ -147,6 +208,9 @@ public final class Sequence {
         while (!open.isEmpty() && open.getLast().areIdle()) {
             open.removeLast().loan.close();
         }
+        if (hasMarks && open.isEmpty()) {
+            hasMarks = false;
+        }
     }
 
     /** Waits for every lambda that it has started, and takes off all its marks. */
@@ -156,7 +220,7 @@ public final class Sequence {
         }
         suspended = true;
         try {
-            open.forEach(Marks::beforeChange);
+            open.forEach(Trial::awaitIdle);
             release();
         } finally {
             suspended = false;
@@ -186,6 +250,24 @@ public final class Sequence {
             }
         }
         return forks;
+    }
+
+    /** Any thread. What this sequence does from now on counts for nothing, and it may be waiting for the fork's change. */
+    void hasOvertaken(TriedFork fork) {
+        overtaken = fork;
+        LockSupport.unpark(thread);
+    }
+
+    /** Any thread may ask. */
+    public boolean isAheadOfFork() {
+        return overtaken != null;
+    }
+
+    public void stopIfAheadOfFork() {
+        TriedFork fork = overtaken;
+        if (fork != null) {
+            throw conflict(fork.site, fork.trouble());
+        }
     }
 
     /** Gives up this sequence, which has run ahead of a lambda that it should have waited for. */

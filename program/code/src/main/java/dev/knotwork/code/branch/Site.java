@@ -12,20 +12,14 @@ final class Site {
     /** It waited for a call although it ends in one, so running it in order would hold its calls up. */
     volatile boolean waits;
 
-    /** A call that it ended with has thrown, and then it matters whether later items changed anything. */
-    volatile boolean watched;
-
-    /** It reaches too much to be marked for each map. */
-    volatile boolean tooLargeToWatch;
+    /** It has had an effect, or run past a call that threw, so it runs ahead only on trial. */
+    volatile boolean careful;
 
     /** How long its last marking took, if that was longer than the map itself, and else 0. */
     volatile long dearMarkingNanos;
 
     /** It has been in a conflict, so it never runs ahead again. */
     volatile boolean conflicted;
-
-    /** The user has been told that it holds its calls up. */
-    volatile boolean named;
 
     static Site of(Object lambda) {
         return OF_CLASS.get(lambda.getClass());

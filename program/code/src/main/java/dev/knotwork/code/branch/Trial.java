@@ -1,6 +1,11 @@
 package dev.knotwork.code.branch;
 
+import static dev.knotwork.code.branch.Batch.STOPPED;
+
+import dev.knotwork.guard.runtime.Loan;
 import dev.knotwork.guard.runtime.Scope;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,12 +20,12 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Lambdas that run ahead of their turn, on any threads, while all that they share is marked. */
-final class Trial extends Marks {
-    /** Takes the place of the result of an item that was stopped. */
-    static final Object STOPPED = new Object();
-
+final class Trial {
     /** The sign bit of {@link #running}: no more items may start. */
     private static final int CLOSED = Integer.MIN_VALUE;
+
+    /** What it has marked. Its parent's {@link Sequence} decides when the marks come off. */
+    final Loan loan = new Loan();
 
     private final Runner runner;
     private final Sequence parent;
@@ -31,6 +36,18 @@ final class Trial extends Marks {
     private final AtomicReferenceArray<@Nullable Thread> threads;
     private final Map<Integer, List<Runnable>> output = new ConcurrentHashMap<>(0);
     private final ConcurrentLinkedQueue<Thread> waiting = new ConcurrentLinkedQueue<>();
+
+    /** The items whose lambdas have returned, how many of the first all have, and who waits for that to grow. */
+    private final BitSet returned = new BitSet();
+
+    private volatile int returnedInARow;
+    private final Map<Integer, Thread> gated = new HashMap<>(0);
+
+    /** The first item whose lambda was stopped or threw. */
+    private volatile int firstFailed = Integer.MAX_VALUE;
+
+    private volatile boolean withdrawn;
+    private boolean isChecking;
 
     /** Why an item was stopped, in words that follow "because", or null if none was. */
     private volatile @Nullable String reason;
@@ -44,27 +61,31 @@ final class Trial extends Marks {
         threads = new AtomicReferenceArray<>(size);
     }
 
-    /** Runs one item, and returns its result or {@link #STOPPED}. */
+    /** Runs one item, and returns its result or {@link Batch#STOPPED}. */
     @Nullable
     Object run(int index) {
-        if (running.getAndUpdate(count -> count < 0 ? count : count + 1) < 0) {
+        if (parent.isWithdrawn() || running.getAndUpdate(count -> count < 0 ? count : count + 1) < 0) {
+            ended(index, false);
             return STOPPED;
         }
         threads.setRelease(index, Thread.currentThread());
+        Object result = STOPPED;
         try {
-            return attempt(index);
+            result = attempt(index);
+            return result;
         } finally {
+            ended(index, result != STOPPED);
             threads.setRelease(index, null);
             if (running.decrementAndGet() == CLOSED) {
-                waiting.forEach(LockSupport::unpark);
+                fallIdle();
             }
         }
     }
 
     private @Nullable Object attempt(int index) {
         Sequence outer = runner.sequence();
-        Sequence item = new Sequence(runner, true, parentsLocals);
-        Scope scope = new Scope(Scope.Kind.TRIAL, "a lambda");
+        Sequence item = new Sequence(runner, this, parentsLocals);
+        Scope scope = new ItemScope(this);
         runner.setSequence(item);
         scope.enter();
         try {
@@ -74,9 +95,10 @@ final class Trial extends Marks {
             } finally {
                 item.settle();
             }
-            return wasStopped(scope) ? STOPPED : prepare(result);
+            return wasStopped(scope) || !isInTime(index, result) ? STOPPED : prepare(result);
         } catch (Throwable thrown) {
-            if (wasStopped(scope)) {
+            // In main, the items beside it may have taken the memory. A worker tries the whole call again by itself.
+            if (wasStopped(scope) || (thrown instanceof OutOfMemoryError && !runner.canStartOver())) {
                 return STOPPED;
             }
             throw thrown;
@@ -88,6 +110,71 @@ final class Trial extends Marks {
                 output.put(index, printed);
             }
         }
+    }
+
+    /** A call that can read a file must wait until no earlier lambda can write one. Returns false if one was stopped. */
+    private boolean isInTime(int index, @Nullable Object result) {
+        if (!runner.mayReadOutside(result)) {
+            return true;
+        }
+        if (parent.isTried() || threads.length() == 1) {
+            throw Sequence.stop(Sequence.READS_OUTSIDE);
+        }
+        synchronized (this) {
+            gated.put(index, Thread.currentThread());
+        }
+        runner.await(() -> returnedInARow >= index || firstFailed < index || withdrawn);
+        synchronized (this) {
+            gated.remove(index);
+        }
+        return returnedInARow >= index;
+    }
+
+    private synchronized void ended(int index, boolean hasReturned) {
+        if (hasReturned) {
+            returned.set(index);
+            returnedInARow = returned.nextClearBit(returnedInARow);
+            LockSupport.unpark(gated.isEmpty() ? null : gated.get(returnedInARow));
+        } else if (index < firstFailed) {
+            firstFailed = index;
+            gated.values().forEach(LockSupport::unpark);
+        }
+    }
+
+    /** Nothing that its items do counts any longer. Those that are running stop at their next loop or wait. */
+    synchronized void withdraw() {
+        if (withdrawn) {
+            return;
+        }
+        withdrawn = true;
+        close();
+        if (!areIdle()) {
+            // Checks make the JIT compile the program again, and most items end by themselves.
+            CompletableFuture.delayedExecutor(Limits.STOP_AFTER.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
+                    .execute(this::startChecking);
+            for (int index = 0; index < threads.length(); index++) {
+                LockSupport.unpark(threads.get(index));
+            }
+        }
+    }
+
+    private synchronized void startChecking() {
+        if (!areIdle()) {
+            isChecking = true;
+            runner.needChecks(1);
+        }
+    }
+
+    boolean isWithdrawn() {
+        return withdrawn || parent.isWithdrawn();
+    }
+
+    private synchronized void fallIdle() {
+        if (isChecking) {
+            isChecking = false;
+            runner.needChecks(-1);
+        }
+        waiting.forEach(LockSupport::unpark);
     }
 
     private @Nullable Object prepare(@Nullable Object result) {
@@ -122,18 +209,13 @@ final class Trial extends Marks {
     /** No more items may start. */
     void close() {
         if (running.updateAndGet(count -> count | CLOSED) == CLOSED) {
-            waiting.forEach(LockSupport::unpark);
+            fallIdle();
         }
     }
 
-    @Override
+    /** Whether no lambda relies on its marks any longer. */
     boolean areIdle() {
         return running.get() == CLOSED;
-    }
-
-    @Override
-    void beforeChange() {
-        awaitIdle();
     }
 
     /**

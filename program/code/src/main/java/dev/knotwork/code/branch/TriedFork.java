@@ -6,7 +6,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A fork whose lambda runs beside its parent. Plain Java would have finished it first. That makes no difference as long
+ * A function's fork whose lambda runs beside its parent. Plain Java would have finished it first. That makes no difference as long
  * as the lambda changes nothing, and the parent waits for it before changing anything that it can reach.
  */
 final class TriedFork implements Batch {
@@ -16,16 +16,13 @@ final class TriedFork implements Batch {
     private final Runner runner;
     private final Sequence parent;
     private final boolean deferring;
-    private final String maker;
     private volatile List<Runnable> output = List.of();
     private volatile boolean returned;
 
-    /** @param maker what errors call the place where it was made */
-    TriedFork(Runner runner, Sequence parent, Supplier<?> lambda, boolean deferring, String maker) {
+    TriedFork(Runner runner, Sequence parent, Supplier<?> lambda, boolean deferring) {
         this.runner = runner;
         this.parent = parent;
         this.deferring = deferring;
-        this.maker = maker;
         site = Site.of(lambda);
         trial = new Trial(runner, parent, site, 1, _ -> lambda.get());
     }
@@ -40,8 +37,7 @@ final class TriedFork implements Batch {
     }
 
     String trouble() {
-        return "The fork in " + maker + " could not run beside its parent, because " + trial.reason()
-                + ". Have it return a value, and make the change after the join.";
+        return "A fork could not run beside its parent, because " + trial.reason() + ".";
     }
 
     /** Starts it. */
@@ -58,7 +54,7 @@ final class TriedFork implements Batch {
     private @Nullable Object join(Fork<?> started) {
         Object result = started.join();
         Sequence joiner = Sequence.of(runner);
-        if (result == Trial.STOPPED) {
+        if (result == STOPPED) {
             throw joiner.conflict(site, trouble());
         }
         if (joiner == parent) {
@@ -76,6 +72,9 @@ final class TriedFork implements Batch {
             returned = true;
             trial.close();
             parent.flush();
+            if (!hasSucceeded()) {
+                parent.hasOvertaken(this);
+            }
         }
     }
 

@@ -36,6 +36,21 @@ public interface Dispatcher extends Runner, RunningCall {
     void exit(int status, boolean halt);
 
     @Override
+    default boolean isCall(@Nullable Object result) {
+        return result instanceof TailCall;
+    }
+
+    @Override
+    default boolean mayReadOutside(@Nullable Object result) {
+        return result instanceof TailCall call && call.function().mayReadOutside();
+    }
+
+    @Override
+    default void needChecks(int change) {
+        StopCheck.needed(change);
+    }
+
+    @Override
     default @Nullable Object prepare(@Nullable Object result) {
         if (!(result instanceof TailCall call)) {
             return result;

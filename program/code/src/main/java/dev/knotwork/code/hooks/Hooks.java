@@ -93,11 +93,11 @@ public final class Hooks {
 
     /** For a lambda that was made somewhere else. */
     public static Fork<?> fork(Supplier<?> branch) {
-        return fork(branch, Style.PLAIN, "");
+        return fork(branch, Style.PLAIN);
     }
 
-    public static Fork<?> fork(Supplier<?> branch, Style style, String body) {
-        return hasContext() ? BRANCHING.forkHere(branch) : BRANCHING.fork(branch, style, body);
+    public static Fork<?> fork(Supplier<?> branch, Style style) {
+        return hasContext() ? BRANCHING.forkHere(branch) : BRANCHING.fork(branch, style);
     }
 
     /** Whether a lambda could see something on this thread that it would not see on another. */

@@ -27,6 +27,9 @@ public interface Routine {
     /** Whether it may read files, the network and the date. */
     boolean acceptsFirstAnswer();
 
+    /** Whether it can reach a function that may. */
+    boolean mayReadOutside();
+
     /** A digest of all the code that it can reach. */
     Key identity();
 

@@ -1,5 +1,6 @@
 package dev.knotwork.code.hooks;
 
+import dev.knotwork.code.branch.ItemScope;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MutableCallSite;
@@ -18,6 +19,9 @@ public final class StopCheck {
 
     private static volatile Runnable action = () -> {};
 
+    private static boolean isEnabled;
+    private static int trials;
+
     private StopCheck() {}
 
     /** Sets what a check does while checks are on. It throws an {@code Error} to stop its thread's call. */
@@ -25,8 +29,16 @@ public final class StopCheck {
         action = check;
     }
 
+    /** Turns the checks on or off for a worker's calls. */
     public static synchronized void enable(boolean on) {
-        MethodHandle target = on ? ON : OFF;
+        isEnabled = on;
+        needed(0);
+    }
+
+    /** Changes how many trials have withdrawn items that still run. */
+    static synchronized void needed(int change) {
+        trials += change;
+        MethodHandle target = isEnabled || trials > 0 ? ON : OFF;
         if (SITE.getTarget() != target) {
             SITE.setTarget(target);
         }
@@ -35,6 +47,7 @@ public final class StopCheck {
     /** Woven code calls this. */
     public static void check() {
         if (SITE.getTarget() != OFF) {
+            ItemScope.stopIfWithdrawn();
             action.run();
         }
     }

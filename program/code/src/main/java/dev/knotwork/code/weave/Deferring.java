@@ -25,6 +25,7 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
+import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.DynamicCallSiteDesc;
@@ -160,7 +161,7 @@ final class Deferring {
             Listing code = new Listing(method.code().orElseThrow());
             for (int at = 0; at < code.instructions.size(); at++) {
                 if (code.instructions.get(at) instanceof InvokeInstruction call
-                        && isTail(code, at, call.typeSymbol().returnType(), returnType(method))) {
+                        && isTail(code, at, call, returnType(method))) {
                     MethodModel callee = deferrable(Symbol.of(call.method()));
                     if (callee != null) {
                         found.put(at, callee);
@@ -172,9 +173,10 @@ final class Deferring {
         return found;
     }
 
-    private static boolean isTail(Listing code, int call, ClassDesc result, ClassDesc returned) {
+    private boolean isTail(Listing code, int position, InvokeInstruction call, ClassDesc returned) {
+        ClassDesc result = call.typeSymbol().returnType();
         ClassDesc type = result;
-        int at = call;
+        int at = position;
         while (!code.isGuarded(at) && !result.equals(CD_void)) {
             at = code.after(at);
             Instruction next = code.instructions.get(at);
@@ -191,11 +193,21 @@ final class Deferring {
                     && box.owner().asSymbol().equals(Emit.boxed(type))
                     && box.typeSymbol().equals(MethodTypeDesc.of(Emit.boxed(type), type))) {
                 type = Emit.boxed(type);
-            } else if (type.isPrimitive() || next.opcode() != Opcode.CHECKCAST) {
+            } else if (!(next instanceof TypeCheckInstruction cast
+                    && cast.opcode() == Opcode.CHECKCAST
+                    && isA(type, cast.type().asSymbol()))) {
                 return false;
             }
         }
         return false;
+    }
+
+    /** Nothing would apply a cast to a deferred result, so only one that cannot fail may follow the call. */
+    private boolean isA(ClassDesc type, ClassDesc wanted) {
+        return type.equals(wanted)
+                || (type.isClassOrInterface()
+                        && wanted.isClassOrInterface()
+                        && classes.ancestors(Symbol.typeOf(type)).contains(Symbol.typeOf(wanted)));
     }
 
     /**

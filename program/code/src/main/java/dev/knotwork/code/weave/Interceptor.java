@@ -82,13 +82,6 @@ final class Interceptor implements CodeTransform {
 
     private static final ClassDesc STYLE = Emit.desc(Style.class);
 
-    /** What is known of the lambda that is made right at a branch. Its body is empty if there can be several. */
-    private record Branch(Style style, String body) {
-        Branch or(Branch other) {
-            return new Branch(style.or(other.style), "");
-        }
-    }
-
     private static final Set<String> HOOK_SELECTORS = Arrays.stream(Hooks.class.getMethods())
             .map((Method hook) -> Symbol.of(hook).selector())
             .collect(Collectors.toUnmodifiableSet());
@@ -101,7 +94,7 @@ final class Interceptor implements CodeTransform {
     /** The hook that counts the whole method, if it is an initializer or synchronized. */
     private final @Nullable String bracket;
 
-    private final Map<Integer, Branch> branches = new HashMap<>();
+    private final Map<Integer, Style> branches = new HashMap<>();
 
     private @Nullable Label start;
     private int position;
@@ -165,17 +158,12 @@ final class Interceptor implements CodeTransform {
     private void planCall(int at, InvokeInstruction call) {
         Symbol called = Symbol.of(call.method());
         MethodTypeDesc hook = hookFor(called, call.opcode() == Opcode.INVOKESTATIC);
-        Branch branch = branches.get(at);
-        if (hook != null && branch != null) {
-            edits.put(at, out -> {
-                out.getstatic(STYLE, branch.style.name(), STYLE);
-                MethodTypeDesc informed = Emit.marked(hook, STYLE);
-                if (called.name().equals("fork")) {
-                    out.loadConstant(branch.body);
-                    informed = Emit.marked(informed, CD_String);
-                }
-                out.invokestatic(Emit.HOOKS, called.name(), informed);
-            });
+        Style style = branches.get(at);
+        if (hook != null && style != null) {
+            edits.put(
+                    at,
+                    out -> out.getstatic(STYLE, style.name(), STYLE)
+                            .invokestatic(Emit.HOOKS, called.name(), Emit.marked(hook, STYLE)));
         } else if (hook != null) {
             edits.put(at, out -> out.invokestatic(Emit.HOOKS, hookName(called), hook));
         }
@@ -223,7 +211,7 @@ final class Interceptor implements CodeTransform {
             edits.put(at, out -> out.invokedynamic(variant));
         }
         Style style = variant == null ? Style.PLAIN : deferring.waits(lambda) ? Style.LAST_CALL : Style.ONLY_CALL;
-        branches.merge(next, new Branch(style, lambda.target().toString()), Branch::or);
+        branches.merge(next, style, Style::or);
         return true;
     }
 

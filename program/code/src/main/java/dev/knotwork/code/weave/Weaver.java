@@ -78,7 +78,9 @@ public final class Weaver {
         ClassTransform variants = ClassTransform.endHandler(
                 out -> deferring.writeTo(out, method -> new Interceptor(classes, deferring, method)));
         byte[] woven = classFile.transformClass(model, methods.andThen(variants));
-        return classFile.transformClass(classFile.parse(woven), StopChecks.everywhere());
+        ClassModel stoppable =
+                classFile.parse(classFile.transformClass(classFile.parse(woven), StopChecks.everywhere()));
+        return classFile.transformClass(stoppable, TurnChecks.in(classes, stoppable));
     }
 
     private static void weave(ClassBuilder out, MethodModel method, Interceptor interceptor) {

@@ -13,6 +13,7 @@ import java.nio.ByteOrder;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +35,7 @@ final class PatchWriter {
             + "|java/lang/(Object|Class|Thread|VirtualThread)($|\\$)"
             + "|(javax|sun|com/sun)/(swing|java/swing|awt|java2d|font|print|sound|media|imageio|accessibility)/");
 
-    private final List<JdkPatch> patches = JdkPatch.all();
+    private final List<JdkPatch> patches = new ArrayList<>(JdkPatch.all());
     private final Map<String, byte[]> originals = new HashMap<>();
     private final JdkWritingCalls calls = new JdkWritingCalls(originals::get);
 
@@ -55,6 +56,7 @@ final class PatchWriter {
                 .filter(file -> file.getKey().endsWith(CLASS) && !file.getKey().endsWith("-info" + CLASS))
                 .toList();
         classes.forEach(file -> writer.originals.put(className(file.getKey()), file.getValue()));
+        writer.patches.add(new NativesPatch(writer.originals));
         classes.parallelStream()
                 .forEach(file -> file.setValue(writer.patch(className(file.getKey()), file.getValue())));
         write(Path.of(arguments[0]), files);

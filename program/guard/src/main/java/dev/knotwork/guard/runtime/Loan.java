@@ -23,20 +23,13 @@ public final class Loan implements AutoCloseable {
 
     /** Adds all that an object reaches. */
     public Loan add(@Nullable Object root) {
-        add(root, Integer.MAX_VALUE);
-        return this;
-    }
-
-    /** The same, but stops and returns false once the loan holds more objects than the limit. */
-    public boolean add(@Nullable Object root, int limit) {
         if (Marks.isStarted()) {
-            take(root, limit);
-            while (entered < lent.size() && lent.size() <= limit) {
-                Layout.forEachReference(lent.get(entered), (_, value) -> take(value, limit));
-                entered += lent.size() <= limit ? 1 : 0;
+            take(root);
+            while (entered < lent.size()) {
+                Layout.forEachReference(lent.get(entered++), (_, value) -> take(value));
             }
         }
-        return lent.size() <= limit;
+        return this;
     }
 
     /** Adds the static state that {@code main} has changed, which is no longer marked as shared. */
@@ -45,8 +38,8 @@ public final class Loan implements AutoCloseable {
         return this;
     }
 
-    private void take(@Nullable Object object, int limit) {
-        if (object != null && lent.size() <= limit && Marks.isMarkable(object, false)) {
+    private void take(@Nullable Object object) {
+        if (object != null && Marks.isMarkable(object, false)) {
             Layout.of(object.getClass()).watch();
             Marks.setLent(object, true);
             lent.add(object);

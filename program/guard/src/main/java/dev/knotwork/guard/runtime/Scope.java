@@ -21,6 +21,9 @@ public class Scope {
         RUNTIME
     }
 
+    /** It forgets older objects, whose use then stops a trial as any other's would. */
+    private static final int MOST_MADE = 64;
+
     private final Kind kind;
     private final String label;
     private @Nullable Scope outer;
@@ -35,6 +38,11 @@ public class Scope {
 
     /** Whether it has kept or passed on a reading of {@code System.currentTimeMillis}, and not just subtracted two. */
     private boolean holdsClock;
+
+    /** The latest objects that it has made, of those that {@link Effects} follows. */
+    private @Nullable Object @Nullable [] made;
+
+    private int nextMade;
 
     /** @param label what errors call it, such as {@code Pricing.value} */
     public Scope(Kind kind, String label) {
@@ -96,6 +104,21 @@ public class Scope {
     public static boolean holdsClockReading() {
         Scope scope = current();
         return scope != null && scope.holdsClock;
+    }
+
+    final void noteMade(Object object) {
+        made = made == null ? new Object[MOST_MADE] : made;
+        made[nextMade] = object;
+        nextMade = (nextMade + 1) % MOST_MADE;
+    }
+
+    final boolean hasMade(Object object) {
+        for (int i = 0; made != null && i < MOST_MADE; i++) {
+            if (made[i] == object) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Makes this the current scope until {@link #exit}, which belongs in a {@code finally}. */

@@ -22,9 +22,11 @@ import dev.knotwork.protocol.NodeMessage.Report;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Demand;
+import dev.knotwork.protocol.WorkMessage.Due;
 import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.protocol.WorkMessage.Stalled;
 import dev.knotwork.protocol.WorkMessage.Tasks;
+import dev.knotwork.protocol.WorkMessage.Unwanted;
 import dev.knotwork.protocol.peer.Roster;
 import dev.knotwork.protocol.relay.Polls;
 import dev.knotwork.replication.Group;
@@ -138,6 +140,7 @@ final class ControlLeader implements Endpoint {
             case Demand demand -> runs.withDealer(demand.run(), dealer -> dealer.demand(link, demand, now));
             case Tasks tasks -> runs.withDealer(tasks.run(), dealer -> dealer.given(link, tasks.tasks(), now));
             case Scatter scatter -> fleet.scatter(scatter);
+            case Unwanted _, Due _ -> fleet.tellAll(message);
             case RunMessage run -> runs.received(link, run, now);
             case Stalled stalled -> stalled.edges().forEach(edge -> stalls.add(link, edge, now));
             case Report report -> {

@@ -87,6 +87,13 @@ final class Dealer {
         due = 0;
     }
 
+    /** Deals a call as if it were lost, since calls that were sent early may keep every worker from asking for it. */
+    void urge(Task task) {
+        if (!market.isDealt(task) && queue.remove(task)) {
+            putBack(List.of(task.after(Loss.NO_DEATH)));
+        }
+    }
+
     void demand(Link hub, Demand demand, long now) {
         market.demand(hub, demand, now);
         due = 0;

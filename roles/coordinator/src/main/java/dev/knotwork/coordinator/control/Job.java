@@ -1,6 +1,8 @@
 package dev.knotwork.coordinator.control;
 
 import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.Ticket;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
@@ -14,6 +16,9 @@ final class Job {
 
     /** It is on a majority's disks, so its client may be told and its calls dealt. */
     boolean durable;
+
+    /** The calls that its client withdrew before it was durable. */
+    final List<Ticket> withdrawn = new ArrayList<>(0);
 
     private final long bytes;
     private final BitSet answered = new BitSet();
@@ -41,6 +46,10 @@ final class Job {
 
     boolean awaits(int index) {
         return durable && index >= 0 && index < size() && !answered.get(index);
+    }
+
+    Ticket firstUnanswered() {
+        return new Ticket(id, answered.nextClearBit(0));
     }
 
     void answer(int index) {

@@ -8,12 +8,14 @@ import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.WorkMessage.Answer;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,8 @@ final class Run {
     private static final long RECORD_NANOS = 5_000_000_000L;
 
     private static final int RECORDED_FUNCTIONS = 200;
+
+    private static final long DUE_NANOS = 1_000_000_000;
 
     final long id;
     final Backlog backlog = new Backlog();
@@ -62,6 +66,11 @@ final class Run {
     private long lastActive;
 
     private boolean wasActive;
+
+    /** Its oldest unanswered call when it last looked, and when to look again. */
+    private @Nullable Ticket oldest;
+
+    private long dueAt;
 
     Run(Change.Header header, Backlog cluster, long now) {
         this.id = header.run();
@@ -193,6 +202,31 @@ final class Run {
         Ticket ticket = Objects.requireNonNull(task.ticket());
         Job job = jobs.get(ticket.job());
         return job != null && job.awaits(ticket.index());
+    }
+
+    /** Its client says which call it needs next. Returns whether that is still to be answered. */
+    boolean urge(Ticket ticket, long now) {
+        Job job = jobs.get(ticket.job());
+        if (dealer == null || job == null || !job.awaits(ticket.index())) {
+            return false;
+        }
+        dealer.urge(job.tasks.get(ticket.index()));
+        dueAt = now + 2 * DUE_NANOS;
+        return true;
+    }
+
+    /** Now and then gives its oldest call, if that has lasted and its client names none that it needs. */
+    Optional<Ticket> due(long now) {
+        if (now < dueAt) {
+            return Optional.empty();
+        }
+        dueAt = now + DUE_NANOS;
+        Ticket before = oldest;
+        oldest = jobs.values().stream()
+                .min(Comparator.comparingLong(job -> job.id))
+                .map(Job::firstUnanswered)
+                .orElse(null);
+        return Optional.ofNullable(oldest).filter(ticket -> ticket.equals(before));
     }
 
     /** Passes on a call's first answer. Returns whether that finished its job. */

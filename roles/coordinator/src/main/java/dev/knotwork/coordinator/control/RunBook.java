@@ -12,11 +12,17 @@ import dev.knotwork.protocol.RunMessage.Open;
 import dev.knotwork.protocol.RunMessage.Printed;
 import dev.knotwork.protocol.RunMessage.Refused;
 import dev.knotwork.protocol.RunMessage.Submit;
+import dev.knotwork.protocol.RunMessage.Urge;
+import dev.knotwork.protocol.RunMessage.Withdraw;
+import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.WorkMessage.Answer;
+import dev.knotwork.protocol.WorkMessage.Due;
 import dev.knotwork.protocol.WorkMessage.OpenRun;
 import dev.knotwork.protocol.WorkMessage.Runs;
+import dev.knotwork.protocol.WorkMessage.Unwanted;
 import dev.knotwork.protocol.relay.PeerLiveness;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.content.Envelope;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -37,6 +43,8 @@ final class RunBook {
 
     private static final int MAX_OPEN = 2048;
     private static final int MAX_NAME_CHARS = 200;
+
+    private static final byte[] WITHDRAWN = Outcomes.failure("The call was withdrawn.");
 
     private final LedgerWriter writer;
     private final Fleet fleet;
@@ -128,6 +136,8 @@ final class RunBook {
             case Open request -> open(hub, request, run, now);
             case Submit submit -> submit(hub, submit, run, now);
             case Expect expect when run != null -> run.expected = expect.calls();
+            case Withdraw withdraw when run != null -> withdraw(run, withdraw.tickets(), now);
+            case Urge urge when run != null && run.urge(urge.ticket(), now) -> tellDue(run, urge.ticket());
             case Close unused when run != null -> run.clientHubs.remove(hub);
             case Cancel unused when run != null -> cancel(run, now, () -> {});
             case Printed printed when run != null -> run.tally.print(printed.text());
@@ -140,6 +150,24 @@ final class RunBook {
         if (run != null && run.answer(answer, now)) {
             writer.writeLazily(new Change.Finished(run.id, answer.ticket().job()), now);
         }
+    }
+
+    private void withdraw(Run run, List<Ticket> tickets, long now) {
+        for (Ticket ticket : tickets) {
+            Job job = run.jobs.get(ticket.job());
+            if (job != null && !job.durable) {
+                job.withdrawn.add(ticket);
+            } else {
+                answer(new Answer(run.id, ticket, WITHDRAWN), now);
+            }
+        }
+        if (!tickets.isEmpty()) {
+            fleet.tellAll(new Unwanted(run.id, tickets, List.of()));
+        }
+    }
+
+    private void tellDue(Run run, Ticket ticket) {
+        fleet.tellAll(new Due(run.id, List.of(ticket), List.of()));
     }
 
     /** Acts on a run's dealer, if the run is open. */
@@ -186,6 +214,7 @@ final class RunBook {
             }
             if (run.dealer != null) {
                 next = Math.min(next, run.dealer.tick(now));
+                run.due(now).ifPresent(ticket -> tellDue(run, ticket));
             }
         }
         announce(now);
@@ -283,6 +312,7 @@ final class RunBook {
             if (!run.isCancelled()) {
                 run.tell(new Accepted(run.id, job.id));
                 run.start(job);
+                withdraw(run, job.withdrawn, now);
             }
         });
         return Optional.empty();

@@ -83,6 +83,12 @@ final class Undealt {
         return counted(tasks);
     }
 
+    /** Takes a new call out of its turn. Returns whether it was here. */
+    boolean remove(Task task) {
+        List.copyOf(stretches.keySet()).reversed().forEach(this::release);
+        return queue.remove(task);
+    }
+
     /** Returns a hub's stretch to the front of the queue. */
     void release(Link hub) {
         ArrayDeque<Task> stretch = stretches.remove(hub);

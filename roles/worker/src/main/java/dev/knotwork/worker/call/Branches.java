@@ -19,6 +19,8 @@ import dev.knotwork.worker.slot.Tally;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -63,7 +65,7 @@ final class Branches extends MapItems {
     private final AtomicInteger turnsUnderWay = new AtomicInteger();
     private final AtomicReference<@Nullable Joiner> joiners = new AtomicReference<>();
 
-    /** Items from here on do not matter: it is just past the first that is known to have thrown. */
+    private final Order order;
     private final AtomicInteger limit;
 
     private volatile boolean anyThrew;
@@ -91,7 +93,8 @@ final class Branches extends MapItems {
         endings = new AtomicReferenceArray<>(size);
         callees = new Function[size];
         unfinished = new AtomicInteger(size);
-        limit = new AtomicInteger(size);
+        order = new Order(endings, parent.place);
+        limit = order.limit;
     }
 
     boolean isFinished() {
@@ -122,6 +125,7 @@ final class Branches extends MapItems {
 
     /** Takes turns, and waits for all the items that matter. */
     void run(UserStrand parent) {
+        parent.waits++;
         if (parent.turn != null) {
             parent.turn.beforeWaiting(null);
         }
@@ -133,17 +137,24 @@ final class Branches extends MapItems {
             if (next.get() < limit.get()) {
                 takeTurn(parent);
                 if (end < size && !anyThrew) {
-                    batch.stopped();
+                    Order.Place outer = parent.place;
+                    parent.place = new Order.Place(order, end);
+                    try {
+                        batch.stopped();
+                    } finally {
+                        parent.place = outer;
+                    }
                 }
             }
             parent.await(joining);
+            joining.keepPatience();
         } while (!joining.areAllEnded());
     }
 
     private void takeTurn(UserStrand strand) {
         soleIsBusy = sole != null;
         soleIsWanted = false;
-        new Turn(strand).take();
+        new Turn(strand, sole == null).take();
     }
 
     /** Lets the trips to memory for the next few outcomes overlap. */
@@ -196,39 +207,63 @@ final class Branches extends MapItems {
 
     private void end(int index, Object ending) {
         if (ending instanceof Threw || (ending instanceof Outcome outcome && Outcomes.isThrown(outcome.bytes))) {
-            limit.accumulateAndGet(index + 1, Math::min);
+            withdrawFrom(index + 1);
             anyThrew = true;
+        } else if (ending instanceof Returned returned && returned.result() == Batch.STOPPED) {
+            order.stopped.accumulateAndGet(index, Math::min);
         }
-        endings.setRelease(index, ending);
-        if (unfinished.decrementAndGet() == 0 || anyThrew) {
+        endings.set(index, ending);
+        int stopped = order.stopped.get();
+        if (unfinished.decrementAndGet() == 0 || anyThrew || (stopped < size && index <= stopped)) {
             for (Joiner joiner = joiners.get(); joiner != null; joiner = joiner.next()) {
                 LockSupport.unpark(joiner.thread());
             }
         }
     }
 
-    /** The wait for all the items that matter. */
+    private void withdrawFrom(int index) {
+        if (order.withdrawFrom(index) && size > 1 && !frame.isClosed()) {
+            lane.post(Inbox.NO_SLOT, scheduler -> scheduler.withdrawn(frame));
+        }
+    }
+
+    /** The wait for all the items that matter. Those after a stopped one are waited for only while they keep ending. */
     private final class Joining implements Strand.Awaited {
-        private int ended;
+        private final Thread thread = Thread.currentThread();
+        private final long began = System.nanoTime();
+        private @Nullable CompletableFuture<?> alarm;
+        private long patience;
+        private int seenUnfinished;
 
         Joining() {
-            Thread thread = Thread.currentThread();
             joiners.updateAndGet(others -> new Joiner(thread, others));
         }
 
         @Override
         public boolean hasHappened() {
-            return (soleIsWanted && next.get() < limit.get()) || areAllEnded();
+            return (soleIsWanted && next.get() < limit.get()) || areAllEnded() || isAlarmDue();
+        }
+
+        private boolean isAlarmDue() {
+            return alarm == null ? order.firstUnended() > order.stopped.get() : alarm.isDone();
+        }
+
+        void keepPatience() {
+            if (areAllEnded() || !isAlarmDue()) {
+                return;
+            }
+            if (alarm != null && seenUnfinished == unfinished.get()) {
+                withdrawFrom(order.stopped.get());
+                return;
+            }
+            patience = alarm == null ? Limits.patience(System.nanoTime() - began) : patience;
+            seenUnfinished = unfinished.get();
+            alarm = new CompletableFuture<>().completeOnTimeout(true, patience, TimeUnit.NANOSECONDS);
+            var _ = alarm.thenRun(() -> LockSupport.unpark(thread));
         }
 
         boolean areAllEnded() {
-            if (unfinished.get() == 0) {
-                return true;
-            }
-            while (ended < limit.get() && endings.get(ended) != null) {
-                ended++;
-            }
-            return ended >= limit.get();
+            return unfinished.get() == 0 || order.firstUnended() >= limit.get();
         }
     }
 
@@ -258,6 +293,11 @@ final class Branches extends MapItems {
     }
 
     @Override
+    protected boolean isNextDue() {
+        return order.isDue(next.get());
+    }
+
+    @Override
     protected void queueTurn() {
         if (sole != null) {
             if (!soleIsWanted) {
@@ -269,6 +309,11 @@ final class Branches extends MapItems {
         queuedTurns.incrementAndGet();
         lane.resume(new UserStrand(lane, frame) {
             @Override
+            protected boolean isDue() {
+                return place != null ? super.isDue() : isNextDue();
+            }
+
+            @Override
             protected void work() {
                 tally = Branches.this.tally;
                 function = owner;
@@ -276,7 +321,7 @@ final class Branches extends MapItems {
                 useLoader(loader);
                 queuedTurns.decrementAndGet();
                 if (admissible() > 0) {
-                    new Turn(this).take();
+                    new Turn(this, false).take();
                 }
             }
         });
@@ -298,19 +343,34 @@ final class Branches extends MapItems {
         private List<Request> made = new ArrayList<>();
         private boolean itemHasWaited;
 
-        private Turn(UserStrand strand) {
+        /** A parent takes no item ahead of its turn, since it must be free to withdraw one that never ends. */
+        private final boolean onlyInTurn;
+
+        private Turn(UserStrand strand, boolean onlyInTurn) {
             this.strand = strand;
+            this.onlyInTurn = onlyInTurn;
+        }
+
+        private int takeIndex() {
+            if (!onlyInTurn) {
+                return next.getAndIncrement();
+            }
+            int index = next.get();
+            return order.isNext(index) && next.compareAndSet(index, index + 1) ? index : size;
         }
 
         private void take() {
             Turn outer = strand.turn;
             Throwable outerTaint = strand.taint;
+            Order.Place outerPlace = strand.place;
+            EarlyCalls outerEarly = strand.early;
+            strand.early = null;
             strand.turn = this;
             turnsUnderWay.incrementAndGet();
             try {
                 long began = System.nanoTime();
                 long before = began;
-                for (int index; (index = next.getAndIncrement()) < limit.get(); ) {
+                for (int index; (index = takeIndex()) < limit.get(); ) {
                     runItem(index);
                     long now = System.nanoTime();
                     if (now - before > Limits.SLOW_ITEM_NANOS) {
@@ -330,6 +390,8 @@ final class Branches extends MapItems {
                 flush();
             } finally {
                 strand.turn = outer;
+                strand.place = outerPlace;
+                strand.early = outerEarly;
                 strand.taint = outerTaint;
             }
         }
@@ -344,6 +406,7 @@ final class Branches extends MapItems {
         private void runItem(int index) {
             strand.taint = null;
             itemHasWaited = false;
+            strand.place = new Order.Place(order, index);
             try {
                 Object result = batch.run(index);
                 if (strand.taint != null) {
@@ -356,6 +419,9 @@ final class Branches extends MapItems {
                 }
             } catch (Throwable thrown) {
                 end(index, new Threw(thrown, strand.taint));
+            }
+            if (strand.early != null) {
+                strand.early.withdrawAll();
             }
         }
 
@@ -429,8 +495,13 @@ final class Branches extends MapItems {
         }
 
         @Override
-        protected boolean isNeeded() {
-            return index < limit.get();
+        protected boolean isWithdrawn() {
+            return order.isWithdrawn(index);
+        }
+
+        @Override
+        protected boolean isDue() {
+            return order.isDue(index);
         }
 
         @Override

@@ -75,6 +75,9 @@ final class CallDispatcher implements Dispatcher {
                     + " function. Write Knotwork.map or Knotwork.fork in its place.");
         }
         Function function = Function.of(routine);
+        if (strand.sequence != null) {
+            strand.sequence.beforeCall(routine.mayReadOutside());
+        }
         Outcome outcome;
         try {
             Arguments passed = request(strand, function, arguments);
@@ -87,6 +90,9 @@ final class CallDispatcher implements Dispatcher {
             outcome = outcome.answering(passed);
         } catch (RuntimeException | Error failure) {
             throw strand.tainted(failure);
+        }
+        if (strand.early != null && Outcomes.isThrown(outcome.bytes)) {
+            strand.early.threw();
         }
         return function.deliver(outcome, strand);
     }
@@ -197,6 +203,11 @@ final class CallDispatcher implements Dispatcher {
     }
 
     @Override
+    public long waits() {
+        return strand().waits;
+    }
+
+    @Override
     public boolean canStartOver() {
         return true;
     }
@@ -287,6 +298,7 @@ final class CallDispatcher implements Dispatcher {
 
     @Override
     public void stop() {
+        strand().stopIfAheadOfFork();
         throw Stopped.in(strand());
     }
 

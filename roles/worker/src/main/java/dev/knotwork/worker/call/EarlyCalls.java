@@ -1,5 +1,6 @@
 package dev.knotwork.worker.call;
 
+import dev.knotwork.code.ahead.EarlyResults;
 import dev.knotwork.code.ahead.Lookahead;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.values.Key;
@@ -22,7 +23,10 @@ final class EarlyCalls extends Lookahead<Key, EarlyCalls.Early> {
     private final UserStrand strand;
     private final Function caller;
     private final MapItems group;
+    private final EarlyResults results = new EarlyResults();
     private List<Request> made = new ArrayList<>();
+
+    private boolean anyWithdrawn;
 
     /** It doubles, so that the first calls leave at once and later ones in batches. */
     private int offerSize = 4;
@@ -58,7 +62,7 @@ final class EarlyCalls extends Lookahead<Key, EarlyCalls.Early> {
     protected Early prepare(Routine routine, @Nullable Object[] arguments) {
         Function function = Function.of(routine);
         Arguments passed = routine.signature().pass(arguments);
-        return new Early(strand, function, function.keyOf(passed.bytes(), strand), passed);
+        return new Early(strand, function, function.keyOf(passed.bytes(), strand), passed, results);
     }
 
     @Override
@@ -68,8 +72,11 @@ final class EarlyCalls extends Lookahead<Key, EarlyCalls.Early> {
 
     @Override
     protected boolean start(Early call) {
-        call.outcome = call.function.recall(call.key);
-        if (call.outcome != null || strand.frame.depth() >= Heap.MAX_DEPTH) {
+        Outcome known = call.function.recall(call.key);
+        if (known != null) {
+            call.answer(known);
+        }
+        if (known != null || strand.frame.depth() >= Heap.MAX_DEPTH) {
             return false;
         }
         made.add(call);
@@ -81,7 +88,17 @@ final class EarlyCalls extends Lookahead<Key, EarlyCalls.Early> {
     }
 
     @Override
+    protected void withdraw(Early call) {
+        call.isWithdrawn = true;
+        anyWithdrawn |= call.outcome.take() == null;
+    }
+
+    @Override
     protected void flush() {
+        if (anyWithdrawn) {
+            anyWithdrawn = false;
+            strand.post(scheduler -> scheduler.withdrawn(group.frame));
+        }
         List<Request> requests = made;
         if (!requests.isEmpty()) {
             made = new ArrayList<>();
@@ -91,13 +108,13 @@ final class EarlyCalls extends Lookahead<Key, EarlyCalls.Early> {
 
     @Override
     protected long bytesOf(Early call) {
-        Outcome outcome = call.outcome;
+        Outcome outcome = call.outcome.peek();
         return call.arguments.length + (outcome == null ? 0L : outcome.bytes.length);
     }
 
     @Override
     protected @Nullable Object resultOf(Early call) throws Throwable {
-        Outcome outcome = call.outcome;
+        Outcome outcome = call.outcome.peek();
         return outcome == null || Outcomes.needsArguments(outcome.bytes) ? PENDING : call.function.decode(outcome);
     }
 
@@ -110,18 +127,20 @@ final class EarlyCalls extends Lookahead<Key, EarlyCalls.Early> {
     static final class Early extends Request {
         private final Function function;
 
-        private volatile @Nullable Outcome outcome;
+        private final EarlyResults.Slot<Outcome> outcome;
         private volatile boolean isReached;
+        private volatile boolean isWithdrawn;
 
-        private Early(UserStrand strand, Function function, Key key, Arguments passed) {
+        private Early(UserStrand strand, Function function, Key key, Arguments passed, EarlyResults results) {
             super(strand.frame, function, key, passed.bytes());
             this.function = function;
+            outcome = results.new Slot<>();
         }
 
         /** Its outcome, or null if the strand must ask as usual. A failure is never saved, and may have come of starting early. */
         @Nullable
         Outcome take() {
-            Outcome known = outcome;
+            Outcome known = outcome.take();
             isReached = true;
             return known == null || Outcomes.isFailure(known.bytes) ? null : known;
         }
@@ -133,7 +152,12 @@ final class EarlyCalls extends Lookahead<Key, EarlyCalls.Early> {
 
         @Override
         protected boolean isNeeded() {
-            return !isReached;
+            return !isReached && !isWithdrawn;
+        }
+
+        @Override
+        protected boolean isWithdrawn() {
+            return isWithdrawn;
         }
 
         /** The strand counts the request when it reaches it. */
@@ -149,7 +173,7 @@ final class EarlyCalls extends Lookahead<Key, EarlyCalls.Early> {
 
         @Override
         protected void answer(Outcome answer) {
-            outcome = answer;
+            outcome.offer(answer, answer.bytes.length);
         }
     }
 }

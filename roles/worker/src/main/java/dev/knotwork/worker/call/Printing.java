@@ -2,6 +2,7 @@ package dev.knotwork.worker.call;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.knotwork.guard.runtime.Effects;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.util.Arrays;
@@ -17,6 +18,7 @@ public final class Printing extends OutputStream {
     public static void capture() {
         System.setOut(new PrintStream(new Printing(System.out), true, UTF_8));
         System.setErr(new PrintStream(new Printing(System.err), true, UTF_8));
+        Effects.printsInOrder(System.out, System.err);
     }
 
     @Override

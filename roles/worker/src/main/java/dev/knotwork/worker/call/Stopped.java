@@ -16,6 +16,9 @@ public final class Stopped extends Error {
     /** Stops this thread's loop if its time has come, unless that could leave a class or what a lock guards half made. */
     public static void ifUnwanted() {
         UserStrand strand = UserStrand.current();
+        if (strand != null) {
+            strand.stopIfAheadOfFork();
+        }
         if (strand != null
                 && strand.initializers == 0
                 && (strand.isInSpoiledProgram() || (strand.frame.mustStop() && strand.locks <= strand.callersLocks))) {
@@ -27,6 +30,7 @@ public final class Stopped extends Error {
     static boolean isDueAtWait(UserStrand strand) {
         return strand.initializers == 0
                 && (strand.isInSpoiledProgram()
+                        || strand.isAheadOfFork()
                         || (strand.frame.mustStop() && LockSupport.getBlocker(Thread.currentThread()) == null));
     }
 

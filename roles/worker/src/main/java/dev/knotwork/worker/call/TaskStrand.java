@@ -71,6 +71,11 @@ final class TaskStrand extends UserStrand {
         }
 
         @Override
+        protected boolean isForwarded() {
+            return true;
+        }
+
+        @Override
         protected boolean isCounted() {
             return Objects.requireNonNull(frame.task()).ticket() != null;
         }

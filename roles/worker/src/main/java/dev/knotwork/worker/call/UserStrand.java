@@ -15,6 +15,12 @@ abstract class UserStrand extends Strand {
     /** The turn of a {@code map} or {@code fork} that it is in the middle of. */
     Branches.@Nullable Turn turn;
 
+    /** The item that it is running, if any. */
+    volatile Order.@Nullable Place place;
+
+    /** How often it has waited for a call or a branch. */
+    long waits;
+
     /** The present body or tried item, once it has marked objects for its branches. */
     @Nullable
     Sequence sequence;
@@ -53,6 +59,24 @@ abstract class UserStrand extends Strand {
             post(scheduler -> scheduler.postpone(frame, bytes));
         }
         return admitted;
+    }
+
+    @Override
+    protected boolean isDue() {
+        Order.Place item = place;
+        return item == null || item.isDue();
+    }
+
+    @Override
+    protected final boolean isAheadOfFork() {
+        Sequence running = sequence;
+        return running != null && initializers == 0 && running.isAheadOfFork();
+    }
+
+    final void stopIfAheadOfFork() {
+        if (sequence != null && initializers == 0) {
+            sequence.stopIfAheadOfFork();
+        }
     }
 
     @Override

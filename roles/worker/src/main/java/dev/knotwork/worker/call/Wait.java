@@ -16,6 +16,7 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
     private final Thread thread = Thread.currentThread();
     private final UserStrand strand;
     private final Waiter waiter;
+    private final Order.@Nullable Place place;
     private volatile @Nullable Outcome outcome;
     private volatile @Nullable Attempt toRunHere;
 
@@ -24,9 +25,13 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
 
     private volatile boolean shouldLook;
 
+    /** Its body has started over. The call goes on, since the body is likely to make it again. */
+    private volatile boolean isLeft;
+
     private Wait(UserStrand strand, Function function, Key key, byte[] arguments) {
         super(strand.frame, function, key, arguments);
         this.strand = strand;
+        place = strand.place;
         waiter = strand.locks > 0 ? Waiter.LOCK_HOLDER : strand.turn != null ? Waiter.BRANCH : Waiter.BODY;
     }
 
@@ -37,6 +42,7 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
             return known;
         }
         Wait wait = new Wait(strand, function, key, arguments);
+        strand.waits++;
         wait.isUnforeseen = early == null;
         Branches.Turn turn = strand.turn;
         if (turn == null || !turn.beforeWaiting(wait.waiter == Waiter.BRANCH ? wait : null)) {
@@ -52,6 +58,9 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
                 runNested(strand, body);
             } else if (outcome != null) {
                 return outcome;
+            } else if (strand.isAheadOfFork()) {
+                wait.isLeft = true;
+                strand.stopIfAheadOfFork();
             } else {
                 wait.shouldLook = false;
                 EarlyCalls.beforeWaiting(strand);
@@ -69,6 +78,8 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
         ClassLoader loader = Thread.currentThread().getContextClassLoader();
         strand.callersLocks = strand.locks;
         strand.frame = body;
+        Order.Place place = strand.place;
+        strand.place = null;
         strand.turn = null;
         strand.taint = null;
         try {
@@ -78,6 +89,7 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
             strand.tally = tally;
             strand.function = function;
             strand.turn = turn;
+            strand.place = place;
             strand.taint = taint;
             strand.callersLocks = callersLocks;
             UserStrand.useLoader(loader);
@@ -87,6 +99,16 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
     @Override
     public void tell(AttemptHost scheduler) {
         scheduler.ask(this);
+    }
+
+    @Override
+    protected boolean isDue() {
+        return !isLeft && (place == null || place.isDue());
+    }
+
+    @Override
+    protected boolean isWithdrawn() {
+        return place != null && place.isWithdrawn();
     }
 
     @Override
@@ -102,7 +124,10 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
 
     @Override
     public boolean hasHappened() {
-        return outcome != null || toRunHere != null || shouldLook;
+        return outcome != null
+                || toRunHere != null
+                || shouldLook
+                || (waiter != Waiter.LOCK_HOLDER && strand.isAheadOfFork());
     }
 
     @Override

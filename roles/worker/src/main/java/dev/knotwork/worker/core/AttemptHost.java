@@ -18,6 +18,9 @@ public interface AttemptHost {
     /** A group exists, and its latest turn made these requests, to be opened when there is room or else lent. */
     void offer(MapItems group, List<? extends Request> requests);
 
+    /** Some of an attempt's requests have been withdrawn. */
+    void withdrawn(Attempt attempt);
+
     /** An attempt has not begun, because there is no room for the bytes that it would hold. */
     void postpone(Attempt attempt, long bytes);
 

@@ -1,6 +1,7 @@
 package dev.knotwork.worker.core;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
@@ -42,6 +43,16 @@ final class Backlog {
     Request takeLast(MapItems group) {
         queued--;
         return group.queued.removeLast();
+    }
+
+    List<Request> takeIf(MapItems group, Predicate<Request> chosen) {
+        List<Request> taken = new ArrayList<>();
+        for (int left = group.queued.size(); left > 0; left--) {
+            Request request = group.queued.removeFirst();
+            (chosen.test(request) ? taken : group.queued).add(request);
+        }
+        queued -= taken.size();
+        return taken;
     }
 
     /** Shows the groups to a visitor, deepest and then oldest first, for as long as it returns true. */

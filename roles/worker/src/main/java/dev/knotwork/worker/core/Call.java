@@ -33,6 +33,7 @@ final class Call extends KeyTable.Entry {
     CrashCount crashes = CrashCount.NONE;
 
     long lentAt;
+    boolean wasLent;
 
     /** It is to begin however short memory is. */
     boolean forced;

@@ -330,6 +330,9 @@ final class Calls {
             return;
         }
         if (call.frame == null) {
+            if (call.wasLent) {
+                call.run.unwanted.recall(call.key());
+            }
             release(call, Outcome.ABANDONED);
         } else {
             call.frame.markClosed();
@@ -362,6 +365,7 @@ final class Calls {
             if (tooDeep) {
                 request.frame.run.abstain(ABSTAIN_NANOS);
             }
+            boolean isFatal = hopeless && (request.isDue() || (tooDeep && isRecursion(request)));
             if (tooDeep && dooms(request)) {
                 // Its thread only has to unwind, so it is spared decoding the trace, and encoding a longer one.
                 doomed.add(request.frame);
@@ -370,7 +374,7 @@ final class Calls {
             } else {
                 detach(call, request, outcome);
             }
-            if (hopeless && !request.isEarly()) {
+            if (isFatal) {
                 giveUp(request.frame, outcome);
             }
         }
@@ -379,6 +383,12 @@ final class Calls {
             call.frame = null;
             close(overtaken);
         }
+    }
+
+    /** In a recursion, waiting at every level for the earlier branches to reach the limit too would take for ever. */
+    private static boolean isRecursion(Request request) {
+        Call caller = request.frame.call;
+        return dooms(request) || (!request.isEarly() && caller != null && caller.callee == request.callee);
     }
 
     private static boolean dooms(Request request) {
@@ -398,7 +408,7 @@ final class Calls {
         call.remove(request);
         request.frame.remove(request);
         request.frame.activeAt = outbox.now;
-        if (outcome.isCycle && request.isNeeded() && !request.isEarly()) {
+        if (outcome.isCycle && request.isNeeded() && request.isDue()) {
             request.frame.endless = outcome;
         }
         answer(request, outcome);

@@ -118,6 +118,17 @@ public final class ChildScheduler implements AttemptHost {
         advance(group, sent);
     }
 
+    /** The worker goes on with the calls until their parent ends. */
+    @Override
+    public void withdrawn(Attempt attempt) {
+        for (long id : List.copyOf(((ChildAttempt) attempt).open)) {
+            Open waiting = open.get(id);
+            if (waiting != null && waiting.request().isWithdrawn()) {
+                resolve(new Resolved(id, Outcome.ABANDONED.bytes));
+            }
+        }
+    }
+
     @Override
     public void postpone(Attempt attempt, long bytes) {
         throw new IllegalStateException("A child process postpones nothing");

@@ -1,5 +1,6 @@
 package dev.knotwork.worker.core;
 
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,9 @@ public interface Lane {
     /** Takes back the frame of a call whose body has not begun, if there is one. */
     @Nullable
     Attempt takeBack();
+
+    /** Every slot is stuck, so the steps that these frames need next are to have a reserve. */
+    default void promote(Set<Attempt> due) {}
 
     /** What the lane is doing now, and its totals. */
     Load load();

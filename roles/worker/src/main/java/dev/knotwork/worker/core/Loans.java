@@ -48,6 +48,7 @@ final class Loans {
     Task lend(Call call, int depth) {
         call.become(State.LENT, call.run);
         call.lentAt = outbox.now;
+        call.wasLent = true;
         loans.add(call);
         outbox.send(new KeyMessage.Watch(call.key()), call.run);
         return new Task(call.callee.bundle(), call.callee.name(), call.arguments, depth, null);

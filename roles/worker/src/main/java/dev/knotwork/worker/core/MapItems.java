@@ -33,6 +33,11 @@ public abstract class MapItems {
 
     protected abstract void queueTurn();
 
+    /** Whether plain Java would now run the first untouched item. */
+    protected boolean isNextDue() {
+        return false;
+    }
+
     /** Fails the untouched items, because their frame is closed. */
     protected abstract void abandon();
 

@@ -73,11 +73,26 @@ public abstract class Request {
 
     /** Whether its outcome can still matter. It cannot once an earlier item of the same {@code map} has thrown. */
     protected boolean isNeeded() {
-        return true;
+        return !isWithdrawn();
+    }
+
+    /** Whether plain Java has turned out never to make this call, so that it is to be stopped. */
+    protected boolean isWithdrawn() {
+        return false;
+    }
+
+    /** Whether plain Java would be in this call now, if it were in its frame. Only then can it close a cycle. */
+    protected boolean isDue() {
+        return !isEarly();
     }
 
     /** Whether its frame has only foreseen it. Nothing waits for it yet, so it closes no cycle and dooms no frame. */
     protected boolean isEarly() {
+        return false;
+    }
+
+    /** Whether it is all that its frame's task consists of. */
+    protected boolean isForwarded() {
         return false;
     }
 

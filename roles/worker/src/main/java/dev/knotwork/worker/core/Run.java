@@ -36,6 +36,8 @@ final class Run {
     final IdleTimeWork idleTimeWork = new IdleTimeWork();
     final Postponed postponed;
     final DeepRequests deep;
+    final DueWork due;
+    final UnwantedWork unwanted;
     final TaskQueue tasks = new TaskQueue();
     final Set<Attempt> taskFrames = new LinkedHashSet<>();
     private final Engine engine;
@@ -89,6 +91,8 @@ final class Run {
         this.outbox = outbox;
         this.budget = budget;
         deep = new DeepRequests(this, calls);
+        due = new DueWork(this, engine, calls, outbox);
+        unwanted = new UnwantedWork(this, calls, outbox);
         lane = engine.lane(id);
         load = lane.load();
         window = new Window(engine.slots());

@@ -58,6 +58,10 @@ public final class Scheduler implements Endpoint, AttemptHost {
     @Override
     public void ask(Request request) {
         request.charge();
+        if (request.frame.run.unwanted.drops(request)) {
+            request.settle(Outcome.ABANDONED);
+            return;
+        }
         calls.open(request);
         request.frame.run.idleTimeWork.add(request);
         if (request.waiter() == Request.Waiter.LOCK_HOLDER) {
@@ -79,6 +83,11 @@ public final class Scheduler implements Endpoint, AttemptHost {
         }
         requests.forEach(Request::charge);
         group.frame.run.backlog.add(group, requests);
+    }
+
+    @Override
+    public void withdrawn(Attempt frame) {
+        frame.run.unwanted.sweep(frame);
     }
 
     @Override
@@ -172,6 +181,8 @@ public final class Scheduler implements Endpoint, AttemptHost {
             case WorkMessage.Give give -> ifOpen(give.run(), trader -> trader.give(give.count()));
             case WorkMessage.Runs open -> changeRuns(open.runs());
             case WorkMessage.Abstain order -> ifOpen(order.run(), trader -> trader.run.abstain(AFTER_CYCLE_NANOS));
+            case WorkMessage.Unwanted news -> ifOpen(news.run(), trader -> trader.run.unwanted.received(news));
+            case WorkMessage.Due news -> ifOpen(news.run(), trader -> trader.run.due.received(news));
             case WorkMessage.Break order -> stalls.breakCycle(order);
             case NodeMessage.Poll poll -> {
                 report(true, 0);
@@ -262,7 +273,9 @@ public final class Scheduler implements Endpoint, AttemptHost {
         if (!empty) {
             run.measure();
             run.fill();
+            run.due.look();
         }
+        run.unwanted.flush();
         boolean newsHeldBack = uplink.isOpen() && trader.update();
         if (!empty && run.window.patience == 0 && outbox.lastPatience > 0 && engine.idleSlots() > 0) {
             // The hub still thinks that this worker has time, and may be sitting on its answers.

@@ -59,7 +59,7 @@ final class Stalls {
                 Attempt frame = request.frame;
                 Call parent = frame.call;
                 if (parent == null
-                        || request.isEarly()
+                        || !request.isDue()
                         || outbox.now < frame.activeAt + STALLED_NANOS
                         || outbox.now < request.reportAt) {
                     continue;

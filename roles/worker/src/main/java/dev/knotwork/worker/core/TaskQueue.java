@@ -1,8 +1,11 @@
 package dev.knotwork.worker.core;
 
 import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.Ticket;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The tasks that a worker has not started. Lost ones come first, and each kind keeps its order. */
 final class TaskQueue {
@@ -30,6 +33,19 @@ final class TaskQueue {
     /** The one to start next. */
     Task remove() {
         return (hasLost() ? lost : fresh).remove();
+    }
+
+    /** Takes a top-level call out of its turn, if it is here. */
+    @Nullable
+    Task remove(Ticket ticket) {
+        Task found = Stream.concat(lost.stream(), fresh.stream())
+                .filter(task -> ticket.equals(task.ticket()))
+                .findFirst()
+                .orElse(null);
+        if (found != null) {
+            (found.lost() ? lost : fresh).remove(found);
+        }
+        return found;
     }
 
     /** The one that would have started last. */

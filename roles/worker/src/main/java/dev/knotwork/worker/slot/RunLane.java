@@ -4,10 +4,14 @@ import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.Isolation;
 import dev.knotwork.worker.core.Lane;
 import dev.knotwork.worker.restart.Restart;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jctools.queues.MpmcUnboundedXaddArrayQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +40,10 @@ public final class RunLane implements Lane, FairShare.Contender {
     boolean closed;
 
     private final Slots slots;
+
+    /** Steps that plain Java would be running, while every slot is stuck. They go first, and on any reserve. */
+    private final Queue<Object> due = new ConcurrentLinkedQueue<>();
+
     private final Queue<Strand> lostTasks = newQueue();
     private final Queue<Attempt> lostBodies = newQueue();
     private final Queue<Strand> started = newQueue();
@@ -138,6 +146,9 @@ public final class RunLane implements Lane, FairShare.Contender {
      * @param reserve the slot is there to keep started work moving, so it takes a lost body only for want of that
      */
     int take(@Nullable Object[] hand, boolean reserve) {
+        if (!due.isEmpty() && take(due, hand, 0, 1) == 1) {
+            return 1;
+        }
         int most = handful;
         if (hasLost()) {
             int tasks = take(lostTasks, hand, 0, most);
@@ -185,14 +196,39 @@ public final class RunLane implements Lane, FairShare.Contender {
         return frame != null ? frame : lostBodies.poll();
     }
 
+    @Override
+    public void promote(Set<Attempt> frames) {
+        if (!due.isEmpty()) {
+            return;
+        }
+        for (Queue<Strand> strands : List.of(lostTasks, started)) {
+            promote(strands, strand -> frames.contains(strand.frame) && strand.isDue());
+        }
+        for (Queue<Attempt> bodies : List.of(lostBodies, awaited, others)) {
+            promote(bodies, frames::contains);
+        }
+    }
+
+    /** These queues give up only their heads, so it goes once round. */
+    private <T> void promote(Queue<T> queue, Predicate<T> isDue) {
+        T step;
+        for (int left = queue.size(); left > 0 && (step = queue.poll()) != null; left--) {
+            if (isDue.test(step)) {
+                queue(due, step);
+            } else {
+                queue(queue, step);
+            }
+        }
+    }
+
     /** How many more slots it could use, given that some are in short steps and will soon come for more. */
     int slotsWanted(int moving) {
-        int ready = lostTasks.size() + started.size() + unstarted();
+        int ready = due.size() + lostTasks.size() + started.size() + unstarted();
         return stepsToWakeFor == 1 ? ready : Math.max(0, Math.ceilDiv(ready, stepsToWakeFor) - moving);
     }
 
     boolean hasWork() {
-        return !others.isEmpty() || !started.isEmpty() || !awaited.isEmpty() || hasLost();
+        return !others.isEmpty() || !started.isEmpty() || !awaited.isEmpty() || hasLost() || !due.isEmpty();
     }
 
     boolean hasLost() {
@@ -205,6 +241,7 @@ public final class RunLane implements Lane, FairShare.Contender {
 
     boolean needsReserve(boolean evenIfRunning) {
         return (evenIfRunning && !(started.isEmpty() && lostTasks.isEmpty()))
+                || !due.isEmpty()
                 || (hasWork() && counters.total(RUNNING) == 0);
     }
 
@@ -233,7 +270,7 @@ public final class RunLane implements Lane, FairShare.Contender {
     @Override
     public Load load() {
         int unstarted = unstarted();
-        int ready = unstarted + lostTasks.size() + started.size();
+        int ready = unstarted + due.size() + lostTasks.size() + started.size();
         return new Load(
                 ready,
                 unstarted,

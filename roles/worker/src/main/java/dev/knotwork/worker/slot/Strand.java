@@ -93,8 +93,18 @@ public abstract class Strand {
         return false;
     }
 
+    /** Whether its code has run ahead of a fork that was stopped, and so must start over. */
+    protected boolean isAheadOfFork() {
+        return false;
+    }
+
     protected boolean isInInitializer() {
         return false;
+    }
+
+    /** Whether plain Java would be running its code now, if it were in its frame. Any thread may ask. */
+    protected boolean isDue() {
+        return true;
     }
 
     /** The function that it is running, as people know it, or an empty text if it has not said yet. */

@@ -37,6 +37,10 @@ public final class UnwantedCalls {
         Map<Attempt, Integer> seen = new HashMap<>();
         boolean stopping = false;
         for (Strand strand : slots.carried()) {
+            if (strand.isAheadOfFork()) {
+                stopping = true;
+                strand.nudge();
+            }
             Attempt attempt = strand.frame;
             boolean unwanted = attempt.isUnwanted();
             if (!unwanted && !strand.isInSpoiledProgram()) {

@@ -1,0 +1,69 @@
+package dev.knotwork.cli.program;
+
+import dev.knotwork.client.Blocking;
+import dev.knotwork.client.Call;
+import dev.knotwork.code.branch.ItemScope;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one of {@code main}'s helper threads is waiting for. A thread of the program itself is where plain Java would be,
+ * so it follows these to the call that it needs next, and urges that.
+ */
+final class MainWait {
+    private static final long FIRST_URGE_NANOS = 300_000_000;
+    private static final long URGE_NANOS = 1_000_000_000;
+
+    private static final ThreadLocal<@Nullable MainWait> OF_HELPER = new ThreadLocal<>();
+
+    private volatile Runnable urge = () -> {};
+
+    /** Makes the calling thread a helper. */
+    static MainWait beginHelper() {
+        MainWait wait = new MainWait();
+        OF_HELPER.set(wait);
+        return wait;
+    }
+
+    void urge() {
+        urge.run();
+    }
+
+    /** Waits for a call, and withdraws it if the item that made it is withdrawn first. */
+    static void forCall(Call call) {
+        if (call.isDone()) {
+            return;
+        }
+        Thread thread = Thread.currentThread();
+        call.whenDone(() -> LockSupport.unpark(thread));
+        try {
+            until(call::isDone, call::urge);
+        } catch (Error withdrawn) {
+            call.withdraw();
+            throw withdrawn;
+        }
+    }
+
+    /** Whoever makes the condition true unparks the thread. */
+    static void until(BooleanSupplier condition, Runnable urge) {
+        MainWait helper = OF_HELPER.get();
+        long urgeAt = System.nanoTime() + FIRST_URGE_NANOS;
+        while (!condition.getAsBoolean()) {
+            ItemScope.stopIfWithdrawn();
+            if (Thread.interrupted()) {
+                throw Blocking.interrupted(new InterruptedException());
+            }
+            long now = System.nanoTime();
+            if (helper != null) {
+                helper.urge = urge;
+                LockSupport.park(condition);
+            } else if (now - urgeAt < 0) {
+                LockSupport.parkNanos(condition, urgeAt - now);
+            } else {
+                urgeAt = now + URGE_NANOS;
+                urge.run();
+            }
+        }
+    }
+}

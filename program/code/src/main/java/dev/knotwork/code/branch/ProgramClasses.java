@@ -1,0 +1,8 @@
+package dev.knotwork.code.branch;
+
+/** What branching needs from the class loader of a program, about the classes that it has defined. */
+public interface ProgramClasses {
+    boolean isAuthored(Class<?> type);
+
+    boolean hasNativeMethods(Class<?> type);
+}

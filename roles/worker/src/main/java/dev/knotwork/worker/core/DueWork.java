@@ -1,0 +1,124 @@
+package dev.knotwork.worker.core;
+
+import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.Ticket;
+import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.values.Key;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one run's early work, which may never end, from holding up the call that plain Java would be running. From a
+ * call that is named as due, it follows the requests that are due. It opens the last whatever the window, gives it a
+ * reserve slot if all the others are stuck, and names it to the other workers if it is not here.
+ */
+final class DueWork {
+    private static final long LOOK_NANOS = 100_000_000;
+    private static final long REPEAT_NANOS = 1_000_000_000;
+    private static final long KEEP_NANOS = 5 * REPEAT_NANOS / 2;
+
+    private final Run run;
+    private final Engine engine;
+    private final Calls calls;
+    private final Outbox outbox;
+
+    /** Until when each ticket or key is taken to be due. */
+    private final Map<Object, Long> named = new LinkedHashMap<>();
+
+    /** Until when each key that is elsewhere need not be named again. */
+    private final Map<Key, Long> told = new HashMap<>();
+
+    private long lookAt;
+
+    DueWork(Run run, Engine engine, Calls calls, Outbox outbox) {
+        this.run = run;
+        this.engine = engine;
+        this.calls = calls;
+        this.outbox = outbox;
+    }
+
+    void received(WorkMessage.Due due) {
+        named.values().removeIf(until -> outbox.now >= until);
+        due.tickets().forEach(ticket -> named.put(ticket, outbox.now + KEEP_NANOS));
+        due.keys().forEach(key -> named.put(key, outbox.now + KEEP_NANOS));
+    }
+
+    void look() {
+        if (named.isEmpty() || outbox.now < lookAt) {
+            return;
+        }
+        lookAt = outbox.now + LOOK_NANOS;
+        named.values().removeIf(until -> outbox.now >= until);
+        told.values().removeIf(until -> outbox.now >= until);
+        Set<Attempt> due = new LinkedHashSet<>();
+        for (Object name : named.keySet()) {
+            Attempt frame = name instanceof Ticket ticket ? frameOf(ticket) : frameOf(calls.find((Key) name));
+            while (frame != null && due.add(frame)) {
+                frame = follow(frame);
+            }
+        }
+        if (engine.isStuck()) {
+            // A call that this run needs may have been started by another.
+            due.stream().map(Attempt::lane).distinct().forEach(lane -> lane.promote(due));
+        }
+    }
+
+    private @Nullable Attempt frameOf(Ticket ticket) {
+        for (Attempt frame : run.taskFrames) {
+            Task task = frame.task();
+            if (task != null && ticket.equals(task.ticket())) {
+                return frame;
+            }
+        }
+        Task queued = engine.isStuck() ? run.tasks.remove(ticket) : null;
+        if (queued != null) {
+            run.start(queued);
+        }
+        return null;
+    }
+
+    private static @Nullable Attempt frameOf(@Nullable Call call) {
+        return call == null ? null : call.frame;
+    }
+
+    /** Returns the frame of the call that this one needs next, if that is here. */
+    private @Nullable Attempt follow(Attempt frame) {
+        Request oldest = null;
+        for (Request request = frame.requests; request != null; request = request.nextOfFrame) {
+            oldest = request.isDue() ? request : oldest;
+        }
+        Call call = oldest == null ? null : oldest.call;
+        if (call == null) {
+            openNext(frame);
+            return null;
+        }
+        if (call.state == Call.State.WAITING
+                && outbox.now >= frame.activeAt + LOOK_NANOS
+                && told.putIfAbsent(call.key(), outbox.now + REPEAT_NANOS) == null) {
+            outbox.send(new WorkMessage.Due(run.id, List.of(), List.of(call.key())), 0);
+        }
+        return call.frame;
+    }
+
+    private void openNext(Attempt frame) {
+        if (!engine.isStuck()) {
+            return;
+        }
+        for (MapItems group : List.copyOf(frame.groups)) {
+            Request next =
+                    group.queued.stream().filter(Request::isDue).findFirst().orElse(null);
+            if (next != null) {
+                frame.run.backlog.takeIf(group, next::equals).forEach(calls::open);
+                return;
+            }
+            if (group.untouched() > 0 && group.queuedTurns() == 0 && group.isNextDue()) {
+                group.queueTurn();
+            }
+        }
+    }
+}

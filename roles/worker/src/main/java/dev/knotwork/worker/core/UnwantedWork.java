@@ -1,0 +1,83 @@
+package dev.knotwork.worker.core;
+
+import dev.knotwork.protocol.RunMessage.Submit;
+import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.WorkMessage;
+import dev.knotwork.values.Key;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+
+/** Stops the calls of one run that were started ahead of a turn that never came, here and wherever they were lent. */
+final class UnwantedWork {
+    private static final int MOST_REMEMBERED = 65_536;
+
+    private final Run run;
+    private final Calls calls;
+    private final Outbox outbox;
+    private List<Key> recalled = new ArrayList<>();
+
+    /** The tickets and keys that others have taken back, whose tasks may be queued here or on their way. */
+    private final SequencedSet<Object> names = new LinkedHashSet<>();
+
+    UnwantedWork(Run run, Calls calls, Outbox outbox) {
+        this.run = run;
+        this.calls = calls;
+        this.outbox = outbox;
+    }
+
+    /** Answers a frame's withdrawn requests, which stops every call that nothing else here waits for. */
+    void sweep(Attempt frame) {
+        List<Request> open = new ArrayList<>();
+        for (Request request = frame.requests; request != null; request = request.nextOfFrame) {
+            if (request.isWithdrawn()) {
+                open.add(request);
+            }
+        }
+        open.stream()
+                .filter(request -> request.call != null)
+                .forEach(request -> calls.refuse(request, Outcome.ABANDONED));
+        for (MapItems group : List.copyOf(frame.groups)) {
+            run.backlog.takeIf(group, Request::isWithdrawn).forEach(calls::open);
+        }
+    }
+
+    /** Nothing here waits for a call that was lent. */
+    void recall(Key key) {
+        recalled.add(key);
+        if (recalled.size() == Submit.MAX_TASKS) {
+            flush();
+        }
+    }
+
+    void flush() {
+        if (!recalled.isEmpty()) {
+            outbox.send(new WorkMessage.Unwanted(run.id, List.of(), recalled), 0);
+            recalled = new ArrayList<>();
+        }
+    }
+
+    void received(WorkMessage.Unwanted unwanted) {
+        names.addAll(unwanted.tickets());
+        names.addAll(unwanted.keys());
+        for (Attempt frame : List.copyOf(run.taskFrames)) {
+            Request request = frame.requests;
+            if (request != null && drops(request)) {
+                calls.refuse(request, Outcome.ABANDONED);
+            }
+        }
+        while (names.size() > MOST_REMEMBERED) {
+            names.removeFirst();
+        }
+    }
+
+    /**
+     * Whether this is the request of a task that has been taken back. A key counts once: if it is lent again and dropped
+     * in error, its lender takes it back in time.
+     */
+    boolean drops(Request request) {
+        Task task = names.isEmpty() || !request.isForwarded() ? null : request.frame.task();
+        return task != null && names.remove(task.ticket() != null ? task.ticket() : request.key);
+    }
+}

@@ -1,0 +1,76 @@
+import dev.knotwork.Fork;
+import dev.knotwork.Knot;
+import dev.knotwork.Knotwork;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.locks.LockSupport;
+
+/** Says whether the calls of each shape ran side by side, in main and in a function. It takes a folder. */
+public class Abreast {
+    static final List<Integer> ITEMS = List.of(0, 1, 2, 3, 4, 5, 6, 7);
+
+    public static void main(String[] arguments) {
+        for (String shape : List.of("last", "arithmetic", "add", "draw", "loop", "forks", "forks-arithmetic")) {
+            System.out.println(shape + " in main " + run(shape, arguments[0] + "/main-" + shape));
+            System.out.println(shape + " in a function " + inAFunction(shape, arguments[0] + "/" + shape));
+        }
+    }
+
+    @Knot
+    static String inAFunction(String shape, String file) {
+        return run(shape, file);
+    }
+
+    static String run(String shape, String file) {
+        List<Integer> met = new ArrayList<>();
+        List<Fork<Integer>> forks = new ArrayList<>();
+        Random random = new Random(1);
+        switch (shape) {
+            case "last" -> met.addAll(Knotwork.map(ITEMS, i -> meet(file, i, 0)));
+            case "arithmetic" -> met.addAll(Knotwork.map(ITEMS, i -> 2 * meet(file, i, 0)));
+            case "add" -> Knotwork.map(ITEMS, i -> met.add(meet(file, i, 0)));
+            case "draw" -> met.addAll(Knotwork.map(ITEMS, i -> meet(file, i, random.nextInt())));
+            case "loop" -> {
+                for (int i : ITEMS) {
+                    met.add(meet(file, i, 0));
+                }
+            }
+            case "forks" -> {
+                for (int i : ITEMS) {
+                    forks.add(Knotwork.fork(() -> meet(file, i, 0)));
+                }
+            }
+            default -> {
+                for (int i : ITEMS) {
+                    forks.add(Knotwork.fork(() -> 2 * meet(file, i, 0)));
+                }
+            }
+        }
+        forks.forEach(fork -> met.add(fork.join()));
+        return met.contains(0) ? "serial" : "parallel";
+    }
+
+    /** The call for item 3 waits until the last has begun. It gives 0 if that takes a minute. */
+    @Knot
+    static int meet(String file, int item, int draw) {
+        try {
+            if (item == ITEMS.getLast()) {
+                Files.writeString(Path.of(file), "");
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        for (long began = System.nanoTime(); item == 3 && !Files.exists(Path.of(file)); ) {
+            if (System.nanoTime() - began > 60_000_000_000L) {
+                return 0;
+            }
+            LockSupport.parkNanos(10_000_000);
+        }
+        return 1;
+    }
+}
