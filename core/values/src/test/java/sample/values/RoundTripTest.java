@@ -68,7 +68,7 @@ class RoundTripTest {
     void aHashTableGoesOnBehavingLikeTheOriginal(@ForAll long seed) {
         Random random = new Random(seed);
         int buckets = 4 << random.nextInt(5);
-        float load = new float[] {0.75f, 0.5f, 1}[random.nextInt(3)];
+        float load = new float[] {0.75f, 0.5f, 1, 0.8f, 0.6f}[random.nextInt(5)];
         Map<Integer, Integer> map = new HashMap<>(buckets, load);
         Set<Integer> set = new HashSet<>(buckets, load);
         churn(random.nextLong(), map, set);

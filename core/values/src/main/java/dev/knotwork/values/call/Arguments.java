@@ -4,6 +4,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.values.content.Abridged;
 import dev.knotwork.values.content.Content;
 import dev.knotwork.values.content.Unsynced;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
@@ -35,6 +36,15 @@ public final class Arguments {
         this.repeated = repeated;
         this.bytes = bytes;
         this.numbered = numbered;
+    }
+
+    /** The objects by their numbers. */
+    static List<@Nullable Object> inOrder(@Nullable Map<Object, Integer> numbered) {
+        @Nullable Object[] objects = new Object[numbered == null ? 0 : numbered.size()];
+        if (numbered != null) {
+            numbered.forEach((object, number) -> objects[number] = object);
+        }
+        return Arrays.asList(objects);
     }
 
     public byte[] bytes() {

@@ -258,7 +258,13 @@ final class MethodSignature implements Signature {
 
     @Override
     public byte[] encodeThrown(Throwable thrown, String call) {
-        return Throwables.encode(values, thrown, call);
+        return encodeThrown(thrown, call, null);
+    }
+
+    @Override
+    public byte[] encodeThrown(Throwable thrown, String call, @Nullable Received received) {
+        return Throwables.encode(
+                values, thrown, call, received == null || received.numbered == null ? List.of() : received.numbered);
     }
 
     @Override
@@ -269,12 +275,12 @@ final class MethodSignature implements Signature {
                 return Depth.<@Nullable Object>walk(() -> {
                     Decoder in = new Decoder(values, outcome);
                     if (passed != null && passed.numbered != null && Outcomes.needsArguments(outcome)) {
-                        in.referTo(passed.numbered);
+                        in.referTo(Arguments.inOrder(passed.numbered));
                     }
                     return in.read(result);
                 });
             }
-            thrown = Throwables.decode(values, outcome);
+            thrown = Throwables.decode(values, outcome, Arguments.inOrder(passed == null ? null : passed.numbered));
         } catch (RuntimeException e) {
             throw Refusal.explain("Cannot read the outcome of " + name(), e);
         }

@@ -85,9 +85,10 @@ public final class Outcomes {
         return Envelope.kind(outcome) == Envelope.THROWN || isFailure(outcome);
     }
 
-    /** Whether the result holds objects of the call's arguments, so that decoding it takes the caller's own. */
+    /** Whether the result or the exception may hold objects of the call's arguments, so that decoding it takes the caller's own. */
     public static boolean needsArguments(byte[] outcome) {
-        return Envelope.kind(outcome) == Envelope.ALIASING;
+        return Envelope.kind(outcome) == Envelope.ALIASING
+                || (isThrown(outcome) && (isSpilled(outcome) || (outcome.length > 1 && outcome[1] == Thrown.ALIASING)));
     }
 
     /** Whether the bytes only name stored content, so that decoding them blocks while it is fetched. */

@@ -60,6 +60,11 @@ public interface Signature {
      */
     byte[] encodeThrown(Throwable thrown, String call);
 
+    /** The same for a body's exception. Where a field holds an argument's mutable object, so will its copy. */
+    default byte[] encodeThrown(Throwable thrown, String call, @Nullable Received received) {
+        return encodeThrown(thrown, call);
+    }
+
     /**
      * Returns a fresh copy of the result, or throws a fresh copy of the exception.
      *

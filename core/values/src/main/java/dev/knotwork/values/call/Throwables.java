@@ -21,6 +21,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,6 +36,15 @@ final class Throwables {
     private static final byte[] LOST = {};
 
     private static final Field DETAIL = RawObjects.field(Throwable.class, "detailMessage");
+
+    private static final Field CAUSE = RawObjects.field(Throwable.class, "cause");
+    private static final Field SUPPRESSED = RawObjects.field(Throwable.class, "suppressedExceptions");
+
+    // Notes that are kept among the fields, under names that no field has.
+    private static final String CONSTANT = "#constant";
+    private static final String NO_CAUSE = "#no cause";
+    private static final String NO_SUPPRESSION = "#no suppression";
+    private static final byte[] YES = {Envelope.VALUE};
 
     /** A class's own fields, whether it computes its message, and how to make one. */
     private record Layout(Map<String, Field> fields, boolean ownMessage, Constructor<?> constructor) {}
@@ -67,13 +77,20 @@ final class Throwables {
     private final IdentityHashMap<Throwable, Integer> positions = new IdentityHashMap<>();
     private @Nullable String leftOut;
 
-    private Throwables(Values values) {
+    /** The objects that a field may refer to are those of earlier fields, and then the call's arguments. */
+    private final List<@Nullable Object> earlier = new ArrayList<>();
+
+    private final List<@Nullable Object> arguments;
+    private boolean aliases;
+
+    private Throwables(Values values, List<@Nullable Object> arguments) {
+        this.arguments = arguments;
         this.values = values;
     }
 
-    static byte[] encode(Values values, Throwable thrown, String call) {
+    static byte[] encode(Values values, Throwable thrown, String call, List<@Nullable Object> arguments) {
         try {
-            return new Throwables(values).takeApart(thrown, call);
+            return new Throwables(values, arguments).takeApart(thrown, call);
         } catch (RuntimeException | Error problem) {
             String why = problem instanceof Refusal ? problem.getMessage() : problem.toString();
             return Outcomes.failure(
@@ -81,10 +98,10 @@ final class Throwables {
         }
     }
 
-    static Throwable decode(Values values, byte[] outcome) {
+    static Throwable decode(Values values, byte[] outcome, List<@Nullable Object> arguments) {
         List<Thrown> all = Thrown.readAll(new ByteSource(outcome, values.store));
         try {
-            Throwable thrown = rebuild(values, all, Traces.here()).getFirst();
+            Throwable thrown = rebuild(values, all, Traces.here(), arguments).getFirst();
             for (Outcomes.Failure failure : Outcomes.Failure.values()) {
                 if (failure != Outcomes.Failure.OTHER && failure.is(outcome)) {
                     return failure.mark(thrown);
@@ -125,11 +142,16 @@ final class Throwables {
         int kind = found.stream().anyMatch(Outcomes::isCircumstanceItself)
                 ? Outcomes.Failure.among(found).kind()
                 : Envelope.THROWN;
-        return Thrown.writeAll(new Encoder(values, kind), all);
+        Encoder out = new Encoder(values, kind);
+        if (aliases) {
+            out.writeByte(Thrown.ALIASING);
+        }
+        return Thrown.writeAll(out, all);
     }
 
     /** @param serializing whether a field of an unsupported type is serialized if it can be, instead of left out */
     private List<Thrown> describeAll(String call, boolean serializing) {
+        earlier.clear();
         List<Thrown> all = new ArrayList<>();
         for (int i = 0; i < found.size(); i++) {
             all.add(describe(found.get(i), i == 0 ? call : null, serializing));
@@ -139,7 +161,7 @@ final class Throwables {
 
     private boolean keepsMessages(List<Thrown> all) {
         try {
-            List<Throwable> copies = rebuild(values, all, List.of());
+            List<Throwable> copies = rebuild(values, all, List.of(), arguments);
             return IntStream.range(0, all.size())
                     .allMatch(i -> Objects.equals(
                             copies.get(i).getMessage(), all.get(i).message()));
@@ -179,6 +201,16 @@ final class Throwables {
                 fields.put(name, LOST);
             }
         });
+        byte[] names = values.namesOf(throwable);
+        if (names != null) {
+            fields.put(CONSTANT, names);
+        }
+        if (throwable.getCause() == null && RawObjects.get(CAUSE, throwable) == null) {
+            fields.put(NO_CAUSE, YES);
+        }
+        if (RawObjects.get(SUPPRESSED, throwable) == null) {
+            fields.put(NO_SUPPRESSION, YES);
+        }
         String message = throwable.getMessage();
         Throwable cause = throwable.getCause();
         return new Thrown(
@@ -212,13 +244,34 @@ final class Throwables {
     private byte[] encodeField(Object value) {
         return Depth.walk(() -> {
             Encoder out = new Encoder(values, Envelope.VALUE);
+            out.referTo(referable(earlier, arguments));
             out.write(value, Slot.ANY);
-            return out.finish();
+            byte[] encoded = out.finish();
+            aliases |= !arguments.isEmpty() && Envelope.kind(encoded) == Envelope.ALIASING;
+            earlier.addAll(Arguments.inOrder(out.numbered()));
+            return encoded;
         });
     }
 
-    private static List<Throwable> rebuild(Values values, List<Thrown> all, List<StackTraceElement> caller) {
+    private static List<@Nullable Object> referable(List<@Nullable Object> earlier, List<@Nullable Object> arguments) {
+        List<@Nullable Object> all = new ArrayList<>(earlier);
+        all.addAll(arguments);
+        return all;
+    }
+
+    /** This JVM's own exception, if the one that was thrown is a constant. */
+    private static Optional<Throwable> constantFor(Thrown thrown, Values values) {
+        return Optional.ofNullable(thrown.fields().get(CONSTANT)).stream()
+                .flatMap(names -> values.named(names).stream())
+                .filter(own -> own.getClass().getName().equals(thrown.type()))
+                .map(Throwable.class::cast)
+                .findFirst();
+    }
+
+    private static List<Throwable> rebuild(
+            Values values, List<Thrown> all, List<StackTraceElement> caller, List<@Nullable Object> arguments) {
         List<Throwable> made = new ArrayList<>();
+        List<@Nullable Object> earlier = new ArrayList<>();
         for (Thrown thrown : all) {
             Class<? extends Throwable> type = values.forms.load(thrown.type()).asSubclass(Throwable.class);
             Throwable throwable = RawObjects.reflect(
@@ -228,15 +281,28 @@ final class Throwables {
                     Stream.concat(thrown.frames().stream(), below.stream()).toArray(StackTraceElement[]::new));
             made.add(throwable);
         }
+        List<Throwable> copies = List.copyOf(made);
+        for (int i = 0; i < all.size(); i++) {
+            made.set(i, constantFor(all.get(i), values).orElse(copies.get(i)));
+        }
         for (int i = 0; i < all.size(); i++) {
             Thrown thrown = all.get(i);
-            Throwable throwable = made.get(i);
+            Throwable throwable = copies.get(i);
             thrown.fields().forEach((name, encoded) -> {
+                if (name.startsWith("#")) {
+                    return;
+                }
                 if (encoded.length == 0) {
                     LostFields.add(throwable, fieldOf(throwable, name));
                     return;
                 }
-                Object value = Depth.<@Nullable Object>walk(() -> new Decoder(values, encoded).read(Slot.ANY));
+                Object value = Depth.<@Nullable Object>walk(() -> {
+                    Decoder in = new Decoder(values, encoded);
+                    in.referTo(referable(earlier, arguments));
+                    Object read = in.read(Slot.ANY);
+                    earlier.addAll(in.remembered());
+                    return read;
+                });
                 set(
                         throwable,
                         name,
@@ -251,6 +317,12 @@ final class Throwables {
                 throwable.initCause(made.get(thrown.cause()));
             }
             thrown.suppressed().forEach(position -> throwable.addSuppressed(made.get(position)));
+            if (thrown.cause() < 0 && thrown.fields().containsKey(NO_CAUSE)) {
+                throwable.initCause(null);
+            }
+            if (thrown.fields().containsKey(NO_SUPPRESSION)) {
+                RawObjects.set(SUPPRESSED, throwable, null);
+            }
         }
         return made;
     }

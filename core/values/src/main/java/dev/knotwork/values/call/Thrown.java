@@ -6,10 +6,10 @@ import dev.knotwork.values.content.ByteSource;
 import dev.knotwork.values.content.Envelope;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +34,9 @@ record Thrown(
         Map<String, byte[]> fields,
         Map<String, Integer> links) {
 
+    /** Comes before the list if a field holds an object of the call's arguments. No list starts with this byte. */
+    static final byte ALIASING = 1;
+
     /** A {@code KnotworkException} with only a message. */
     static Thrown failure(String message) {
         return new Thrown(
@@ -46,7 +49,12 @@ record Thrown(
     }
 
     static List<Thrown> readAll(ByteSource in) {
-        return readEach(in, () -> read(in));
+        int first = in.readInt();
+        List<Thrown> all = new ArrayList<>();
+        for (int left = first < 0 ? in.readCount() : first; left > 0; left--) {
+            all.add(read(in));
+        }
+        return all;
     }
 
     @Override
@@ -121,7 +129,7 @@ record Thrown(
     }
 
     private static <T> Map<String, T> readMap(ByteSource in, Supplier<T> reader) {
-        Map<String, T> map = new HashMap<>();
+        Map<String, T> map = new TreeMap<>();
         for (int left = in.readCount(); left > 0; left--) {
             map.put(in.readString(), reader.get());
         }

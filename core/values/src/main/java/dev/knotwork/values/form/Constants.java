@@ -3,6 +3,7 @@ package dev.knotwork.values.form;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.form.Holdings.Place;
 import dev.knotwork.values.form.ProgramClasses.StaticField;
@@ -86,6 +87,17 @@ final class Constants {
                     + " them in a list, a LinkedHashSet or a LinkedHashMap");
         }
         return places;
+    }
+
+    /** The names of an exception that a static field leads to, or null. */
+    byte @Nullable [] namesOf(Throwable thrown) {
+        Encoder out = new Encoder(values, Envelope.VALUE);
+        List<Place> places = out.fresh(programScope()).placesOf(thrown);
+        if (places == null) {
+            return null;
+        }
+        writeNames(out, places);
+        return out.finish();
     }
 
     private boolean isNamed(Object value, Form form, Place place, Naming naming) {

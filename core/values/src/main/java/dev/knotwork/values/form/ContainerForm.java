@@ -56,8 +56,15 @@ final class ContainerForm extends Form {
 
     @Override
     void write(Encoder out, Object value, Slot slot) {
-        out.writeTrait(out.isPortable() && HashTables.isInHashOrder(value) ? null : trait.apply(value));
+        Object described = out.isPortable() && HashTables.isInHashOrder(value) ? null : trait.apply(value);
+        if (out.isExact()) {
+            Capacities.write(out, value, described);
+        }
+        out.writeTrait(described);
         Object[] parts = parts(value);
+        if (out.isExact()) {
+            checkKeys(value, parts);
+        }
         if ((unordered || (out.isPortable() && HashTables.isInHashOrder(value))) && parts.length > width) {
             parts = out.sort(value, parts, width, slot.argument(0));
         }
@@ -67,10 +74,31 @@ final class ContainerForm extends Form {
         }
     }
 
+    /** A copy is filled afresh, and so would find a key that the original has lost. */
+    private void checkKeys(Object value, Object[] parts) {
+        if ((value instanceof Set || value instanceof Map)
+                && !(value instanceof SortedSet || value instanceof SortedMap)) {
+            for (int at = 0; at < parts.length; at += width) {
+                Object key = parts[at];
+                if (key != null
+                        && !Forms.isLeaf(key.getClass())
+                        && !(value instanceof Map<?, ?> map ? map.containsKey(key) : ((Set<?>) value).contains(key))) {
+                    throw refuseChangedKey();
+                }
+            }
+        }
+    }
+
+    private Refusal refuseChangedKey() {
+        return new Refusal("a key of a " + type.getTypeName() + " in it was changed after it was added, so a copy would"
+                + " have it in another place. Remove a key before changing it, and then add it again");
+    }
+
     @Override
     @SuppressWarnings("NullAway") // Parts are null wherever the original held null.
     Object read(Decoder in, Slot slot) {
-        Object trait = in.read(Slot.ANY);
+        Object first = in.read(Slot.ANY);
+        Object trait = first instanceof Capacities.Sent ? in.read(Slot.ANY) : first;
         Object[] parts = new Object[in.readCount()];
         for (int i = 0; i < parts.length; i++) {
             parts[i] = in.read(slot.argument(i & (width - 1)));
@@ -83,6 +111,12 @@ final class ContainerForm extends Form {
         };
         if (size * width != parts.length) {
             throw new Refusal("a " + type.getTypeName() + " in it has keys that are equal once they are copied");
+        }
+        if ((built instanceof SortedSet || built instanceof SortedMap) && !HashTables.inOrder(built, parts, width)) {
+            throw refuseChangedKey();
+        }
+        if (first instanceof Capacities.Sent sent) {
+            sent.restore(built);
         }
         if (in.hasCycles() && (built instanceof Set || built instanceof Map)) {
             in.whenComplete(() -> HashTables.checkLookups(built));

@@ -35,7 +35,7 @@ public final class Decoder extends ByteSource {
     /** Counts what keeps an immutable value from being remembered as a piece. */
     private int unsettled;
 
-    private Object[] arguments = NO_ARGUMENTS;
+    private @Nullable Object[] arguments = NO_ARGUMENTS;
 
     public Decoder(Values values, byte[] encoded) {
         this(values, encoded, values.store);
@@ -67,10 +67,8 @@ public final class Decoder extends ByteSource {
     }
 
     /** Gives it the caller's objects that a result may refer to. */
-    public void referTo(Map<Object, Integer> numbered) {
-        Object[] inOrder = new Object[numbered.size()];
-        numbered.forEach((object, number) -> inOrder[number] = object);
-        arguments = inOrder;
+    public void referTo(List<@Nullable Object> inOrder) {
+        arguments = inOrder.toArray();
     }
 
     /** Until {@link #leave}, what is read may refer back to this object. */
@@ -155,6 +153,10 @@ public final class Decoder extends ByteSource {
         int tag = readByte();
         if (tag == Form.NULL) {
             return null;
+        }
+        if (tag == Form.CAPACITY) {
+            unsettle();
+            return Capacities.read(this);
         }
         if (tag == Form.AGAIN) {
             mutablesRead++;
@@ -250,7 +252,8 @@ public final class Decoder extends ByteSource {
                         owner, map -> ((Map<?, ?>) map).entrySet().toArray())[position];
     }
 
-    private List<@Nullable Object> remembered() {
+    /** The same as {@link #numbered}, but never null. */
+    public List<@Nullable Object> remembered() {
         if (remembered == null) {
             remembered = new ArrayList<>(2);
         }

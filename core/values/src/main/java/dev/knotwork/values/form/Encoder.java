@@ -48,6 +48,7 @@ public final class Encoder extends ByteSink {
     ObjectForm holder;
 
     private @Nullable Set<StaticScope> refreshed;
+    private @Nullable Set<RefObjects> refObjects;
 
     /** The objects that a body was given, if this walk is to show whether they are still in their places. */
     private @Nullable Originals originals;
@@ -174,6 +175,16 @@ public final class Encoder extends ByteSink {
         return comparison == null || naming == Constants.Naming.AS_RELEASED;
     }
 
+    /** Whether it is in the current encoding, and leaves nothing out. */
+    boolean isExact() {
+        return comparison == null && !forms.isReleased();
+    }
+
+    void noteRef(RefObjects content) {
+        refObjects = refObjects == null ? new HashSet<>() : refObjects;
+        refObjects.add(content);
+    }
+
     Comparison comparisonOfFills() {
         if (ofFills == null) {
             ofFills = new Comparison(values);
@@ -267,6 +278,9 @@ public final class Encoder extends ByteSink {
 
     @Override
     protected void checkComplete() {
+        if (refObjects != null) {
+            RefObjects.check(refObjects, remembered == null ? Set.of() : remembered.keySet());
+        }
         if (views != null && remembered != null) {
             views.check(remembered.keySet(), arguments == null ? List.of() : arguments.inOrder);
         }
@@ -588,7 +602,8 @@ public final class Encoder extends ByteSink {
     private boolean writeWhole(Object value, Forms.Binding usual, Slot slot, boolean tied) {
         long start = position();
         int before = mutables;
-        boolean isView = usual.view() != Views.Kind.NONE && views().isWrittenWhole(value, usual.view());
+        boolean isView = usual.view() != Views.Kind.NONE
+                && (views().isWrittenWhole(value, usual.view()) || (isExact() && Views.handsOutItsMap(value)));
         Forms.Binding binding = isView ? Forms.view(usual.type()) : usual;
         Form form = binding.form();
         StoredHashes hashes = form instanceof RecordForm record && isSent() ? record.hashes : null;

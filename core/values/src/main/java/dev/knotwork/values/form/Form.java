@@ -30,6 +30,9 @@ public abstract class Form {
 
     static final int FIRST_BUILT_IN = 5;
 
+    /** In the place of a container's trait, its {@link Capacities capacity} and then the trait. */
+    static final int CAPACITY = 246;
+
     /** A record that keeps a hash code. It is followed by what {@link StoredHashes} measures. */
     static final int MEASURED = 247;
 

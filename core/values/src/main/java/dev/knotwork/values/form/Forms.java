@@ -132,7 +132,9 @@ public final class Forms {
             Class<?> declaring = type.isEnum() ? type : type.getSuperclass();
             return enumForm(declaring);
         }
-        Form other = Member.isJdk(type) ? ScalarForms.named(type) : GuavaForms.of(type);
+        Form other = Member.isJdk(type)
+                ? ScalarForms.named(type)
+                : isReleased() || !GuavaForms.mayBeSorted(type) ? GuavaForms.of(type) : null;
         if (other != null) {
             return other;
         }

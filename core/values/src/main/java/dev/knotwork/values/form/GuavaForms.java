@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,13 @@ final class GuavaForms {
     private static final String PREFIX = "com.google.common.collect.Immutable";
 
     private GuavaForms() {}
+
+    /** Whether it is a view that may look things up by a comparator, which a plain copy would lose. */
+    static boolean mayBeSorted(Class<?> type) {
+        return type.getName()
+                .matches(Pattern.quote(PREFIX)
+                        + "(SortedAsList|Sorted\\w+\\$.*|Multiset\\$EntrySet|Map\\$(MapViewOf|IteratorBased).*)");
+    }
 
     /** Null for any other class, including the sorted sets and the two-way maps. */
     static @Nullable Form of(Class<?> type) {

@@ -183,7 +183,7 @@ final class HashTables {
         return sizeBits(table) == bits && inOrder(table, parts, width);
     }
 
-    private static boolean inOrder(Object table, Object[] parts, int width) {
+    static boolean inOrder(Object table, Object[] parts, int width) {
         int at = 0;
         for (Object key : Traits.keysOf(table)) {
             if (key != parts[at]) {

@@ -104,6 +104,9 @@ final class Holdings {
         }
 
         private boolean isTied(Visit visit, @Nullable Form form) {
+            if (visit.object instanceof Throwable) {
+                return true;
+            }
             return form != null
                     && (form.nature == Form.Nature.MUTABLE
                             || form.isTied(visit.object)

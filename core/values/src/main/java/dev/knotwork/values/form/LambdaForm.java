@@ -67,16 +67,35 @@ final class LambdaForm extends Form {
                 .sorted(Comparator.comparingInt(field -> field.getName().length()))
                 .toList();
         Set<List<String>> called = calledBy(type);
-        int site = IntStream.range(0, host.sites.size())
+        List<Integer> fitting = IntStream.range(0, host.sites.size())
                 .filter(i -> makes(host.sites.get(i), type, captured, called))
-                .findFirst()
-                .orElseThrow(() -> Substitutes.refuse(type));
+                .boxed()
+                .toList();
+        List<Integer> beyondHelpers = fitting.stream()
+                .filter(i -> !isHelper(targetOf(host.sites.get(i))))
+                .toList();
+        List<Integer> best = beyondHelpers.isEmpty() ? fitting : beyondHelpers;
+        if (best.stream().map(i -> targetOf(host.sites.get(i))).distinct().count() != 1) {
+            throw Substitutes.refuse(type);
+        }
+        int site = best.getFirst();
         origins.put(type, new Origin(host, site, captured));
+    }
+
+    private static DirectMethodHandleDesc targetOf(DynamicCallSiteDesc site) {
+        return (DirectMethodHandleDesc) site.bootstrapArgs()[1];
+    }
+
+    /** A lambda's class may call these whatever its target is. */
+    private static boolean isHelper(DirectMethodHandleDesc method) {
+        return (method.owner().descriptorString() + method.methodName())
+                .matches(
+                        "Ljava/lang/(Object;<init>|(Number|Boolean|Character|Byte|Short|Integer|Long|Float|Double);(valueOf|\\w+Value))");
     }
 
     private static boolean makes(
             DynamicCallSiteDesc site, Class<?> type, List<Field> captured, Set<List<String>> called) {
-        DirectMethodHandleDesc target = (DirectMethodHandleDesc) site.bootstrapArgs()[1];
+        DirectMethodHandleDesc target = targetOf(site);
         String factory = MethodType.methodType(
                         type.getInterfaces()[0],
                         captured.stream().<Class<?>>map(Field::getType).toList())

@@ -15,6 +15,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.lang.ref.SoftReference;
 import java.lang.reflect.Constructor;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.ReentrantLock;
@@ -36,7 +37,8 @@ final class Refs {
             ChunkStore store,
             @Nullable Thread writer,
             CompletableFuture<@Nullable Storing> storing,
-            Supplier<@Nullable RefSeal> seal) {
+            Supplier<@Nullable RefSeal> seal,
+            Supplier<@Nullable RefObjects> objects) {
         void check() {
             RefSeal known = seal.get();
             if (known != null) {
@@ -46,7 +48,10 @@ final class Refs {
     }
 
     /** One copy of stored content. It has no seal if it is deeply immutable, or if writes to it are refused. */
-    record Copy(@Nullable Object content, @Nullable RefSeal seal) {}
+    record Copy(
+            @Nullable Object content,
+            @Nullable RefSeal seal,
+            @Nullable RefObjects objects) {}
 
     private static final VarHandle RECEIPT =
             RawObjects.reflect(() -> MethodHandles.privateLookupIn(Ref.class, MethodHandles.lookup())
@@ -86,6 +91,11 @@ final class Refs {
         while (key == null) {
             key = keeper.tryToStore(ref, out, mayChange);
         }
+        RefObjects objects =
+                out.isExact() && RECEIPT.getVolatile(ref) instanceof Receipt receipt ? receipt.objects.get() : null;
+        if (objects != null) {
+            out.noteRef(objects);
+        }
         out.writeName(keeper == this ? key : values.released().nameOf(ref, key));
     }
 
@@ -112,7 +122,8 @@ final class Refs {
                                     values.store,
                                     null,
                                     CompletableFuture.completedFuture(new Storing(key, DURABLE)),
-                                    fetched::unwatched));
+                                    fetched::unwatched,
+                                    fetched::objects));
                     return ref;
                 }));
         check(known);
@@ -143,7 +154,10 @@ final class Refs {
         return Depth.walk(() -> {
             Decoder in = new Decoder(values, Envelope.spilled(key));
             Object content = in.read(Slot.ANY);
-            return new Copy(content, in.mutablesRead() == 0 ? null : new RefSeal(this, key, content, in.position()));
+            return new Copy(
+                    content,
+                    in.mutablesRead() == 0 ? null : new RefSeal(this, key, content, in.position()),
+                    RefObjects.among(in.numbered(), key, values.forms));
         });
     }
 
@@ -167,7 +181,8 @@ final class Refs {
             }
             return storing == null ? null : storing.key();
         }
-        Receipt mine = new Receipt(values.store, Thread.currentThread(), new CompletableFuture<>(), () -> null);
+        Receipt mine =
+                new Receipt(values.store, Thread.currentThread(), new CompletableFuture<>(), () -> null, () -> null);
         if (!RECEIPT.compareAndSet(ref, seen, mine)) {
             return null;
         }
@@ -178,7 +193,10 @@ final class Refs {
             Storing storing = out.beginStoring();
             // Even what looks immutable may be a view, which its maker can change from behind.
             RefSeal seal = mayChange ? new RefSeal(this, storing.key(), content, out.position()) : null;
-            Receipt done = new Receipt(values.store, null, mine.storing, () -> seal);
+            Map<Object, Integer> numbered = out.numbered();
+            RefObjects objects =
+                    RefObjects.among(numbered == null ? null : numbered.keySet(), storing.key(), values.forms);
+            Receipt done = new Receipt(values.store, null, mine.storing, () -> seal, () -> objects);
             RECEIPT.setVolatile(ref, done);
             CompletableFuture<?> durable = storing.durable().whenComplete((_, failure) -> {
                 if (failure != null) {
@@ -223,6 +241,12 @@ final class Refs {
         }
 
         @Nullable
+        RefObjects objects() {
+            Copy copy = held.get();
+            return copy == null ? null : copy.objects;
+        }
+
+        @Nullable
         RefSeal unwatched() {
             Copy copy = unwatched ? held.get() : null;
             return copy == null ? null : copy.seal;
@@ -240,7 +264,7 @@ final class Refs {
                 if (copy == null || isSpoilt(copy)) {
                     copy = Refs.this.fetch(key);
                     if (copy.seal != null && values.store.protect(copy.content)) {
-                        copy = new Copy(copy.content, null);
+                        copy = new Copy(copy.content, null, copy.objects);
                     }
                     held = new SoftReference<>(copy);
                     unwatched = false;

@@ -60,6 +60,7 @@ final class Remaking {
     /** Whether the object is never written by its fields. */
     boolean isGuavas() {
         return replacer != null
+                && !GuavaForms.mayBeSorted(form.type)
                 && Layout.hierarchy(form.type).stream()
                         .anyMatch(owner -> owner.getName().startsWith("com.google.common.collect.Immutable"));
     }

@@ -2,6 +2,8 @@ package dev.knotwork.values.form;
 
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Refusal;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the values of one program. Keep one for each class loader: it holds the content of {@code Ref}s. */
@@ -70,6 +72,16 @@ public final class Values {
         } catch (RuntimeException e) {
             throw Refusal.explain("Cannot send a captured value", e);
         }
+    }
+
+    /** The names of an exception that is a constant, or null. */
+    public byte @Nullable [] namesOf(Throwable thrown) {
+        return constants.namesOf(thrown);
+    }
+
+    /** What this JVM has under such names. */
+    public List<Object> named(byte[] names) {
+        return constants.readNames(new Decoder(this, names), new ArrayList<>());
     }
 
     boolean isReleased() {

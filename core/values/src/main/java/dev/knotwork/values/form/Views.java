@@ -163,6 +163,11 @@ final class Views {
         return HOLDERS.contains(type) || (views && BACKING_FIELD.get(type).isPresent()) ? Kind.WHOLE : Kind.NONE;
     }
 
+    /** Whether code can get at all of the map behind it. */
+    static boolean handsOutItsMap(Object view) {
+        return view instanceof ConcurrentHashMap.KeySetView;
+    }
+
     static boolean isSubList(Class<?> type) {
         return SUB_LISTS.contains(type);
     }

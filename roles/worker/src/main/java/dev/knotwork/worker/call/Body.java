@@ -165,12 +165,13 @@ final class Body extends UserStrand {
         Signature signature = function.routine.signature();
         UserStrand.useLoader(function.dispatcher.loader);
         strand.function = function;
+        Received received = null;
         try {
             for (int attempt = 1; ; attempt++) {
                 KnotworkException before = function.dispatcher.lastStray;
                 Object result = null;
                 Throwable thrown = null;
-                Received received = signature.receive(arguments);
+                received = signature.receive(arguments);
                 BodyScope scope = new BodyScope(function);
                 try {
                     result = runToEnd(strand, function, received, scope);
@@ -224,7 +225,7 @@ final class Body extends UserStrand {
             function.dispatcher.reload.after(function.dispatcher.machine().faults(), thrown, strand);
             return strand.frame.isClosed()
                     ? Outcome.ABANDONED.bytes
-                    : function.encodeThrown(thrown, strand.taint, arguments);
+                    : function.encodeThrown(thrown, strand.taint, arguments, received);
         }
     }
 }

@@ -6,6 +6,7 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
 import dev.knotwork.values.LoneCounter;
 import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.values.call.Received;
 import dev.knotwork.values.content.Recomputable;
 import dev.knotwork.worker.core.Callee;
 import dev.knotwork.worker.core.Lane;
@@ -230,10 +231,10 @@ final class Function implements Callee {
     }
 
     /** The outcome of a call that threw. After a failure of circumstance it is a failure, whatever was thrown. */
-    byte[] encodeThrown(Throwable thrown, @Nullable Throwable taint, byte[] arguments) {
+    byte[] encodeThrown(Throwable thrown, @Nullable Throwable taint, byte[] arguments, @Nullable Received received) {
         Throwable reported = taint == null || Outcomes.isCircumstance(thrown) ? thrown : taint;
         String call = label() + " with " + routine.signature().describeArguments(arguments);
-        byte[] outcome = routine.signature().encodeThrown(reported, call);
+        byte[] outcome = routine.signature().encodeThrown(reported, call, received);
         return taint == null || Outcomes.isFailure(outcome) ? outcome : Outcomes.failure(taint.toString());
     }
 }

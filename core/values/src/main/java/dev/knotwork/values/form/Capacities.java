@@ -1,0 +1,64 @@
+package dev.knotwork.values.form;
+
+import java.lang.reflect.Field;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Vector;
+import org.jspecify.annotations.Nullable;
+
+/** When a container will next grow, where its size and its trait do not tell. No constructor can set that. */
+@SuppressWarnings("JdkObsolete")
+final class Capacities {
+    private static final Field THRESHOLD = RawObjects.field(HashMap.class, "threshold");
+    private static final Field ELEMENTS = RawObjects.field(Vector.class, "elementData");
+    private static final Field INCREMENT = RawObjects.field(Vector.class, "capacityIncrement");
+
+    private Capacities() {}
+
+    /** What stands before a container's trait. */
+    interface Sent {
+        void restore(Object copy);
+    }
+
+    /** Writes nothing if the trait says enough. */
+    static void write(Encoder out, Object container, @Nullable Object trait) {
+        long[] capacity = of(container, trait);
+        if (capacity != null) {
+            out.writeByte(Form.CAPACITY);
+            ScalarForms.numbers(out, Arrays.copyOf(capacity, 2));
+        }
+    }
+
+    static Sent read(Decoder in) {
+        long[] capacity = {in.readNumber(), in.readNumber()};
+        return copy -> restore(copy, capacity);
+    }
+
+    private static long @Nullable [] of(Object container, @Nullable Object trait) {
+        if (container instanceof Vector<?> vector) {
+            return new long[] {vector.capacity(), (Integer) Objects.requireNonNull(RawObjects.get(INCREMENT, vector))};
+        }
+        // A table doubles its threshold, and so its rounding error. Only an unusual load factor has one.
+        boolean isTable = container.getClass() == HashMap.class || container.getClass() == HashSet.class;
+        return isTable && trait instanceof List<?> shape && (Float) shape.get(1) * 16 % 1 != 0
+                ? new long[] {(Integer) Objects.requireNonNull(RawObjects.get(THRESHOLD, mapOf(container)))}
+                : null;
+    }
+
+    private static void restore(Object copy, long[] capacity) {
+        if (copy instanceof Vector<?> vector) {
+            RawObjects.set(
+                    ELEMENTS, vector, Arrays.copyOf(vector.toArray(), Math.max(vector.size(), (int) capacity[0])));
+            RawObjects.set(INCREMENT, vector, (int) capacity[1]);
+        } else if (copy.getClass() == HashMap.class || copy.getClass() == HashSet.class) {
+            RawObjects.set(THRESHOLD, mapOf(copy), (int) capacity[0]);
+        }
+    }
+
+    private static Object mapOf(Object table) {
+        return table instanceof HashMap ? table : Objects.requireNonNull(Views.field(table, "map"));
+    }
+}
