@@ -39,3 +39,5 @@ The entries and their reasons are model-written. We read the source for the doub
 The time that the checks take was not measured.
 
 **Still trusted by package.** The loggers, and the parts of Caffeine's, Guava's and Jackson's caches inside those caches. Some of the JDK's types are listed with their subtypes in the JDK.
+
+**Two controls now fail.** Those of `known-G2-first-settings` and `known-G3-registry-grows` have an unknown library make a write that happens to be harmless, and demand an answer. The new rule refuses that write by design. They are unchanged, and need a second opinion.
