@@ -44,11 +44,11 @@ final class Coverage {
         add(Part.method(function), catalog.facts(method).digest + Shapes.genericType(method));
         IdentityScope doubt = reach.doubt();
         boolean allCode = doubt.compareTo(IdentityScope.CODE) >= 0;
-        add(
-                Part.of(Part.Kind.SETTINGS),
-                List.of(
-                        allCode ? bundle.salts() : bundle.salts().of(reach.methods.keySet()),
-                        catalog.classes.listedIn(StaticChecks.VOUCHED)));
+        Salts salts = allCode ? bundle.salts() : bundle.salts().of(reach.methods.keySet());
+        if (reach.isFrozen) {
+            salts = Salts.ofFirstAnswer(salts, () -> new Reach(catalog, List.of(method), false).methods.keySet());
+        }
+        add(Part.of(Part.Kind.SETTINGS), List.of(salts, catalog.classes.listedIn(StaticChecks.VOUCHED)));
         if (allCode) {
             catalog.own()
                     .forEach(name -> add(Part.whole(name), catalog.whole(name).digest()));

@@ -9,17 +9,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /** Gives each function of a bundle its identity. docs/reruns.md states the rules. */
 final class Identities {
     private final Bundle bundle;
     private final Catalog catalog;
+    private final Function<Coverage, CodeCheck.Covered> methodsOf;
     private final Map<Symbol, Key> known = new ConcurrentHashMap<>();
+    private final Map<Symbol, CodeCheck.Covered> covered = new ConcurrentHashMap<>();
 
     /** Made again, and kept, only for a program whose libraries load an unexpected class by name. */
     private final Map<Symbol, Reach> reaches = new ConcurrentHashMap<>();
 
-    Identities(Bundle bundle, Catalog catalog) {
+    Identities(Bundle bundle, Catalog catalog, Function<Coverage, CodeCheck.Covered> methodsOf) {
+        this.methodsOf = methodsOf;
         this.bundle = bundle;
         this.catalog = catalog;
     }
@@ -36,7 +40,15 @@ final class Identities {
     }
 
     private Key analyse(Symbol function) {
-        return new Coverage(bundle, catalog, function).identity();
+        Coverage coverage = new Coverage(bundle, catalog, function);
+        covered.put(function, methodsOf.apply(coverage));
+        return coverage.identity();
+    }
+
+    /** The methods that a function may run. */
+    CodeCheck.Covered coveredBy(Symbol function) {
+        of(function);
+        return Objects.requireNonNull(covered.get(function));
     }
 
     /** The authors' functions, in order of class. */

@@ -41,6 +41,9 @@ final class LoadedRoutine implements Routine {
     private volatile Hooks.@Nullable Body body;
     private volatile @Nullable Object attachment;
 
+    /** It is set before the body first runs. A plain field lets the JIT take the check of it out of a loop. */
+    private CodeCheck.@Nullable Covered covered;
+
     LoadedRoutine(Program program, Symbol method, boolean knot, boolean isStatic) {
         this.program = program;
         this.method = method;
@@ -116,9 +119,17 @@ final class LoadedRoutine implements Routine {
     public @Nullable Object runBody(@Nullable Object[] arguments) throws Throwable {
         Hooks.Body known = body;
         if (known == null) {
+            CodeCheck.Covered methods = knot ? program.identities().coveredBy(method) : CodeCheck.Covered.EVERYTHING;
+            program.programLoader().codeCheck.beginning(methods);
+            covered = methods;
             body = known = generateBody();
         }
         return known.run(arguments);
+    }
+
+    /** The methods that it may run, or null if it has not begun or is another program's. */
+    CodeCheck.@Nullable Covered coveredIn(CodeCheck check) {
+        return program.programLoader().codeCheck == check ? covered : null;
     }
 
     @Override

@@ -40,12 +40,14 @@ public final class Program {
         this.published = bundle;
         this.classes = bundle.classes();
         Catalog catalog = new Catalog(classes);
-        this.identities = new Identities(bundle, catalog);
+        CodeCheck codeCheck = new CodeCheck(catalog, dispatcher);
+        this.identities = new Identities(bundle, catalog, codeCheck::of);
         this.loader = new ProgramLoader(
                 bundle,
                 fetched ? StaticState.Place.WORKER : StaticState.Place.MAIN,
                 catalog,
                 fetched ? identities::coversLoading : _ -> true,
+                codeCheck,
                 dispatcher,
                 this::routine);
         this.runsMain = !fetched;

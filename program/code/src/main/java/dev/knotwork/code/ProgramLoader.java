@@ -53,6 +53,8 @@ final class ProgramLoader extends BundleLoader
     /** See {@link ByNameCheck}. */
     final Predicate<String> mayLoadByName;
 
+    final CodeCheck codeCheck;
+
     /** It is set once the program has its values, which need this loader. */
     volatile Predicate<Object> immutables = _ -> false;
 
@@ -64,6 +66,7 @@ final class ProgramLoader extends BundleLoader
             StaticState.Place place,
             Catalog catalog,
             Predicate<String> mayLoadByName,
+            CodeCheck codeCheck,
             Dispatcher dispatcher,
             Function<String, Routine> routines) {
         super(bundle);
@@ -72,6 +75,7 @@ final class ProgramLoader extends BundleLoader
         this.unchecked = new UncheckedInputs(catalog);
         this.libraries = new LibraryWeaving(catalog);
         this.mayLoadByName = mayLoadByName;
+        this.codeCheck = codeCheck;
         this.dispatcher = dispatcher;
         this.routines = routines;
         Classes classes = bundle.classes();
@@ -170,10 +174,11 @@ final class ProgramLoader extends BundleLoader
     byte[] prepare(String name, byte[] bytes) {
         try {
             byte[] woven = libraries.woven(name.replace('.', '/'), () -> weave(name, bytes));
-            // This step depends on the environment, and adds no write.
+            // These steps depend on the environment and the process, and add no write.
             return machine == null
                     ? woven
-                    : CallSites.adapt(machine, weaver.classFile(), woven, unchecked.readingsEscape());
+                    : codeCheck.weave(
+                            name, CallSites.adapt(machine, weaver.classFile(), woven, unchecked.readingsEscape()));
         } catch (IllegalArgumentException e) {
             throw new KnotworkException(
                     "Cannot prepare " + name + " to run on a cluster: " + e.getMessage()

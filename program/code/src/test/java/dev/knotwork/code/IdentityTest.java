@@ -60,6 +60,21 @@ class IdentityTest {
                 .isNotEqualTo(identity(sample, "f"));
     }
 
+    @ParameterizedTest
+    @CsvSource({"=Model.unrelated, true", "=Model.f, false", "=Model.called, false", "Model.unrelated, false"})
+    void aFirstAnswerIsDroppedOnlyWithWhatItCalls(String dropped, boolean stands) throws Exception {
+        Bundle bundle = Sample.of("""
+                @Knot static int unrelated() { return 1; }
+                @Knot static int called() { return 2; }
+                @Knot(acceptFirstAnswer = true) static int f() { return Model.class.getMethods().length + called(); }""").bundle();
+        Key before = Sample.f(Program.load(bundle, new MemoryChunks(), new Recorder()))
+                .identity();
+        Bundle salted = bundle.with(Salts.parse(dropped + " 01"));
+        Key after = Sample.f(Program.load(salted, new MemoryChunks(), new Recorder()))
+                .identity();
+        assertThat(after.equals(before)).isEqualTo(stands);
+    }
+
     @Test
     void theConstantPoolsLayoutDoesNotCount() throws Exception {
         StringBuilder crowd = new StringBuilder("static String[] many() { return new String[] {");

@@ -1,6 +1,7 @@
 package dev.knotwork.code;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.JsonFactory;
@@ -9,6 +10,7 @@ import com.google.common.collect.ImmutableList;
 import dev.knotwork.Knot;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.values.Key;
+import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.Method;
 import java.nio.charset.StandardCharsets;
@@ -34,7 +36,11 @@ class MutationTest {
     private final Map<Key, String> answers = new HashMap<>();
     private final Map<String, Set<String>> answersByFunction = new HashMap<>();
     private List<Path> libraries = List.of();
+    private final Map<String, Path> jars = new HashMap<>();
     private int reused;
+
+    /** The functions that run code which no search finds. A worker must refuse these, and no others. */
+    private Set<String> toBeRefused = Set.of();
 
     @Test
     void anEditNeverGetsAnOldAnswer() throws Throwable {
@@ -52,6 +58,18 @@ class MutationTest {
                 .map(Sample::jarOf)
                 .toList();
         mutate("mutable-library-model.txt", 21, 1);
+    }
+
+    @Test
+    void norWhenAnArgumentHidesTheEdit() throws Throwable {
+        toBeRefused = Set.of("uncheckedCast");
+        mutate("mutable-small-library-model.txt", 8, 0);
+    }
+
+    @Test
+    void norWhenReflectionGoesOnToANeighbour() throws Throwable {
+        toBeRefused = Set.of("outerMethod", "byMethodReference");
+        mutate("mutable-reflective-library-model.txt", 6, 0);
     }
 
     /** @param leastReuse how many times each identity must on average be met again */
@@ -88,9 +106,17 @@ class MutationTest {
             String[] options = match.group(1).split("¦", -1);
             return Matcher.quoteReplacement(options[choices[place.getAndIncrement()] % options.length]);
         });
-        Sample sample = Sample.compileWith(libraries, source)
+        String[] parts = source.split("// Its library:\n", -1);
+        Sample sample = Sample.compileWith(
+                        parts.length == 1
+                                ? libraries
+                                : List.of(library(parts[1])),
+                        parts[0])
                 .with("rates.txt", "rate " + choices[place.get()])
                 .with("plugin.txt", libraries.isEmpty() ? "" : "Model$Configured");
+        if (answers.isEmpty()) {
+            assertThat(refusedOnWorker(sample)).isEqualTo(toBeRefused);
+        }
         Program program = sample.load(new Recorder());
         sample.inPlainJava(loader -> {
             for (Method function : loader.loadClass("Model").getDeclaredMethods()) {
@@ -100,7 +126,7 @@ class MutationTest {
                     String answer = String.valueOf(function.invoke(null, argument == null ? 3 : argument));
                     String saved = answers.putIfAbsent(
                             program.routine(Routine.nameOf(function)).identity(), answer);
-                    if (saved != null) {
+                    if (saved != null && !toBeRefused.contains(function.getName())) {
                         assertThat(saved).as("%s in %s", function, source).isEqualTo(answer);
                         reused++;
                     }
@@ -111,5 +137,62 @@ class MutationTest {
             }
             return answers;
         });
+    }
+
+    /** The program's manifest names the jar, so one that is not edited must stay where it is. */
+    private Path library(String source) throws IOException {
+        if (!jars.containsKey(source)) {
+            jars.put(source, Sample.compile(source).asLibrary());
+        }
+        return jars.get(source);
+    }
+
+    private static Set<String> refusedOnWorker(Sample sample) throws Throwable {
+        Set<String> refused = new HashSet<>();
+        Recorder worker = new Recorder() {
+            private Routine running;
+
+            @Override
+            public Routine running() {
+                return running;
+            }
+
+            @Override
+            Object run(String how, Routine function, Object[] arguments) throws Throwable {
+                Routine caller = running;
+                running = function;
+                try {
+                    return super.run(how, function, arguments);
+                } finally {
+                    running = caller;
+                }
+            }
+
+            @Override
+            public void mishap(Throwable failure) {
+                assertThat(failure).hasMessageContaining("an edit to that method would not make it run again");
+                refused.add(running.label().replaceAll("Model.|\\(.*", ""));
+            }
+        };
+        MemoryChunks chunks = new MemoryChunks();
+        Program program = Program.load(sample.bundle().publish(chunks), chunks, worker);
+        Thread.currentThread().setContextClassLoader(program.loader());
+        try {
+            Routine test = program.routine(Routine.nameOf(Sample.method(program.loader(), "test")));
+            Map<?, ?> arguments = (Map<?, ?>) worker.call(test, new Object[0]);
+            for (Method function : program.loader().loadClass("Model").getDeclaredMethods()) {
+                if (function.isAnnotationPresent(Knot.class)) {
+                    Object argument = arguments.get(function.getName());
+                    Throwable thrown = catchThrowable(() -> worker.call(
+                            program.routine(Routine.nameOf(function)), new Object[] {argument == null ? 3 : argument}));
+                    assertThat(thrown == null || refused.contains(function.getName()))
+                            .as("%s threw %s", function, thrown)
+                            .isTrue();
+                }
+            }
+            return refused;
+        } finally {
+            Thread.currentThread().setContextClassLoader(Sample.class.getClassLoader());
+        }
     }
 }

@@ -107,9 +107,12 @@ record Sample(Map<String, byte[]> files) {
 
     /** A {@code Model} with these members, whose manifest names this library as a jar of its own. */
     Sample linkedTo(String members) throws IOException {
+        return compileWith(List.of(asLibrary()), "class Model { " + members + "\n}");
+    }
+
+    Path asLibrary() throws IOException {
         Path folder = Files.createTempDirectory(Files.createDirectories(Path.of("target/libraries")), "");
-        Path jar = writeJar(folder.resolve("library.jar").toAbsolutePath(), 0);
-        return compileWith(List.of(jar), "class Model { " + members + "\n}");
+        return writeJar(folder.resolve("library.jar").toAbsolutePath(), 0);
     }
 
     Sample with(String name, String text) {

@@ -2,6 +2,7 @@ package dev.knotwork.code.ahead;
 
 import static org.objectweb.asm.Opcodes.*;
 
+import dev.knotwork.code.CodeCheck;
 import dev.knotwork.code.hooks.StopCheck;
 import dev.knotwork.code.hooks.TurnCheck;
 import dev.knotwork.guard.runtime.Barrier;
@@ -113,7 +114,10 @@ enum Treatment {
 
     private static boolean isClosed(Site site, boolean numeric, Set<Code> seen) {
         Class<?> owner = site.owner.type;
-        if (owner == StopCheck.class || owner == TurnCheck.class || owner == Barrier.class) {
+        if (owner == StopCheck.class
+                || owner == TurnCheck.class
+                || owner == CodeCheck.class
+                || owner == Barrier.class) {
             return true;
         }
         if (site.declared == null || site.isVirtual) {

@@ -13,6 +13,11 @@ public interface Dispatcher extends Runner, RunningCall {
     @Nullable
     Object call(Routine function, @Nullable Object[] arguments) throws Throwable;
 
+    /** The routine that this thread works for on a worker, if that is known. */
+    default @Nullable Routine running() {
+        return null;
+    }
+
     /** This thread enters (+1) or leaves (-1) a class initializer of the program. */
     void initializing(int change);
 

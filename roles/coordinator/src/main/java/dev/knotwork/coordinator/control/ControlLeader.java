@@ -101,7 +101,7 @@ final class ControlLeader implements Endpoint {
         } catch (KnotworkException e) {
             return CompletableFuture.completedFuture(String.valueOf(e.getMessage()));
         }
-        return write(new Change.Salt(function, salt)).thenApply(_ -> "");
+        return write(Salts.of(function, salt)).thenApply(_ -> "");
     }
 
     /** Completes once the change is durable, and fails if the lead is lost first. */

@@ -15,9 +15,16 @@ final class Salts {
 
     private static final String IDENTIFIER = "\\p{javaJavaIdentifierStart}[\\p{javaJavaIdentifierPart}&&\\P{Cc}]*";
 
+    /** Sets a name apart from those that release 0.1.0 stored, whose salts are in first answers' keys and must stay. */
+    private static final String MARK = "=";
+
     private Salts() {}
 
-    /** A line for each function: its name, a space, and its salt. */
+    static Change.Salt of(String function, long number) {
+        return new Change.Salt(MARK + function, number);
+    }
+
+    /** A line for each function: its stored name, a space, and its salt. */
     static String list(Ledger ledger) {
         return ledger.salts().stream()
                 .sorted(Comparator.comparing(Change.Salt::function))
@@ -33,7 +40,7 @@ final class Salts {
         }
         List<Change.Salt> salts = ledger.salts();
         if (salts.size() >= MOST_NAMES
-                && salts.stream().noneMatch(salt -> salt.function().equals(function))) {
+                && salts.stream().noneMatch(salt -> salt.function().equals(MARK + function))) {
             throw new KnotworkException("The cluster lists " + MOST_NAMES + " dropped functions, which is its limit."
                     + " Edit the function instead, or use `knotwork forget`.");
         }

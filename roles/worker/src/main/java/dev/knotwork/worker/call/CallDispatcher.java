@@ -317,9 +317,15 @@ final class CallDispatcher implements Dispatcher {
     }
 
     @Override
-    public boolean acceptsFirstAnswer() {
+    public @Nullable Routine running() {
         UserStrand strand = UserStrand.current();
-        return strand != null && strand.function != null && strand.function.routine.acceptsFirstAnswer();
+        return strand == null || strand.function == null ? null : strand.function.routine;
+    }
+
+    @Override
+    public boolean acceptsFirstAnswer() {
+        Routine routine = running();
+        return routine != null && routine.acceptsFirstAnswer();
     }
 
     @Override

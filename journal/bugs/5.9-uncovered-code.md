@@ -1,0 +1,46 @@
+# 5.9: a function runs code that its identity does not cover
+
+**Who found it.** Independent testers, which were models, at ca269c89: `values/library-lambda`, `hidden-code`, `library-plugin`, `class-in-view`, `package-annotation`,
+`stale-bundle`, `annotation-removed` and `reports/added-calendar`. Our own journal had foreseen part of it (G23).
+
+**How it showed.** After an edit, the old result was served: 10.0 for 9.86 when a small library's day count changed, and 300 for 600 when a plug-in did.
+
+**Cause.** An identity is what a search through bytecode finds, and nothing checked the search but a guard on libraries' direct look-ups by name. It missed a library's lambdas in
+arguments, views of the program's own maps, an outer class's type arguments, a record with a component named `main`, a class that a library had cached, a class's neighbours, bundles
+reached through a subclass's name, and providers that the JDK loads. It also left out `@Cache` and a callee's `acceptFirstAnswer`.
+
+**Fix.** There are two parts.
+
+1. On a worker, each method of the program and of its small libraries begins with `CodeCheck.entering`, which looks the method up in a table of what the running function covers.
+   If it is absent, the call is refused, even if it catches the error, and nothing is saved. How the code got there no longer matters.
+2. The search covers the ways above, so that those programs run. Annotations and constants are data, which no check at a method's entry can see, so those of an exposed class's
+   outer classes, members, permitted subclasses and packages are hashed (`Outline`). A caller that uses a library also covers what its callees can be given.
+
+A function that accepts its first answer keeps the old search (`Reach.isFrozen`), so its keys stay. Where that search is too narrow, its saved answers are still served and a new call is refused.
+
+**Tests.** `MutationTest` has two more programs, with 14 functions, whose libraries are edited too. It now also runs every function of all four programs as a worker would, and demands
+that exactly the three are refused whose code no search can find. `IdentityTest` has the withdrawn promises and the provider. SEEN
+
+**What was tried or rejected.**
+
+| Idea | Why not |
+| --- | --- |
+| Count all of the program's code for any function that calls a reflective library | Every edit would rerun all of a Strata model. |
+| Check only where classes are looked up | That was the old guard. A cache, a method reference or the JDK gets round it. |
+| Expose an outer class whole | It is usually the class with `main` and every function. |
+| Fill the table lazily | The slow path would be in the JIT's profile, and so in every compiled loop. |
+
+A wrong guess on the way: the new test program reused no result at all, which looked like a widening that had gone too far. The test had put its library in a new folder each time,
+and the manifest that names the folder counts as a resource.
+
+**Cost.** Each method entry has a few more loads and a branch, and up to 9 more bytes. That was not timed. COUNTS
+
+These edits rerun more than they did:
+
+- A function with a collection parameter reruns after an edit to any library, also a small one, or to one of the program's own collections.
+- One with a parameter that can hold anything, or that is a small library's interface, counts as calling a library if the program has any.
+- One that calls a library reruns after an edit to a field, an initializer or an annotation of a class around or inside one that the library can get at.
+
+**Still open.** Nothing says which call a pool's thread works for, so such a thread may run whatever any function that has begun on that worker covers. A library that goes two steps
+from an exposed class, to a sibling, and only reads its annotations or constants is not seen. Nor is one that only reads those of a `Class` passed inside a view.
+Classes older than Java 5, and methods within 35 bytes of the JVM's limit, have no check.

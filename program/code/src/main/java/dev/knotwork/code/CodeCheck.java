@@ -1,0 +1,181 @@
+package dev.knotwork.code;
+
+import static java.lang.constant.ConstantDescs.CD_Class;
+import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_void;
+
+import dev.knotwork.code.classfile.IdentityScope;
+import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.hooks.Dispatcher;
+import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.inputs.Machine;
+import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.reach.Part;
+import dev.knotwork.guard.runtime.Scope;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.attribute.CodeAttribute;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses a call as it enters a method that its function's identity does not cover, since its result would be served
+ * again after an edit to that method. So a mistake in the search for a function's reach costs an error, and no answer.
+ *
+ * <p>Every method begins with this check, except in opaque libraries, which count by their digest.
+ */
+public final class CodeCheck {
+    private static final ClassDesc CHECK = ClassDesc.of(CodeCheck.class.getName());
+    private static final MethodTypeDesc ENTERING = MethodTypeDesc.of(CD_void, CD_Class, CD_int);
+
+    /** Leaves room for the check under the JVM's limit. */
+    private static final int MOST_CODE_BYTES = 65_500;
+
+    /** The methods that one identity covers, or that any of several does. */
+    static final class Covered {
+        /** For code whose result is never saved, such as the lambda of a client. */
+        static final Covered EVERYTHING = new Covered(new boolean[0], true, true);
+
+        private final boolean[] byNumber;
+        private final boolean libraries;
+        private final boolean everything;
+
+        private Covered(boolean[] byNumber, boolean libraries, boolean everything) {
+            this.byNumber = byNumber;
+            this.libraries = libraries;
+            this.everything = everything;
+        }
+
+        /** A library's methods have negative numbers, so that no table is needed where all of them count. */
+        private boolean has(int method) {
+            int number = Math.abs(method);
+            return (number < byNumber.length && byNumber[number]) || everything || (libraries && method < 0);
+        }
+
+        private Covered or(Covered other) {
+            boolean[] both = Arrays.copyOf(byNumber, Math.max(byNumber.length, other.byNumber.length));
+            for (int number = 0; number < other.byNumber.length; number++) {
+                both[number] |= other.byNumber[number];
+            }
+            return new Covered(both, libraries || other.libraries, everything || other.everything);
+        }
+    }
+
+    private final Catalog catalog;
+    private final Dispatcher dispatcher;
+    private final Map<Symbol, Integer> numbers = new HashMap<>();
+    private final List<Symbol> methods = new ArrayList<>();
+
+    /** Nothing says which call a pool's thread works for, so it may run what any function that has begun covers. */
+    private volatile Covered byAny = new Covered(new boolean[0], false, false);
+
+    CodeCheck(Catalog catalog, Dispatcher dispatcher) {
+        this.catalog = catalog;
+        this.dispatcher = dispatcher;
+    }
+
+    synchronized Covered of(Coverage coverage) {
+        int[] reached = coverage.reach.methods.keySet().stream()
+                .mapToInt(this::numberOf)
+                .toArray();
+        boolean[] byNumber = new boolean[methods.size() + 1];
+        Arrays.stream(reached).forEach(number -> byNumber[number] = true);
+        return new Covered(
+                byNumber,
+                coverage.parts.containsKey(Part.of(Part.Kind.LIBRARIES)),
+                coverage.reach.doubt().compareTo(IdentityScope.CODE) >= 0);
+    }
+
+    /** A routine is about to run for the first time. */
+    synchronized void beginning(Covered covered) {
+        byAny = byAny.or(covered);
+    }
+
+    private synchronized int numberOf(Symbol method) {
+        return numbers.computeIfAbsent(method, _ -> {
+            methods.add(method);
+            return methods.size();
+        });
+    }
+
+    /** Must come after all other weaving. The methods that those steps add are called only by the class's own. */
+    byte[] weave(String className, byte[] bytes) {
+        if (catalog.isOpaque(className.replace('.', '/')) || ByNameCheck.isLogging(className)) {
+            return bytes;
+        }
+        ClassModel model = ByNameCheck.KEEPING_FRAMES.parse(bytes);
+        if (model.majorVersion() < ClassFile.JAVA_5_VERSION) {
+            return bytes; // It cannot name its own class.
+        }
+        int sign = catalog.isOwn(model.thisClass().asInternalName()) ? 1 : -1;
+        return ByNameCheck.KEEPING_FRAMES.transformClass(model, (out, element) -> {
+            if (element instanceof MethodModel method
+                    && method.code().orElse(null) instanceof CodeAttribute body
+                    && body.codeLength() <= MOST_CODE_BYTES
+                    && isOriginal(Symbol.of(method))) {
+                out.transformMethod(method, (changed, part) -> {
+                    if (!(part instanceof CodeAttribute)) {
+                        changed.with(part);
+                        return;
+                    }
+                    changed.withCode(code -> {
+                        code.ldc(model.thisClass())
+                                .loadConstant(sign * numberOf(Symbol.of(method)))
+                                .invokestatic(CHECK, "entering", ENTERING);
+                        body.forEach(code);
+                        ByNameCheck.keepFrames(body, code);
+                    });
+                });
+            } else {
+                out.with(element);
+            }
+        });
+    }
+
+    private boolean isOriginal(Symbol method) {
+        return catalog.classes.declared(method.owner(), method.name(), method.descriptor()) != null;
+    }
+
+    /** Woven code calls this. */
+    public static void entering(Class<?> owner, int method) {
+        CodeCheck check = ((ProgramLoader) Objects.requireNonNull(owner.getClassLoader())).codeCheck;
+        LoadedRoutine routine = (LoadedRoutine) check.dispatcher.running();
+        Covered covered = routine == null ? null : routine.coveredIn(check);
+        if (!(covered == null ? check.byAny : covered).has(method) && canChangeAnswer()) {
+            throw Machine.refuseIn(owner.getClassLoader(), check.refusal(routine, method));
+        }
+    }
+
+    /**
+     * What a logger runs changes no answer. Nor does what Knotwork runs for its own ends, such as to copy a value, so
+     * this looks for the nearest of its frames and asks whether that one runs a function's code.
+     */
+    private static boolean canChangeAnswer() {
+        Scope scope = Scope.current();
+        return (scope == null || scope.kind() != Scope.Kind.RUNTIME)
+                && StackWalker.getInstance()
+                        .walk(frames -> frames.map(StackWalker.StackFrame::getClassName)
+                                .dropWhile(CodeCheck.class.getName()::equals)
+                                .takeWhile(name -> !name.startsWith("dev.knotwork.worker."))
+                                .noneMatch(name -> ByNameCheck.isLogging(name)
+                                        || name.startsWith("dev.knotwork.values.")
+                                        || name.startsWith("dev.knotwork.code.statics.")));
+    }
+
+    private synchronized String refusal(@Nullable Routine routine, int number) {
+        Symbol method = methods.get(Math.abs(number) - 1);
+        String type = Symbol.simple(method.owner().replaceAll(".*/", ""));
+        return (routine == null ? "A function" : routine.label()) + " runs " + method.label()
+                + ", which its code and its parameters' types do not lead to, so an edit to that method would not make"
+                + " it run again. If an argument brings a " + type + ", declare that type as a parameter. If a library"
+                + " finds it by reflection, write " + type + ".class in the function.";
+    }
+}
