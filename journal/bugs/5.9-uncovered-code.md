@@ -19,7 +19,8 @@ reached through a subclass's name, and providers that the JDK loads. It also lef
 A function that accepts its first answer keeps the old search (`Reach.isFrozen`), so its keys stay. Where that search is too narrow, its saved answers are still served and a new call is refused.
 
 **Tests.** `MutationTest` has two more programs, with 14 functions, whose libraries are edited too. It now also runs every function of all four programs as a worker would, and demands
-that exactly the three are refused whose code no search can find. `IdentityTest` has the withdrawn promises and the provider. SEEN
+that exactly the three are refused whose code no search can find. `IdentityTest` has the withdrawn promises and the provider.
+With the new rules and the check turned off, both new programs got an old answer, and those tests of `IdentityTest` failed.
 
 **What was tried or rejected.**
 
@@ -33,7 +34,9 @@ that exactly the three are refused whose code no search can find. `IdentityTest`
 A wrong guess on the way: the new test program reused no result at all, which looked like a widening that had gone too far. The test had put its library in a new folder each time,
 and the manifest that names the folder counts as a resource.
 
-**Cost.** Each method entry has a few more loads and a branch, and up to 9 more bytes. That was not timed. COUNTS
+**Cost.** Each method entry has a few more loads and a branch, and up to 9 more bytes. That was not timed.
+Over all the edits to `MutationTest`'s two older programs, the reruns are the same as before: 301 identities and 1,134 reuses for the plain one, and 160 and 323 for the one with
+Jackson, Guava and Commons Lang. An edit to the Strata model's `main` still reruns nothing.
 
 These edits rerun more than they did:
 

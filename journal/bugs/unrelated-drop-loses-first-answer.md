@@ -12,6 +12,6 @@ functions of that class. That is cheap for a result that can be computed again, 
 The obvious fix, filtering all salts, would itself lose first answers. On a cluster where anything was dropped under the released version, those salts are in the keys of the first answers saved since.
 So a new drop is stored under its name with `=` in front, and an unmarked salt counts as it always did. A new drop of the same name then leaves the old salt in place, too. No stored format changed.
 
-**Test.** `IdentityTest.aFirstAnswerIsDroppedOnlyWithWhatItCalls`, whose last row guards the released keys. The tester's script fails without the fix.
+**Test.** `IdentityTest.aFirstAnswerIsDroppedOnlyWithWhatItCalls`, whose last row guards the released keys. Its first row fails without the fix, as the tester's script did.
 
 **Cost.** If a first answer calls a dropped function only by reflection, it stays until it is dropped by its own name.

@@ -107,11 +107,7 @@ class MutationTest {
             return Matcher.quoteReplacement(options[choices[place.getAndIncrement()] % options.length]);
         });
         String[] parts = source.split("// Its library:\n", -1);
-        Sample sample = Sample.compileWith(
-                        parts.length == 1
-                                ? libraries
-                                : List.of(library(parts[1])),
-                        parts[0])
+        Sample sample = Sample.compileWith(parts.length == 1 ? libraries : List.of(library(parts[1])), parts[0])
                 .with("rates.txt", "rate " + choices[place.get()])
                 .with("plugin.txt", libraries.isEmpty() ? "" : "Model$Configured");
         if (answers.isEmpty()) {
