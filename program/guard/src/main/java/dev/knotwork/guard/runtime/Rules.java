@@ -48,10 +48,7 @@ final class Rules {
         boolean isCache = isListed && field != null && field.isCache();
         boolean fills = isListed || (kind & Store.CONSTANT) != 0;
         if (state == 0) {
-            // Lambdas would share a new object, and it has no mark.
-            if ((kind & Store.CONSTANT) == 0 || isCache || Marks.isMarkable(value, false)) {
-                Guard.beforeWrite(target);
-            }
+            Guard.beforeWrite(target); // Even a lazy field may be filled from what an earlier item is about to change.
         } else if (fills) {
             admit(target, value, isCache ? Marks.CACHED : Marks.SHARED, field == null ? null : field.owner().cachesOf);
         } else {
