@@ -8,7 +8,7 @@ A library could no longer find its own settings file in `.`, and nor could `main
 **Causes.** I had put the refusal in the class loader, and a URL or a path leads past that into the unpacked folder. The refusal also stuck only to the thread's own scope, which a pool's thread lacks.
 Only the folder's own classes were searched for names. And an identity covers the digest of a folder's resources, which was now that of the files that were sent.
 
-**Fix.** The check is now also where files are opened and listed (`FileAccess`), and fails the call from any thread. Jars are searched for names too. `main` [reads the user's own folder](main-writes-into-cache.md).
+**Fix.** The check is now also where files are opened, listed and tested for (`FileAccess`), and fails the call from any thread. My first try left out `Files.exists`, which the tester's script then caught. Jars are searched for names too. `main` [reads the user's own folder](main-writes-into-cache.md).
 The digest is that of all the folder's files, as it was, so what is sent decides no key.
 
 Sending a file only when a worker asks for it would remove the search for names altogether. It needs every kind of client to catch the failure, send the file and call again, and an accepted call could no longer finish without its client.

@@ -33,6 +33,7 @@ public class Shelves {
                 case "literal" -> Files.readString(index());
                 case "linked" -> named("rates");
                 case "sibling" -> Files.readString(index().resolveSibling("extra.txt"));
+                case "exists" -> "" + Files.exists(index().resolveSibling("extra.txt"));
                 case "listing" -> "" + index().getParent().toFile().list().length;
                 case "background" ->
                     CompletableFuture.supplyAsync(() -> named("books/extra"))

@@ -67,7 +67,13 @@ class NearbyFilesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"sibling,not sent", "listing,not sent", "background,not sent", "beside,beside its code"})
+    @CsvSource({
+        "sibling,not sent",
+        "exists,not sent",
+        "listing,not sent",
+        "background,not sent",
+        "beside,beside its code"
+    })
     void whatAWorkerLacksNeverLooksAbsent(String how, String reason) throws Exception {
         Command.Result result = cluster.knotwork("run", program.jar(), how).await();
 

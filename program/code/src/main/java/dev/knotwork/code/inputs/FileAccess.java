@@ -100,6 +100,9 @@ final class FileAccess {
         if (path.startsWith(CodeCache.shared().root()) && onlyReads(source, mode) && source != Source.CREATE_FILE) {
             requireCopied(asker, source, path);
         }
+        if (source == Source.TEST_FILE) {
+            return PROCEED;
+        }
         if (source == Source.CREATE_FILE || !onlyReads(source, mode)) {
             boolean fresh = empties(source, mode) || !Files.exists(path);
             if (fresh && !appends(mode)) {

@@ -82,7 +82,7 @@ public final class Machine {
             case SET_PROPERTY -> settings.setProperty(asker, (String) first, (String) second);
             case VARIABLE -> settings.variable(asker, (String) first);
             case VARIABLES -> settings.variables(asker);
-            case READ_FILE, WRITE_FILE, OPEN_FILE, CREATE_FILE, LIST_FOLDER, MEASURE_FILE ->
+            case READ_FILE, WRITE_FILE, OPEN_FILE, CREATE_FILE, LIST_FOLDER, MEASURE_FILE, TEST_FILE ->
                 first == null ? PROCEED : files.check(asker, source, first, second);
             case WORKING_FOLDER -> files.checkWorkingFolder(asker, first);
             case NETWORK -> outside(asker, "uses the network");

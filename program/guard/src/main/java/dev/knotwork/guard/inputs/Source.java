@@ -62,6 +62,16 @@ public enum Source {
             "java/nio/file/Files.getLastModifiedTime",
             "java/nio/file/Files.readAttributes"),
 
+    /** Whether a file is there, and of what kind. */
+    TEST_FILE(
+            "java/io/UnixFileSystem.hasBooleanAttributes(",
+            "java/io/UnixFileSystem.checkAccess(",
+            "java/nio/file/Files.exists",
+            "java/nio/file/Files.notExists",
+            "java/nio/file/Files.isRegularFile",
+            "java/nio/file/Files.isDirectory",
+            "java/nio/file/Files.isReadable"),
+
     WORKING_FOLDER("java/io/UnixFileSystem.resolve(Ljava/io/File;)", "sun/nio/fs/UnixFileSystem.defaultDirectory"),
 
     NETWORK(
