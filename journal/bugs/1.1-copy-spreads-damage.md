@@ -22,8 +22,11 @@ The first version of the tests waited for a scrub to pass before harming a file,
 
 **Tests.** `HiddenDamageTest`, the store's `DamageTest`, which now runs the checks on every kind of harm to every file, and the harness's `damage-in-copy`.
 The simulator has no files, so it cannot show this bug.
+With the check taken out, both tests of copies fail. The harness's run fails too, but breaks no promise: the new disk copies the damage again and again and never joins, so the second disk is not replaced. It is therefore not among the planted bugs.
+The scrub's test still passed with the repair of the `member` file taken out, probably because other writes replace that file too, so that repair has no test that fails without it.
+
+`stress` gave the right digest on five coordinators while a bit was flipped on one and another's disk was replaced. The copy found the damage, and the leader was rebuilt.
 
 **Cost.** A receiver reads each copied byte once more, mostly from the page cache. The scrub writes one small file for each file that it checks. Turning to another peer starts the copy again.
-The protocol between coordinators is version 5.
 
 **Not covered.** The scrub leaves out the small files `synced`, `coordinator` and `stripe`, and the oldest entry of a log. Each is checked at a start, where damage means doubt or a refusal with its remedy.

@@ -28,6 +28,7 @@ Knotwork uses all three. The other way out is to wait for every coordinator at e
 A mark is also set back, by up to a second, if its machine loses power. So an image of the data disk from that last second is the same schedule.
 
 **Tests.** `OldFolderTest`, `LostEntriesTest.anOldFolderIsInDoubtIfAPeerKnowsOfALaterStart`, the simulator's `OLD_FOLDER`, and the harness's `old-image`.
+The plants `forgotten-start-passes` and `old-image-passes` take the fixes out, and are caught. The first `OLD_FOLDER` missed its plant in 500 seeds, since it cut only one link. It now leaves the member with only a minority that has fallen behind.
 
 **Cost.** One small write for each sync, and one sync a second on the system disk for each busy group. A coordinator that has lost its marks, as in a container with no volume for them, is in doubt at that start.
 If that happens to a majority at once, the cluster waits for all its coordinators, and then mends itself as after a restore.

@@ -9,6 +9,7 @@ import dev.knotwork.coordinator.forget.Leaders;
 import dev.knotwork.coordinator.forget.MajorityClock;
 import dev.knotwork.coordinator.forget.RetentionRule;
 import dev.knotwork.coordinator.growth.Repeater;
+import dev.knotwork.coordinator.member.MemberEndpoint;
 import dev.knotwork.coordinator.shard.Shard;
 import dev.knotwork.net.Listener;
 import dev.knotwork.net.SocketLoop;
@@ -176,7 +177,9 @@ public final class Coordinator implements AutoCloseable {
                 replicas.put(number, replica);
                 return replica;
             };
-            groups.put(name, new GroupType(Replica.Factory.onMajority(stores), StoredFiles::checks));
+            groups.put(
+                    name,
+                    new GroupType(Replica.Factory.onMajority(stores), StoredFiles::checks, () -> isReached(shard)));
             return shard;
         });
     }
@@ -190,7 +193,9 @@ public final class Coordinator implements AutoCloseable {
             groups.put(
                     "control",
                     new GroupType(
-                            (dir, group) -> new ControlReplica(dir, group, loop, control), ControlReplica::checks));
+                            (dir, group) -> new ControlReplica(dir, group, loop, control),
+                            ControlReplica::checks,
+                            () -> isReached(control)));
             addLoop(Hello.OPERATOR, "operator", own -> new Orders(own, config, replicas, growth, member));
             retention = new RetentionRule(() -> member.read(Control::retention), leaders());
             mender = new Repeater(
@@ -199,6 +204,11 @@ public final class Coordinator implements AutoCloseable {
                     new Mender(() -> member.read(Control::shardsNeedCare).orElse(false), leaders()));
             return control;
         });
+    }
+
+    /** Every coordinator has a hub, so while a majority is up, a sound member has at least as many links. */
+    private boolean isReached(MemberEndpoint<?> member) {
+        return member.linkedHubs() > stripes.coordinators() / 2;
     }
 
     private Leaders leaders() {

@@ -4,9 +4,14 @@ import dev.knotwork.values.FileCheck;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
-/** How a group's state is opened, and how its files are checked. */
-public record GroupType(Replica.Factory factory, Checks checks) {
+/**
+ * How a group's state is opened, and how its files are checked.
+ *
+ * @param reached whether those whom a leader would serve can reach this member. Any thread may ask.
+ */
+public record GroupType(Replica.Factory factory, Checks checks, BooleanSupplier reached) {
     public interface Checks {
         /**
          * One for each file of the last checkpoint in this folder, which may be a peer's copy or an open replica's. It

@@ -35,6 +35,7 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
     private @Nullable Supplier<Optional<String>> obstacle;
     private long explainAt;
     private long hubsChangedAt;
+    private volatile int linkedHubs;
 
     protected final Loop loop;
 
@@ -46,6 +47,11 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
     /** Has the hubs told, again and again, of whatever keeps this member from voting. */
     public void explainWith(Supplier<Optional<String>> obstacle) {
         this.obstacle = obstacle;
+    }
+
+    /** How many hubs have a link to it, as each that reaches it does whoever leads. Any thread may ask. */
+    public int linkedHubs() {
+        return linkedHubs;
     }
 
     /** Stops leading. Call it on the loop's thread. */
@@ -60,6 +66,7 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
     public void opened(Link link) {
         if (link.hello().role() == Hello.Role.HUB) {
             hubs.add(link);
+            linkedHubs = hubs.size();
             hubsChangedAt = loop.now();
             greet(link);
         }
@@ -75,6 +82,7 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
     @Override
     public void closed(Link link, String reason) {
         if (hubs.remove(link)) {
+            linkedHubs = hubs.size();
             epochs.remove(link);
             if (!FailureTimes.isQuiet(link)) {
                 hubsChangedAt = loop.now();

@@ -28,6 +28,7 @@ import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,7 +49,7 @@ public final class Transport implements Closeable {
 
     private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
 
-    private static final int PROTOCOL = 5;
+    private static final int PROTOCOL = 6;
 
     /** "KNR" and the version of the protocol. */
     private static final int MAGIC = 0x4b4e5200 | PROTOCOL;
@@ -82,6 +83,11 @@ public final class Transport implements Closeable {
 
     /** The groups of the seats that were last found to have other groups than these. */
     private final Map<Integer, String> dissenters = new ConcurrentHashMap<>();
+
+    private volatile boolean joined;
+
+    /** What a member of a larger cluster took this lone coordinator for. */
+    private volatile @Nullable String claimed;
 
     /** @param formats names the formats of all that coordinators copy from each other, which must be the same */
     public Transport(
@@ -126,6 +132,11 @@ public final class Transport implements Closeable {
     public void serve(Service service) {
         acceptor.start();
         threads.newThread(() -> startThreads(service)).start();
+    }
+
+    /** From now on it tells its peers that their cluster exists, and is not just a list that somebody has tried. */
+    public void noteJoined() {
+        joined = true;
     }
 
     /** Runs an exchange that is safe to repeat. A spare link may have died unseen, so then a new one is tried. */
@@ -175,6 +186,7 @@ public final class Transport implements Closeable {
             link.out.writeUTF(introduction(seats.own(), seat));
             link.out.writeUTF(groups);
             link.out.writeUTF(formats);
+            link.out.writeBoolean(joined);
             link.awaitReply();
             agree(seat, link.in.readUTF());
             return link;
@@ -204,6 +216,15 @@ public final class Transport implements Closeable {
             if (Collections.frequency(theirs, other) >= seats.majority()) {
                 throw new KnotworkException(mismatch("Most of the coordinators have", other));
             }
+        }
+    }
+
+    /** Throws if this is a cluster of one at the address of another's member, whose hubs and clients it would answer. */
+    public void checkUnclaimed() {
+        if (claimed != null) {
+            throw new KnotworkException("This coordinator was started as a cluster by itself, but a running cluster"
+                    + " counts it as a member: " + claimed + ". Give it that cluster's list in --cluster or"
+                    + " KNOTWORK_CLUSTER, and an empty folder.");
         }
     }
 
@@ -308,7 +329,10 @@ public final class Transport implements Closeable {
             String claim = link.in.readUTF();
             String theirs = link.in.readUTF();
             String theirFormats = link.in.readUTF();
-            if (!formats.equals(theirFormats)) {
+            if (link.in.readBoolean() && seats.count() == 1) {
+                claimed = claim;
+                problem = "it was started as a cluster by itself.";
+            } else if (!formats.equals(theirFormats)) {
                 problem = differs(formats, theirFormats);
             } else if (seats.others().contains(from) && claim.equals(introduction(from, seats.own()))) {
                 link.sayOk();

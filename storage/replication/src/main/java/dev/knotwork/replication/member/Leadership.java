@@ -9,6 +9,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +25,8 @@ final class Leadership {
 
     private final MemberContext context;
     private final DiskProbe probe;
+    private final BooleanSupplier reached;
+    private long reachedNanos = System.nanoTime();
     private long restedNanos = System.nanoTime();
     private long ledTerm = -1;
     private SlowLeaderDetector detector;
@@ -36,19 +40,22 @@ final class Leadership {
     /** What a leader knows at one moment. */
     private record View(long term, List<Progress> progress, boolean preferredWouldLead) {}
 
-    Leadership(MemberContext context, DiskProbe probe) {
+    Leadership(MemberContext context, DiskProbe probe, BooleanSupplier reached) {
+        this.reached = reached;
         this.context = context;
         this.probe = probe;
         detector = freshDetector(context);
     }
 
     /**
-     * Has a leader hand over to a faster member, or to a preferred one that has kept up. It acts before it logs, since
+     * Has a leader hand over to a member that the hubs reach, to a faster one, or to a preferred one that has kept up. It acts before it logs, since
      * the log may be on the disk that is at fault.
      */
     void review(RaftNode node, boolean damaged) {
         long now = System.nanoTime();
-        node.tell(raft -> raft.setResting(damaged || restedNanos - now > 0));
+        reachedNanos = reached.getAsBoolean() ? now : reachedNanos;
+        boolean outOfReach = now - reachedNanos > SETTLE_NANOS;
+        node.tell(raft -> raft.setResting(damaged || outOfReach || restedNanos - now > 0));
         View view = node.ask(this::view).orElse(null);
         if (view == null) {
             return;
@@ -60,6 +67,9 @@ final class Leadership {
             detector = freshDetector(context);
             awaitPreferred(now, own);
         }
+        if (outOfReach && yieldToReached(node)) {
+            return;
+        }
         List<Integer> faster =
                 detector.review(own, seat -> seat == context.seats().own() ? Progress.NONE : view.progress.get(seat));
         boolean preferredIsReady = preferredHasKeptUp(now, own, view);
@@ -70,12 +80,15 @@ final class Leadership {
 
     /** A follower needs a copy that this damaged leader cannot give, so the lead goes to the one that has come furthest. */
     void stepAside(RaftNode node) {
-        node.tell(raft -> context.seats().others().stream()
-                .filter(seat -> raft.progress(seat).synced() > 0)
+        node.tell(raft -> furthest(raft, _ -> true).ifPresent(raft::handOver));
+    }
+
+    private Optional<Integer> furthest(Raft raft, Predicate<Integer> eligible) {
+        return context.seats().others().stream()
+                .filter(seat -> eligible.test(seat) && raft.progress(seat).synced() > 0)
                 .max(Comparator.comparingLong(
                                 (Integer seat) -> raft.progress(seat).synced())
-                        .thenComparing(raft::wouldLead))
-                .ifPresent(raft::handOver));
+                        .thenComparing(raft::wouldLead));
     }
 
     private Optional<View> view(Raft raft) {
@@ -85,6 +98,19 @@ final class Leadership {
                         raft.term(),
                         seats().stream().map(raft::progress).toList(),
                         raft.wouldLead(context.placement().preferred())));
+    }
+
+    /** A follower that is out of reach too is resting, so the lead never goes round. */
+    private boolean yieldToReached(RaftNode node) {
+        Optional<Integer> successor = node.ask(raft -> furthest(raft, raft::wouldLead));
+        successor.ifPresent(seat -> {
+            node.tell(raft -> raft.handOver(seat));
+            LOG.warn(
+                    "Giving the lead of {} to {}, since the hubs do not reach this coordinator",
+                    context.name(),
+                    context.seats().address(seat));
+        });
+        return successor.isPresent();
     }
 
     /** An election needs a majority of quick disks. Without one, the group would be left with no leader at all. */

@@ -25,6 +25,7 @@ import dev.knotwork.replication.raft.Raft.Installing;
 import dev.knotwork.replication.raft.Timing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
@@ -103,7 +104,7 @@ final class Member implements Group {
                 this::fail);
         recovery = new Recovery(context);
         probe = new DiskProbe(context);
-        leadership = new Leadership(context, probe);
+        leadership = new Leadership(context, probe, type.reached());
         fetcher = new Fetcher(context, shared.copying(), wake::release);
     }
 
@@ -261,6 +262,10 @@ final class Member implements Group {
 
     private void run() {
         try {
+            if (context.seats().count() == 1 && Files.notExists(context.folder().path())) {
+                // It may stand at the address of a larger cluster's member, whose peers then call and stop it.
+                pause(Timing.ALL_PEERS_MILLIS);
+            }
             while (!closing) {
                 try {
                     runNode();
@@ -278,6 +283,7 @@ final class Member implements Group {
     /** Runs one node until the process stops, the node fails, or a peer's checkpoint takes its place. */
     private void runNode() throws IOException, InterruptedException {
         lastEntry = null;
+        context.transport().checkUnclaimed();
         RaftNode current = startNode();
         Fetcher.Ready fetched = null;
         try (Scrubber scrubbing = new Scrubber(context)) {
@@ -354,6 +360,10 @@ final class Member implements Group {
 
     private void review(RaftNode current) throws IOException {
         throwIfFailed();
+        context.transport().checkUnclaimed();
+        if (context.folder().cluster() != HardState.NO_CLUSTER) {
+            context.transport().noteJoined();
+        }
         if (!current.ask(Raft::isAdmitted)) {
             context.transport().checkGroups();
             if (current.ask(Raft::isMostlyForeign)) {

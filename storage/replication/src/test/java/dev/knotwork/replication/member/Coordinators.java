@@ -50,7 +50,8 @@ final class Coordinators implements AutoCloseable {
     final Map<Integer, Address> listenInstead = new ConcurrentHashMap<>();
     final List<Throwable> fatal = new CopyOnWriteArrayList<>();
     final List<Long> acknowledged = new CopyOnWriteArrayList<>();
-    final Credentials credentials;
+    final List<Integer> outOfReach = new CopyOnWriteArrayList<>();
+    Credentials credentials;
 
     /** How many groups the coordinators have that start from now on. */
     int groups;
@@ -105,9 +106,15 @@ final class Coordinators implements AutoCloseable {
                 ledgers.put(seat, ledger);
                 return ledger;
             };
-            factories.put("g0", new GroupType(witnessBytes == 0 ? first : Replica.Factory.onMajority(first), checks));
+            factories.put(
+                    "g0",
+                    new GroupType(
+                            witnessBytes == 0 ? first : Replica.Factory.onMajority(first),
+                            checks,
+                            () -> !outOfReach.contains(seat)));
             IntStream.range(1, groups)
-                    .forEach(group -> factories.put("g" + group, new GroupType(Ledger::new, Ledger::checks)));
+                    .forEach(group ->
+                            factories.put("g" + group, new GroupType(Ledger::new, Ledger::checks, () -> true)));
             Settings settings = new Settings(
                     SEGMENT_BYTES,
                     CHECKPOINT_BYTES,

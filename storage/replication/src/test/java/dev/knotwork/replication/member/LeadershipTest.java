@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,17 @@ import org.junit.jupiter.api.io.TempDir;
 class LeadershipTest {
     @TempDir
     Path root;
+
+    @Test
+    void aLeaderThatIsOutOfReachHandsOverUntilItIsReachedAgain() throws IOException {
+        try (Coordinators cluster = Coordinators.running(root, 3)) {
+            await().until(() -> cluster.ledger(0).leading);
+            cluster.outOfReach.addAll(List.of(0, 1));
+            await().during(Duration.ofMillis(2L * Timing.ELECTION_MAX_MILLIS)).until(() -> cluster.ledger(2).leading);
+            cluster.outOfReach.clear();
+            await().until(() -> cluster.ledger(0).leading);
+        }
+    }
 
     @Test
     void leadersSpreadAndSpreadAgainAfterARestart() throws IOException {

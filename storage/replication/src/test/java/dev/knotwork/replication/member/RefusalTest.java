@@ -100,6 +100,20 @@ class RefusalTest {
     }
 
     @Test
+    void aLoneCoordinatorAtAMembersAddressStops() throws IOException {
+        try (Coordinators cluster = Coordinators.running(root, 3);
+                Coordinators lone = new Coordinators(root.resolve("lone"), 1, 1)) {
+            cluster.stop(2);
+            lone.credentials = cluster.credentials;
+            lone.addresses.set(0, cluster.addresses.get(2));
+            lone.start(0);
+            await().until(() -> !lone.fatal.isEmpty());
+            assertThat(lone.fatal).allMatch(error -> error.getMessage().contains("counts it as a member"));
+            lone.fatal.clear();
+        }
+    }
+
+    @Test
     void theListMustBeOddAndNameThisCoordinator() {
         List<Address> three = Address.parseAll("a:1,b:1,c:1");
         assertThatThrownBy(() -> Membership.of(three.subList(0, 2), three.getFirst()))

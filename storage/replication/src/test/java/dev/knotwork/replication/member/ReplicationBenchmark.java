@@ -62,7 +62,10 @@ public final class ReplicationBenchmark {
             Replica.Factory sinks = (folder, group) -> new Sink(i, group);
             groups.put(
                     "g" + i,
-                    new GroupType(i == 0 || everywhere ? sinks : Replica.Factory.onMajority(sinks), _ -> List.of()));
+                    new GroupType(
+                            i == 0 || everywhere ? sinks : Replica.Factory.onMajority(sinks),
+                            _ -> List.of(),
+                            () -> true));
         });
         long start = System.nanoTime();
         for (Address address : all) {

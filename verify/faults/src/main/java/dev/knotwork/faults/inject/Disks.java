@@ -12,14 +12,18 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Damage to the folder of a coordinator that is not running. */
+/** Damage to the folder of a coordinator, which must not be running unless a method says so. */
 public final class Disks {
     private static final int FILES_DAMAGED = 6;
+    private static final int BITS_FLIPPED = 20;
+    private static final int LOST_LOG_BYTES = 1 << 20;
     private static final Pattern LOG_SEGMENT = Pattern.compile("log_(?:inprogress_)?(\\d+).*");
 
     private Disks() {}
@@ -50,12 +54,54 @@ public final class Disks {
 
     /** Flips a bit in some files of any kind, and returns which. */
     static List<String> corrupt(LocalNode node, Random random) throws IOException {
-        return damage(node, random, (file, at) -> {
-            file.seek(at);
-            int old = file.read();
-            file.seek(at);
-            file.write(old ^ (1 << random.nextInt(8)));
-        });
+        return damage(node, random, (file, at) -> flip(file, at, random));
+    }
+
+    /** Flips bits in the oldest file of results of a running coordinator's first shard, and returns which that is. */
+    static String corruptOldResults(LocalNode node, Random random) throws IOException {
+        Path oldest = Stream.of(requireNonNullElse(new File(node.dir(), "shard-0/state").listFiles(), new File[0]))
+                .filter(file -> file.getName().startsWith("log-"))
+                .min(Comparator.naturalOrder())
+                .orElseThrow()
+                .toPath();
+        try (RandomAccessFile file = new RandomAccessFile(oldest.toFile(), "rw")) {
+            for (int i = 0; i < BITS_FLIPPED; i++) {
+                flip(file, random.nextLong(file.length()), random);
+            }
+        }
+        return oldest.toString();
+    }
+
+    private static void flip(RandomAccessFile file, long at, Random random) throws IOException {
+        file.seek(at);
+        int old = file.read();
+        file.seek(at);
+        file.write(old ^ (1 << random.nextInt(8)));
+    }
+
+    /** Zeroes the end of each group's log, cuts it short or removes its last file, and returns what it did. */
+    static List<String> loseLogEnds(LocalNode node, Random random) throws IOException {
+        Map<Path, Path> lastFiles = new TreeMap<>();
+        walk(Path.of(node.dir())).stream()
+                .filter(file -> file.getFileName().toString().matches("log_\\d+"))
+                .sorted(Comparator.comparingLong(
+                        file -> Long.parseLong(file.getFileName().toString().substring("log_".length()))))
+                .forEach(file -> lastFiles.put(file.resolveSibling("."), file));
+        List<String> done = new ArrayList<>();
+        for (Path last : lastFiles.values()) {
+            String how = List.of("zeroed", "short", "missing").get(random.nextInt(3));
+            try (RandomAccessFile file = new RandomAccessFile(last.toFile(), "rw")) {
+                long length = file.length();
+                file.setLength(length - Math.min(length / 2, LOST_LOG_BYTES));
+                if (how.equals("zeroed")) {
+                    file.setLength(length);
+                } else if (how.equals("missing")) {
+                    Files.delete(last);
+                }
+            }
+            done.add(Path.of(node.dir()).relativize(last) + " " + how);
+        }
+        return done;
     }
 
     /** Cuts some files of any kind short, and returns which. */

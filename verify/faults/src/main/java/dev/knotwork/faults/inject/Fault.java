@@ -39,6 +39,12 @@ public enum Fault {
     CORRUPT_FILES,
     /** Two coordinators' files lose their ends. */
     TEAR_FILES,
+    /** One of a bare majority loses the ends of its logs, and returns with the two that were down. The others are frozen. */
+    LOSE_LOG_END,
+    /** The same, and it is set back to an image. */
+    OLD_IMAGE,
+    /** Bits flip in a running leader's old results, and its shard's other two holders get new disks in turn. */
+    DAMAGE_IN_COPY,
     KILL_ALL,
     /** Three coordinators are frozen or killed. */
     NO_MAJORITY,

@@ -95,6 +95,8 @@ public final class Injector {
                         LOST);
             case LOSE_DISKS, CORRUPT_FILES, TEAR_FILES -> damage(fault, coordinators.subList(0, 2));
             case OLD_DISK, OLD_DISK_TRIMMED, ROLL_BACK_DISK -> turnBack(fault, leader, coordinators.getLast());
+            case LOSE_LOG_END, OLD_IMAGE -> harmInBareMajority(fault, coordinators);
+            case DAMAGE_IN_COPY -> damageInCopy(fault, stripes(status).getFirst());
             case KILL_ALL -> {
                 note(OUTAGE, fault, List.of());
                 nodes.end("KILL", nodes.all());
@@ -163,7 +165,39 @@ public final class Injector {
         note(OUTAGE, fault, frozen);
         nodes.signal("STOP", frozen);
         damage(fault, holders.subList(1, 3));
-        // A restart returns only once all have caught up, which they cannot before the thaw.
+        restartAndThaw(fault, frozen);
+    }
+
+    private void harmInBareMajority(Fault fault, List<LocalNode> coordinators)
+            throws IOException, InterruptedException {
+        LocalNode victim = coordinators.getFirst();
+        List<LocalNode> frozen = coordinators.subList(1, 3);
+        Path image = fault == Fault.OLD_IMAGE ? snapshot(victim) : null;
+        kill(fault, coordinators.subList(3, coordinators.size()), LOST);
+        note(OUTAGE, fault, frozen);
+        nodes.signal("STOP", frozen);
+        kill(fault, List.of(victim), Duration.ZERO);
+        if (image != null) {
+            Disks.rollBack(victim, image);
+        } else {
+            notes.accept(FAULT, victim.name() + ": " + Disks.loseLogEnds(victim, random));
+        }
+        restartAndThaw(fault, frozen);
+    }
+
+    /** The first shard is led by the first machine, and held by the next two as well. */
+    private void damageInCopy(Fault fault, List<LocalNode> stripe) throws IOException, InterruptedException {
+        LocalNode leader = stripe.getFirst();
+        Ballast.saveUntilTrimmed(load, leader);
+        notes.accept(FAULT, leader.name() + ": " + Disks.corruptOldResults(leader, random));
+        for (LocalNode holder : stripe.subList(1, 3)) {
+            damage(fault, List.of(holder));
+            nodes.restart();
+        }
+    }
+
+    /** A restart returns only once all have caught up, which they cannot before the thaw. */
+    private void restartAndThaw(Fault fault, List<LocalNode> frozen) throws IOException, InterruptedException {
         FutureTask<Void> thaw = new FutureTask<>(() -> {
             Thread.sleep(LONG_OUTAGE);
             nodes.signal("CONT", frozen);
@@ -195,10 +229,15 @@ public final class Injector {
     }
 
     /** The copy is taken while the node is frozen, as a snapshot of its disk would be. */
+    private Path snapshot(LocalNode node) throws IOException, InterruptedException {
+        nodes.signal("STOP", List.of(node));
+        Path copy = Disks.copy(node);
+        nodes.signal("CONT", List.of(node));
+        return copy;
+    }
+
     private void turnBack(Fault fault, LocalNode victim, LocalNode peer) throws IOException, InterruptedException {
-        nodes.signal("STOP", List.of(victim));
-        Path copy = Disks.copy(victim);
-        nodes.signal("CONT", List.of(victim));
+        Path copy = snapshot(victim);
         Thread.sleep(BRIEF);
         if (fault == Fault.OLD_DISK_TRIMMED) {
             Ballast.saveUntilTrimmed(load, peer);

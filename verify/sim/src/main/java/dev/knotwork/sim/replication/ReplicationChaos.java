@@ -223,13 +223,22 @@ public final class ReplicationChaos {
             return;
         }
         group.count("old folders brought back");
+        // A minority falls behind, and is then all that the member reaches.
+        List<SimMember> behind = members.stream()
+                .filter(each -> each != member)
+                .sorted(Comparator.comparing((SimMember each) -> each.disk.last()))
+                .limit(members.size() / 2)
+                .toList();
+        long end = clock.now() + 5 * SECONDS;
+        partition(behind.getFirst(), behind.getLast(), end);
+        clock.pass(SECONDS);
         member.crash();
         member.lost = true;
         member.rolledBack = true;
         member.disk = member.backup.copy();
         member.downUntil = 0;
-        long end = clock.now() + 4 * SECONDS;
-        group.cutBothWays(member, target(), end);
+        behind.forEach(each -> group.cutBothWays(member, each, 0));
+        members.stream().filter(each -> !behind.contains(each)).forEach(each -> group.cutBothWays(member, each, end));
         passUntil(() -> !member.rolledBack || clock.now() >= end);
         if (member.rolledBack) {
             member.crash();
