@@ -40,4 +40,7 @@ The time that the checks take was not measured.
 
 **Still trusted by package.** The loggers, and the parts of Caffeine's, Guava's and Jackson's caches inside those caches. Some of the JDK's types are listed with their subtypes in the JDK.
 
-**Two controls now fail.** Those of `known-G2-first-settings` and `known-G3-registry-grows` have an unknown library make a write that happens to be harmless, and demand an answer. The new rule refuses that write by design. They are unchanged, and need a second opinion.
+**Several controls now fail.** Those of G2, G3, G6 and G7 in `known/`, and probably that of G5, have an unknown library make a write that happens to be harmless, and demand an answer. The new rule refuses that write by design. They are unchanged, and need a second opinion.
+
+**A fault that the probes found on a cluster.** Tablesaw failed or hung in some runs, when its copy of the program was spoiled during its initializer. A spoiled copy was unloaded at once, which ended the threads that the
+initializer was waiting for, and an initializer cannot be stopped. The copy now stays until its initializers have ended. `SpoiledInitializerTest` fails without that. We first suspected a write on ClassGraph's threads, but a dozen surveys met none.

@@ -231,6 +231,7 @@ final class CallDispatcher implements Dispatcher {
         UserStrand strand = UserStrand.current();
         if (strand != null) {
             strand.initializers += change;
+            program.initializers.addAndGet(change);
         }
     }
 

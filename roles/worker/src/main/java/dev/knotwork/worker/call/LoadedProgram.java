@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,9 @@ final class LoadedProgram {
 
     final Name name;
     final CallDispatcher dispatcher;
+
+    /** How many initializers its attempts are in. Those cannot be stopped, and may be waiting for the program's threads. */
+    final AtomicInteger initializers = new AtomicInteger();
 
     private final Programs programs;
 
@@ -104,7 +108,7 @@ final class LoadedProgram {
 
     /** Returns false if a run has just claimed it. */
     synchronized boolean tryUnload() {
-        unloaded = spoiled || runs.isEmpty();
+        unloaded = (spoiled && initializers.get() == 0) || runs.isEmpty();
         spoiled |= unloaded;
         return unloaded;
     }
