@@ -8,9 +8,7 @@ import dev.knotwork.cli.local.Target;
 import dev.knotwork.client.Session;
 import dev.knotwork.code.Bundle;
 import dev.knotwork.code.hooks.Routine;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -75,12 +73,11 @@ public final class CallCommand implements Callable<Integer> {
                 var _ = OnInterrupt.cancelling(session.id(), session::cancel)) {
             JarRun run = new JarRun(bundle, session, !noWait, null, JarRun::refuseExit);
             if (function == null) {
-                new CallServer(run, out)
-                        .serve(new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)));
+                new CallServer(run, out).serve(System.in);
                 return 0;
             }
             Thread.currentThread().setContextClassLoader(run.program().loader());
-            ValueJson values = new ValueJson(run.program().loader());
+            ValueJson values = new ValueJson(run.program());
             Invocation invocation = Invocation.parse(values, function, Invocation.withFiles(json));
             Routine routine = invocation.routineIn(run.program());
             Object result;
@@ -93,7 +90,8 @@ public final class CallCommand implements Callable<Integer> {
                 thrown.printStackTrace(spec.commandLine().getErr());
                 return 1;
             }
-            out.println(values.write(result, invocation.function().getGenericReturnType()));
+            out.println(
+                    values.write(result, invocation.function().getGenericReturnType(), JsonWriter.Numbers.STANDARD));
             return 0;
         }
     }

@@ -10,6 +10,8 @@ import dev.knotwork.client.Session;
 import dev.knotwork.code.Bundle;
 import dev.knotwork.values.form.Preview;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -51,6 +53,9 @@ public final class InspectCommand implements Callable<Integer> {
     @Mixin
     private NamedCall named;
 
+    /** JSON is UTF-8, whatever the locale. */
+    private final PrintWriter out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
+
     private Children children;
     private ValueJson json;
 
@@ -65,7 +70,7 @@ public final class InspectCommand implements Callable<Integer> {
                 var _ = OnInterrupt.cancelling(session.id(), session::cancel)) {
             JarRun run = new JarRun(bundle, session, publish -> children = new Children(session, publish));
             Thread.currentThread().setContextClassLoader(run.program().loader());
-            json = new ValueJson(run.program().loader());
+            json = new ValueJson(run.program());
             LocalCall call = named.in(run.program(), session);
             // The cluster goes first, so that whatever is not saved yet is computed in parallel.
             String outcome = outcomeOf(call);
@@ -92,11 +97,11 @@ public final class InspectCommand implements Callable<Integer> {
     }
 
     private void print(String line) {
-        spec.commandLine().getOut().println(Table.printable(line));
+        out.println(Table.printable(line));
     }
 
     private String describe(LocalCall call) {
-        return full ? call.inFull(json) : call.inShort();
+        return full ? new CallJson(json, call).withArguments() : call.inShort();
     }
 
     private String outcomeOf(LocalCall call) {
@@ -106,6 +111,6 @@ public final class InspectCommand implements Callable<Integer> {
         } catch (Throwable thrown) {
             return " threw " + thrown;
         }
-        return " = " + Preview.clip(json.show(result), full ? Integer.MAX_VALUE : MOST_CHARS);
+        return " = " + Preview.clip(new CallJson(json, call).result(result), full ? Integer.MAX_VALUE : MOST_CHARS);
     }
 }

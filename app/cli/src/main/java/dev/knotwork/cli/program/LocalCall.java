@@ -1,9 +1,6 @@
 package dev.knotwork.cli.program;
 
-import static java.util.stream.Collectors.joining;
-
 import dev.knotwork.code.hooks.Routine;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A call whose body can run in this process, while the cluster answers the calls that the body makes. */
@@ -25,9 +22,5 @@ record LocalCall(Routine function, byte[] encoded) {
 
     String inShort() {
         return function.label() + " with " + function.signature().describeArguments(encoded);
-    }
-
-    String inFull(ValueJson json) {
-        return Arrays.stream(arguments()).map(json::show).collect(joining(", ", function.label() + " with ", ""));
     }
 }

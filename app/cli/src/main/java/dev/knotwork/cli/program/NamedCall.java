@@ -27,7 +27,7 @@ final class NamedCall {
     LocalCall in(Program program, Session session) throws IOException {
         if (!call.endsWith(SavedCall.SUFFIX)
                 || (call.indexOf('/') < 0 && !Path.of(call).toFile().exists())) {
-            Invocation typed = Invocation.parse(new ValueJson(program.loader()), call, Invocation.withFiles(json));
+            Invocation typed = Invocation.parse(new ValueJson(program), call, Invocation.withFiles(json));
             return LocalCall.of(typed.routineIn(program), typed.arguments());
         }
         if (!json.isEmpty()) {

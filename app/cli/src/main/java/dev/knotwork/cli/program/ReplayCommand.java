@@ -19,6 +19,7 @@ import dev.knotwork.protocol.Address;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -86,11 +87,11 @@ public final class ReplayCommand implements Callable<Integer> {
     }
 
     private int descend(Program program) {
-        PrintWriter out = spec.commandLine().getOut();
-        ValueJson json = new ValueJson(program.loader());
+        PrintWriter out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
+        ValueJson json = new ValueJson(program);
         Set<List<Object>> seen = new HashSet<>();
         while (seen.add(List.of(last.function(), ByteBuffer.wrap(last.encoded())))) {
-            out.println(Table.printable(last.inFull(json)));
+            out.println(Table.printable(new CallJson(json, last).withArguments()));
             Object result;
             try {
                 result = last.runHere();
@@ -104,7 +105,7 @@ public final class ReplayCommand implements Callable<Integer> {
                 last = new LocalCall(program.routine(child.routine()), child.arguments());
                 continue;
             }
-            out.println("returned " + Table.printable(json.show(result)));
+            out.println("returned " + Table.printable(new CallJson(json, last).result(result)));
             if (seen.size() > 1) {
                 throw new KnotworkException("That call returns here, but fails on the cluster. `knotwork call` shows"
                         + " the cluster's reason.");

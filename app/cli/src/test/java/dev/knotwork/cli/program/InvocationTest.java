@@ -3,12 +3,15 @@ package dev.knotwork.cli.program;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.core.type.TypeReference;
 import dev.knotwork.Knot;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.Ref;
+import java.lang.reflect.Type;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.ZonedDateTime;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class InvocationTest {
-    private static final ValueJson JSON = new ValueJson(InvocationTest.class.getClassLoader());
+    private static final ValueJson JSON = JsonRoundTripTest.JSON;
 
     sealed interface Asset {}
 
@@ -65,6 +68,49 @@ class InvocationTest {
         }
     }
 
+    interface Priced<T> {
+        @Knot
+        default double price(T scale) {
+            return 1;
+        }
+    }
+
+    record Note() implements Priced<Long> {}
+
+    record Swap() implements Priced<Long> {
+        @Knot
+        @Override
+        public double price(Long scale) {
+            return 2;
+        }
+    }
+
+    record Cap() implements Priced<Long> {
+        @Override
+        public double price(Long scale) {
+            return 3;
+        }
+    }
+
+    private static Invocation price(Class<?> type) {
+        String object = "{\"@type\":\"" + type.getName() + "\"}";
+        return Invocation.parse(JSON, Priced.class.getName() + ".price", List.of(object, "5"));
+    }
+
+    @Test
+    void theObjectOfACallChoosesItsMethod() {
+        assertThat(price(Note.class).target().getDeclaringClass()).isEqualTo(Priced.class);
+        assertThat(price(Swap.class).target().getDeclaringClass()).isEqualTo(Swap.class);
+        assertThat(price(Swap.class).arguments()).containsExactly(new Swap(), 5L);
+        assertThatThrownBy(() -> price(Cap.class)).hasMessageContaining("no @Knot function");
+    }
+
+    @Test
+    void textThatTheLocaleHasSpoiledIsRefused() {
+        assertThatThrownBy(() -> Invocation.withFiles(List.of("1", "\"Z\uFFFDrich\"")))
+                .hasMessageContaining("Argument 2");
+    }
+
     private static Invocation parse(String function, String... json) {
         return Invocation.parse(JSON, "dev.knotwork.cli.program.InvocationTest.Functions." + function, List.of(json));
     }
@@ -78,12 +124,14 @@ class InvocationTest {
                 "tags":["z","a"],"history":[{"@type":"Cash","amount":2}],"risk":"NaN"}""";
         Invocation call = parse("same", json);
         assertThat(((Book) call.arguments()[0]).history().get()).containsExactly(new Cash(BigDecimal.TWO));
-        assertThat(JSON.write(call.arguments()[0], Book.class)).isEqualTo(json);
+        assertThat(JSON.write(call.arguments()[0], Book.class, JsonWriter.Numbers.STANDARD))
+                .isEqualTo(json);
     }
 
     @Test
     void statisticsAreWrittenAsTheyPrint() throws Exception {
-        assertThat(JSON.write(Map.entry("a", DoubleStream.of(1, 2).summaryStatistics()), Map.Entry.class))
+        Type type = new TypeReference<Map.Entry<String, DoubleSummaryStatistics>>() {}.getType();
+        assertThat(JSON.show(Map.entry("a", DoubleStream.of(1, 2).summaryStatistics()), type))
                 .isEqualTo("""
                         {"a":{"count":2,"sum":3.0,"min":1.0,"average":1.5,"max":2.0}}""");
     }
