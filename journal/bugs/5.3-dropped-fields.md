@@ -11,12 +11,12 @@ ran twice. Sixty lazily made months were not encoded in 40 seconds.
 
 - `readObject` is never run. `readResolve` and `writeReplace` are used where a trial gives back the very same object, and for Guava's immutable collections, Strata and Joda's immutable beans (`form/Remaking`).
 - A filled lazy field is left out of a copy only if it and its owner are immutable, or it is a hash code. That the getter gives the same value now is not enough, since the copy might be changed before it asks.
-- A function may still fill one. That is judged after the body, on a deep copy, and each verdict is kept for the walk (`form/Comparison`). A getter that reads a field which another method assigns takes a snapshot, and its field is state.
+- A function may still fill one. That is judged after the body, on a deep copy, and each verdict is kept for the walk (`form/Comparison`).
 - A record's constructor runs only if it stores to its own fields alone, or if its arguments are immutable and it is seen to use no static state (`fields/Effects`).
 
 To keep the listed libraries working, the old rules were run over every class of finmath, Strata, Commons Math, Guava and Joda-Time. They dropped about 90 fields that nothing declares. The caches among those went on the list.
 
-**What failed.** Views were first recognized only if they held nothing but their owner. Commons Collections wraps a view of the owner's map, so that counts too.
+**What failed.** The first landing refused too much, as three of the cases' controls showed: a function that fills a snapshot or a library's default, and an empty Guava cache. Those pass again. Views were first recognized only if they held nothing but their owner. Commons Collections wraps a view of the owner's map, so that counts too.
 
 **Tests.** The first rows of `copies.txt`, and `GeneratedCopiesTest`. Before the fix the former did not end, in the row with sixty months.
 Three older tests asserted the trust, and were changed. `NaturalTypesTest` now lists the two caches of its curve. `ObjectTest` expects the sum of a mutable array to travel. The view in `LibraryCollectionTest` is now iterable.

@@ -31,7 +31,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -141,25 +140,17 @@ public final class FieldUse {
         return lazy ? Optional.of(getter.method.methodName().stringValue()) : Optional.empty();
     }
 
-    /** Whether its getter reads a field that another method assigns, so that it matters when the getter is first called. */
-    public boolean isSnapshot(Field field) {
-        Set<String> assigned = methods.stream()
-                .filter(code -> !code.isNamed(ConstantDescs.INIT_NAME) && code.own)
-                .filter(code -> code.instructions.stream().noneMatch(step -> touches(step, field)))
-                .flatMap(code -> ownFields(code, Opcode.PUTFIELD))
-                .collect(Collectors.toSet());
-        return writers(field)
-                .filter(code -> !code.isNamed(ConstantDescs.INIT_NAME) && !code.isNamed("hashCode"))
-                .flatMap(code -> ownFields(code, Opcode.GETFIELD))
-                .anyMatch(assigned::contains);
-    }
-
-    private Stream<String> ownFields(Code code, Opcode opcode) {
-        return code.instructions.stream()
-                .filter(step -> step.opcode() == opcode)
-                .map(FieldInstruction.class::cast)
-                .filter(access -> access.owner().name().equalsString(owner))
-                .map(access -> access.name().stringValue());
+    /** The name of the one method with no parameters that assigns the field, which starts empty. */
+    public Optional<String> filler(Field field) {
+        List<String> fillers = writers(field)
+                .filter(code -> code.own && code.takesNothing() && !code.isNamed(ConstantDescs.INIT_NAME))
+                .filter(code -> !code.method.flags().has(AccessFlag.STATIC))
+                .map(code -> code.method.methodName().stringValue())
+                .toList();
+        return fillers.stream()
+                .filter(_ -> fillers.size() == 1
+                        && initialValue(field).filter(FieldUse::isZero).isPresent())
+                .findFirst();
     }
 
     /** Whether one getter gives the field a new object when it is null, and all other code only empties it. */

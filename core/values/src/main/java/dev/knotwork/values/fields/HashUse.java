@@ -6,6 +6,7 @@ import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.ArrayStoreInstruction;
+import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -122,8 +123,15 @@ public final class HashUse {
         }
         Set<Integer> locals = new HashSet<>();
         boolean hashed = false;
+        Instruction previous = null;
         for (Instruction step : MethodCode.stepsOf(method)) {
+            Instruction before = previous;
             switch (step) {
+                case InvokeInstruction call
+                when call.name().equalsString("hashCode")
+                        && call.typeSymbol().parameterCount() == 0
+                        && before != null
+                        && givesText(before, 0) -> {}
                 case InvokeInstruction call -> hashed = follow(call, hashed, flow, depth);
                 case LoadInstruction load -> hashed |= locals.contains(load.slot());
                 case StoreInstruction store -> {
@@ -152,6 +160,7 @@ public final class HashUse {
                 case InvokeDynamicInstruction _ -> hashed = false;
                 default -> {}
             }
+            previous = step;
         }
         return flow;
     }
@@ -175,6 +184,22 @@ public final class HashUse {
             flow.places |= name.matches("put.*|add|set|merge|compute.*");
         }
         return hashed && !call.typeSymbol().returnType().equals(ConstantDescs.CD_void);
+    }
+
+    /** Whether it is a call that can only return a string, whatever it declares. */
+    private boolean givesText(Instruction step, int depth) {
+        if (!(step instanceof InvokeInstruction call) || depth > MAX_DEPTH) {
+            return false;
+        }
+        if (call.typeSymbol().returnType().equals(ConstantDescs.CD_String)) {
+            return true;
+        }
+        List<Instruction> steps = call.opcode() == Opcode.INVOKESTATIC
+                ? code.target(call).map(MethodCode::stepsOf).orElse(List.of())
+                : List.of();
+        return steps.size() > 1
+                && steps.stream().noneMatch(BranchInstruction.class::isInstance)
+                && givesText(steps.get(steps.size() - 2), depth + 1);
     }
 
     private boolean givesHash(InvokeInstruction call, int depth) {

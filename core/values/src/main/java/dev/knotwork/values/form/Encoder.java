@@ -376,6 +376,10 @@ public final class Encoder extends ByteSink {
         if (places != null && values.constants.writeByName(this, value, form, places)) {
             return true;
         }
+        if (places == null && !isRepeat && form instanceof ObjectForm object && object.remaking.isEmptyCache(value)) {
+            writeSerially(value, slot);
+            return true;
+        }
         if (places == null && isMerged(binding)) {
             writeOnce(firstLike(value, binding), binding, slot, true);
             return true;

@@ -45,6 +45,8 @@ final class Layout {
         SERIAL,
         /** See {@link LazyField}. */
         LAZY,
+        /** A library's field that one method fills on demand, and that other code uses too. It is always copied. */
+        FILLED,
         /** A library's field for a view of the object, which is left out if the view proves to have no state of its own. */
         VIEW,
         /** A transient field that {@link Remaking} brings back. */
@@ -105,7 +107,10 @@ final class Layout {
         }
         entries.sort(Comparator.comparing(entry -> !isSimple(entry.member.field.getType())));
         state = entries.stream()
-                .filter(entry -> entry.role == Role.STATE || entry.role == Role.NOTE || entry.role == Role.SERIAL)
+                .filter(entry -> entry.role == Role.STATE
+                        || entry.role == Role.FILLED
+                        || entry.role == Role.NOTE
+                        || entry.role == Role.SERIAL)
                 .map(Entry::member)
                 .toList();
         fixed = base == null && state.stream().allMatch(member -> Modifier.isFinal(member.field.getModifiers()));
@@ -161,7 +166,7 @@ final class Layout {
             return new Entry(member, Role.NOTE, member.zero(), null);
         }
         Optional<String> getter = use.lazyGetter(field);
-        if (getter.isPresent() && !use.isSnapshot(field)) {
+        if (getter.isPresent()) {
             return new Entry(member, Role.LAZY, member.zero(), new LazyField(member, getter.get(), false));
         }
         if (inLibrary && !type.isPrimitive() && use.isFilledOnDemand(field)) {
@@ -169,8 +174,12 @@ final class Layout {
                     && use.initialValue(field).isPresent()) {
                 return new Entry(member, Role.BLANK, null, null); // The collector may empty it at any time.
             }
-            if (use.makesOneView(field)) {
+            if (use.makesOneView(field) && !Forms.isLeaf(type)) {
                 return new Entry(member, Role.VIEW, null, null);
+            }
+            Optional<String> filler = use.filler(field);
+            if (filler.isPresent()) {
+                return new Entry(member, Role.FILLED, null, new LazyField(member, filler.get(), false));
             }
         }
         if (inLibrary) {

@@ -85,6 +85,18 @@ final class LazyField {
         return comparison != null && comparison.isFill(this, owner, held, form, out) ? empty : held;
     }
 
+    /** What to write for a field that is state, although a function may fill it. */
+    @Nullable
+    Object stateUnlessFilled(Object owner, ObjectForm form, Encoder out) {
+        Object held = member.get(owner);
+        return held != null
+                        && out.comparison != null
+                        && (repeatable || !out.isPortable())
+                        && out.comparison.isFill(this, owner, held, form, out)
+                ? null
+                : held;
+    }
+
     /** @param copies has made the twin, or nothing */
     boolean isComputedAgain(Object owner, Object twin, Object held, Encoder out, Copies copies) {
         Object before = member.get(twin);
@@ -92,7 +104,9 @@ final class LazyField {
         try {
             Object returned = RawObjects.call(getter, twin);
             Object again = member.get(twin);
-            return (returned == again || (getter.getReturnType().isPrimitive() && Objects.equals(returned, again)))
+            return (returned == again
+                            || getter.getReturnType() == void.class
+                            || (getter.getReturnType().isPrimitive() && Objects.equals(returned, again)))
                     && out.areAlike(held, owner, again, twin, copies);
         } catch (RuntimeException _) {
             return false;

@@ -221,6 +221,7 @@ final class ObjectForm extends Form {
                 isView(member.get(owner), owner, out)
                         ? null
                         : Objects.requireNonNull(entry.lazy()).state(owner, out);
+            case FILLED -> Objects.requireNonNull(entry.lazy()).stateUnlessFilled(owner, this, out);
             case VIEW -> isView(member.get(owner), owner, out) ? null : member.get(owner);
         };
     }

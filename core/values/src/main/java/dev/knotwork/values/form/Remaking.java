@@ -65,6 +65,16 @@ final class Remaking {
                         .anyMatch(owner -> owner.getName().startsWith("com.google.common.collect.Immutable"));
     }
 
+    /** Whether it is a Guava cache with no entries, whose serial form keeps its settings. */
+    boolean isEmptyCache(Object value) {
+        if (!form.type.getName().startsWith("com.google.common.cache.LocalCache$Local")) {
+            return false;
+        }
+        Method size = RawObjects.reflect(
+                () -> values.forms.load("com.google.common.cache.Cache").getMethod("size"));
+        return Long.valueOf(0).equals(RawObjects.call(size, value));
+    }
+
     /** The object to write in its place, if any. */
     @Nullable
     Object replacement(Object value) {
