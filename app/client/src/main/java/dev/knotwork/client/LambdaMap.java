@@ -1,6 +1,7 @@
 package dev.knotwork.client;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.form.Survey;
@@ -34,7 +35,7 @@ final class LambdaMap<T extends @Nullable Object> {
     /** All that a call depends on, but for its item. */
     private record State(LambdaBody body, Captures captures) {
         boolean isSameAs(State other) {
-            return body.name().equals(other.body.name())
+            return StaticChecks.keepsValues(body.name(), other.body.name())
                     && body.code()
                             .bundle()
                             .key()
@@ -60,6 +61,9 @@ final class LambdaMap<T extends @Nullable Object> {
 
     private boolean disturbed;
     private boolean large;
+
+    /** The latest name, with its fingerprint, under which a worker has given a result. */
+    private String compared = "";
 
     /**
      * @param bodies gives the lambda's body in the present environment and static state
@@ -132,12 +136,17 @@ final class LambdaMap<T extends @Nullable Object> {
                     && (!disturbed
                             || first.itemDigest == null
                             || first.itemDigest.equals(survey(first.item).digest())));
-            Object result = first.call.result();
-            if (!first.whole && first.state.captures.mayBeCopiedIn(result)) {
-                Call again = call(first.state.body, first.state.captures.whole(), first.item);
+            // No worker has yet compared the fields of classes that were initialized since the call was sent.
+            LambdaBody body = now().body;
+            boolean isOutdated =
+                    !body.name().equals(first.state.body.name()) && !body.name().equals(compared);
+            Object result = isOutdated ? null : first.call.result();
+            if (isOutdated || (!first.whole && first.state.captures.mayBeCopiedIn(result))) {
+                Call again = call(body, first.state.captures.whole(), first.item);
                 stream.send(again);
                 result = again.result();
             }
+            compared = body.name();
             stale |= !ownResults;
             disturbed |= !ownResults;
             results.accept(first.item, result);

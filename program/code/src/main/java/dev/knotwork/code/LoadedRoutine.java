@@ -88,6 +88,11 @@ final class LoadedRoutine implements Routine {
     }
 
     @Override
+    public String nameWithFingerprint() {
+        return program.withFingerprint(name);
+    }
+
+    @Override
     public boolean acceptsFirstAnswer() {
         Boolean known = acceptsFirstAnswer;
         if (known == null) {

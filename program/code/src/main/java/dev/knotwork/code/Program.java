@@ -99,7 +99,7 @@ public final class Program {
             return known;
         }
         if (StaticChecks.hasFingerprint(name)) {
-            return routine(statics.verify(name));
+            return routine(runsMain ? StaticChecks.withoutFingerprint(name) : statics.verify(name));
         }
         Symbol named = Symbol.parse(name);
         MethodModel method = classes.isBundled(named.owner()) ? classes.resolve(named) : null;
@@ -139,6 +139,10 @@ public final class Program {
         } finally {
             thread.setContextClassLoader(previous);
         }
+    }
+
+    String withFingerprint(String routine) {
+        return statics.withFingerprint(routine, () -> !bundle.isCurrent());
     }
 
     void checkStatics(Symbol function) {

@@ -7,13 +7,14 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.statics.StaticChecks;
+import java.lang.reflect.Method;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.ClassUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A client's fingerprint follows a change to a library's object, and not the filling of its caches. */
+/** A client's fingerprint follows a change to a library's object, and not the filling of a cache that is listed. */
 class LibraryFingerprintTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -47,7 +48,8 @@ class LibraryFingerprintTest {
     @CsvSource(delimiter = '|', textBlock = """
             true  | X.setWeight("a", 2)
             true  | org.other.Model.addEdge(X, "b")
-            false | X.total(); X.setWeight("a", 1)
+            true  | X.total()
+            false | X.setWeight("a", 1)
             """)
     void aChangeIsFollowedThroughALibrarysHelpers(boolean changes, String statement) throws Throwable {
         Sample library = Sample.compile("""
@@ -85,9 +87,10 @@ class LibraryFingerprintTest {
             true  | X.limits().fallback(2)
             true  | org.other.Model.shift(2)
             true  | org.other.Model.global().tag("a")
-            false | Objects.hash(X.page().title(), X.limits())
+            true  | X.page().title()
+            false | Objects.hash(X.page().tag(), X.limits())
             """)
-    void whatTheCallerCanGetAtCountsUnlessItIsACache(boolean changes, String statement) throws Throwable {
+    void everyFieldOfAnUnknownLibraryCounts(boolean changes, String statement) throws Throwable {
         Sample library = Sample.compile("""
                 package org.other;
                 public class Model {
@@ -155,9 +158,13 @@ class LibraryFingerprintTest {
         return sample.inPlainJava(loader -> {
             StaticChecks checks = sample.bundle().staticsIn(loader);
             String routine = Routine.nameOf(Sample.method(loader, "read"));
+            // Only the classes that have been initialized count.
+            Method read = Sample.method(loader, "read");
+            read.setAccessible(true);
+            read.invoke(null);
             String before = checks.withFingerprint(routine);
             Sample.test(loader);
-            return !checks.withFingerprint(routine).equals(before);
+            return !StaticChecks.keepsValues(before, checks.withFingerprint(routine));
         });
     }
 }

@@ -172,7 +172,7 @@ sealed class MainDispatcher implements Dispatcher permits Children {
     Call encode(Routine function, @Nullable Object[] arguments) {
         return unchecked(() -> {
             beforeCall.run();
-            return new Call(function.bundle(), function.name(), function.signature(), arguments);
+            return new Call(function.bundle(), function.nameWithFingerprint(), function.signature(), arguments);
         });
     }
 

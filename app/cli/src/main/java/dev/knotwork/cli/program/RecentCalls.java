@@ -16,9 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class RecentCalls {
     private static final long MOST_BYTES = 32 << 20;
 
-    record Name(Key bundle, Routine function, ByteBuffer arguments) {
+    /** @param routine with the fingerprint of the static state that the call was made in */
+    record Name(Key bundle, Routine function, String routine, ByteBuffer arguments) {
         static Name of(Routine function, Call call) {
-            return new Name(call.bundle(), function, ByteBuffer.wrap(call.arguments()));
+            return new Name(call.bundle(), function, call.routine(), ByteBuffer.wrap(call.arguments()));
         }
     }
 

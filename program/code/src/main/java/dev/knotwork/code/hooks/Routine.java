@@ -36,6 +36,9 @@ public interface Routine {
     /** Throws a {@code KnotworkException} if its caller has changed static state that it reads. */
     void checkStatics();
 
+    /** Its {@link #name} for a call from {@code main}, with which a worker refuses it if its own static state differs. */
+    String nameWithFingerprint();
+
     Signature signature();
 
     /** Runs the method's own code on this thread. */

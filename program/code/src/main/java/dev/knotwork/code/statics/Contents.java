@@ -1,237 +1,290 @@
 package dev.knotwork.code.statics;
 
+import static dev.knotwork.code.statics.JdkContents.parts;
+
 import dev.knotwork.Ref;
-import java.io.ByteArrayOutputStream;
-import java.io.StringWriter;
+import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.guard.runtime.TrustedTypes;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.form.Inspection;
+import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Field;
-import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
-import java.net.URL;
-import java.nio.Buffer;
-import java.nio.charset.Charset;
-import java.nio.file.Path;
-import java.text.Collator;
-import java.text.DecimalFormat;
-import java.text.SimpleDateFormat;
 import java.time.Clock;
-import java.time.format.DateTimeFormatter;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalAmount;
+import java.time.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Calendar;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.Date;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedCollection;
+import java.util.Random;
 import java.util.SequencedMap;
-import java.util.TimeZone;
-import java.util.concurrent.Future;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says what an object holds, for a {@link Fingerprint}. All fields of the authors' objects count. A library's object
- * counts by its elements, by the fields that have setters and by its {@link LibraryFields}. The others may be caches.
+ * Says what an object holds, for a {@link Fingerprint}. The JDK's values count by their encoding, and its collections by
+ * their elements. Any other object counts by every field that is not {@link Exempt}. Any thread may use it.
  */
 final class Contents {
-    private static final Pattern TOLD_BY_TEXT = Pattern.compile("java\\.(lang\\.(String|StringBu\\w+|Boolean|Character"
-            + "|Byte|Short|Integer|Long|Float|Double)|math\\.\\w+|time\\.(?!format|Clock|InstantSource)[\\w.]+"
-            + "|net\\.URI|io\\.File|util\\.(StringJoiner|\\w+SummaryStatistics|BitSet|UUID|Locale|Currency"
-            + "|Optional\\w+|regex\\.Pattern|concurrent\\.atomic\\.(?!\\w*Reference|\\w*Updater)\\w+))");
+    /** The entries of a table whose order is not the same in every process. */
+    record Unordered(List<@Nullable Object[]> entries) {}
 
-    private static final ClassValue<Boolean> IS_TOLD_BY_TEXT = new ClassValue<>() {
-        @Override
-        protected Boolean computeValue(Class<?> type) {
-            return TOLD_BY_TEXT.matcher(type.getName()).matches();
+    /** An object cannot be told from another of its class. */
+    static final class Unreadable extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Unreadable(Class<?> type, @Nullable Throwable cause) {
+            super(type.getTypeName(), cause);
         }
-    };
-
-    private final Predicate<Class<?>> isAuthored;
-    private final Supplier<LibraryFields> libraries;
-    private final boolean thorough;
-
-    /** Whether it has met a lambda, or an object of the JDK, that it cannot tell from another. */
-    boolean metUnreadable;
-
-    private final Map<Class<?>, List<Field>> fields = new HashMap<>();
-
-    /** @param thorough whether the caller's own code can get at these objects */
-    Contents(Predicate<Class<?>> isAuthored, Supplier<LibraryFields> libraries, boolean thorough) {
-        this.libraries = libraries;
-        this.thorough = thorough;
-        this.isAuthored = isAuthored;
     }
 
-    static boolean isCache(Field field) {
-        return Arrays.stream(field.getAnnotations())
-                .anyMatch(mark -> mark.annotationType().getName().equals("dev.knotwork.Cache"));
+    /** Collections whose own fields depend on their history, on chance or on identity hash codes. */
+    private static final Set<String> ORDERED = Set.of(
+            "java.util.ArrayList",
+            "java.util.ArrayDeque",
+            "java.util.LinkedList",
+            "java.util.LinkedHashMap",
+            "java.util.TreeMap",
+            "java.util.Vector",
+            "java.util.concurrent.ConcurrentSkipListMap",
+            "com.google.common.collect.ImmutableCollection",
+            "com.google.common.collect.ImmutableMap",
+            "com.google.common.collect.HashBiMap");
+
+    private static final Set<String> HASHED = Set.of(
+            "java.util.HashMap",
+            "java.util.Hashtable",
+            "java.util.IdentityHashMap",
+            "java.util.WeakHashMap",
+            "java.util.ImmutableCollections$MapN",
+            "java.util.ImmutableCollections$SetN",
+            "java.util.ImmutableCollections$Set12",
+            "java.util.concurrent.ConcurrentHashMap");
+
+    /** The fields of those that a program can observe. A table counts by its size, which decides the order. */
+    private static final Set<String> TRAITS = Set.of("accessOrder", "loadFactor", "table");
+
+    private enum Elements {
+        NONE,
+        ORDERED,
+        HASHED
     }
 
-    /** The whole state of one of the JDK's simple objects, or null for any other. */
-    @SuppressWarnings("JavaUtilDate")
-    static @Nullable String textOf(Object object) {
+    private record Shape(
+            String kind,
+            List<MethodHandle> fields,
+            List<MethodHandle> traits,
+            Elements elements,
+            boolean isContainer) {}
+
+    private final Catalog catalog;
+    private final Exempt exempt;
+    private final Scrutiny scrutiny;
+    private final Map<Class<?>, Shape> shapes = new ConcurrentHashMap<>();
+    private final Set<Class<?>> unencoded = ConcurrentHashMap.newKeySet();
+
+    Contents(Catalog catalog, Exempt exempt, Scrutiny scrutiny) {
+        this.catalog = catalog;
+        this.exempt = exempt;
+        this.scrutiny = scrutiny;
+    }
+
+    /** The digest of one of the JDK's values that holds none of the program's objects, or null for any other object. */
+    @Nullable
+    Key encoded(Object object) {
+        Class<?> type = object.getClass();
+        if (!isJdk(type) || type.isArray() || type.isHidden() || holdsObjects(object) || unencoded.contains(type)) {
+            return null;
+        }
+        Key digest = Inspection.digest(object);
+        if (digest == null) {
+            unencoded.add(type);
+        }
+        return digest;
+    }
+
+    private static boolean holdsObjects(Object object) {
         return switch (object) {
-            case Class<?> type -> type.getName();
-            case Date date -> "date " + date.getTime();
-            case Calendar calendar ->
-                "calendar "
-                        + List.of(
-                                calendar.getTimeInMillis(),
-                                calendar.getTimeZone().getID(),
-                                calendar.isLenient(),
-                                calendar.getFirstDayOfWeek(),
-                                calendar.getMinimalDaysInFirstWeek());
-            case Clock clock when isJdk(clock.getClass()) -> clock.toString();
-            case DateTimeFormatter format ->
-                format + " " + Arrays.asList(format.getZone(), format.getResolverStyle(), format.getLocale());
-            case Path _, Charset _, URL _ -> object.toString();
-            case Collator collator -> "collator " + List.of(collator.getStrength(), collator.getDecomposition());
-            case StringWriter text -> text.toString();
-            case ByteArrayOutputStream bytes -> Arrays.toString(bytes.toByteArray());
-            case TimeZone zone -> zone.getID();
-            case DecimalFormat format ->
-                format.toPattern()
-                        + format.getRoundingMode()
-                        + format.isParseBigDecimal()
-                        + ((DecimalFormat) format.clone()).format(-1234567.5);
-            case SimpleDateFormat format ->
-                format.toPattern() + format.getTimeZone().getID() + format.isLenient();
-            default ->
-                IS_TOLD_BY_TEXT.get(object.getClass()) ? object.getClass().getName() + " " + object : null;
+            case Collection<?> _, Map<?, ?> _, Map.Entry<?, ?> _, Optional<?> _, AtomicReference<?> _ -> true;
+            case Class<?> _, Comparator<?> _, Record _ -> true;
+            default -> false;
         };
     }
 
-    /** The names of lambdas' classes differ between processes, and the JDK's private classes between its versions. */
-    static String kindOf(Object object) {
+    String kindOf(Object object) {
+        return object instanceof Enum<?> constant
+                ? constant.getDeclaringClass().getName() + "." + constant.name()
+                : shapeOf(object.getClass()).kind;
+    }
+
+    List<@Nullable Object> of(Object object) {
+        try {
+            return read(object);
+        } catch (Unreadable | VirtualMachineError e) {
+            throw e;
+        } catch (Throwable e) {
+            throw new Unreadable(object.getClass(), e);
+        }
+    }
+
+    private List<@Nullable Object> read(Object object) throws Throwable {
         Class<?> type = object.getClass();
-        if (object instanceof Enum<?> constant) {
-            return constant.getDeclaringClass().getName() + "." + constant.name();
+        boolean isClient = scrutiny == Scrutiny.UNWATCHED;
+        if (object instanceof @Nullable Object[] array) {
+            return Arrays.asList(array);
+        } else if (object instanceof Ref<?> ref) {
+            return parts(ref.get());
+        } else if (object instanceof ThreadLocal<?> local) {
+            return isClient ? parts(local.get()) : parts();
+        } else if (object instanceof Random && isJdk(type) && !(isClient && exempt.seedsGenerators())) {
+            return parts(); // A function can step it only if it has no seed.
         }
-        return type.isHidden() || object instanceof Ref || (isJdk(type) && !type.isArray()) ? "" : type.getName();
-    }
-
-    static boolean isUnordered(Object object) {
-        return (object instanceof Map && !(object instanceof SequencedMap))
-                || (object instanceof Collection && !(object instanceof SequencedCollection));
-    }
-
-    @Nullable
-    Object[] of(Object object) {
+        List<@Nullable Object> told = isJdk(type) ? JdkContents.of(object) : null;
+        if (told != null) {
+            return told;
+        }
+        Shape shape = shapeOf(type);
+        if (shape.isContainer) {
+            return isClient && exempt.storesIn(type) ? entriesOfCache(object) : parts();
+        }
         List<@Nullable Object> parts = new ArrayList<>();
-        for (Field field : fields.computeIfAbsent(object.getClass(), this::fieldsOf)) {
-            try {
-                // Fields are one part each, with their names, as the rest may have no order.
-                parts.add(isUnordered(object) ? Arrays.asList(field.getName(), field.get(object)) : field.get(object));
-            } catch (IllegalAccessException e) {
-                throw new LinkageError(field.toString(), e);
-            }
+        for (MethodHandle field : shape.fields) {
+            parts.add((Object) field.invokeExact(object));
         }
-        // The methods of the authors' own collections are not run. Their fields tell all.
-        if (!isAuthored.test(object.getClass()) || extendsConcreteJdkClass(object.getClass())) {
-            parts.addAll(Arrays.asList(elementsOf(object)));
+        for (MethodHandle trait : shape.traits) {
+            Object value = (Object) trait.invokeExact(object);
+            parts.add(value instanceof Object[] table ? Integer.valueOf(table.length) : value);
         }
-        if (thorough && !isJdk(object.getClass()) && libraries.get().effects.storesIn(object.getClass())) {
-            parts.add(entriesOfCache(object));
+        if (shape.elements != Elements.NONE) {
+            addElements(object, shape.elements, parts);
         }
-        return parts.toArray();
+        return parts;
+    }
+
+    private static void addElements(Object object, Elements elements, List<@Nullable Object> parts) {
+        parts.add(
+                switch (object) {
+                    case SortedMap<?, ?> map -> map.comparator();
+                    case SortedSet<?> set -> set.comparator();
+                    default -> null;
+                });
+        List<@Nullable Object[]> entries = new ArrayList<>();
+        if (object instanceof Map<?, ?> map) {
+            map.forEach((key, value) -> entries.add(new @Nullable Object[] {key, value}));
+        } else {
+            ((Collection<?>) object).forEach(element -> entries.add(new @Nullable Object[] {element}));
+        }
+        if (elements == Elements.HASHED && !(object instanceof SequencedMap)) {
+            parts.add(new Unordered(entries));
+        } else {
+            entries.forEach(entry -> parts.addAll(Arrays.asList(entry)));
+        }
     }
 
     /** Guava's and Caffeine's caches show their entries through {@code asMap}. */
-    private static @Nullable Object entriesOfCache(Object cache) {
-        try {
-            Method view = cache.getClass().getMethod("asMap");
-            return view.trySetAccessible() && view.invoke(cache) instanceof Map<?, ?> map ? new HashMap<>(map) : null;
-        } catch (ReflectiveOperationException _) {
-            return null;
+    private static List<@Nullable Object> entriesOfCache(Object cache) throws ReflectiveOperationException {
+        var view = cache.getClass().getMethod("asMap");
+        view.setAccessible(true);
+        return parts(new HashMap<>((Map<?, ?>) view.invoke(cache)));
+    }
+
+    private Shape shapeOf(Class<?> type) {
+        Shape shape = shapes.get(type);
+        if (shape == null) {
+            shape = describe(type);
+            shapes.put(type, shape);
         }
+        return shape;
     }
 
-    private @Nullable Object[] elementsOf(Object object) {
-        return switch (object) {
-            case Object[] array -> array;
-            case Collection<?> collection -> collection.toArray();
-            case Map<?, ?> map ->
-                map.entrySet().stream()
-                        .map(entry -> new @Nullable Object[] {entry.getKey(), entry.getValue()})
-                        .toArray();
-            case Map.Entry<?, ?> entry -> new @Nullable Object[] {entry.getKey(), entry.getValue()};
-            case Ref<?> ref -> new @Nullable Object[] {ref.get()};
-            case Optional<?> optional -> optional.stream().toArray();
-            case AtomicReference<?> reference -> new @Nullable Object[] {reference.get()};
-            case AtomicReferenceArray<?> array ->
-                IntStream.range(0, array.length()).mapToObj(array::get).toArray();
-            case ThreadLocal<?> local -> new @Nullable Object[] {local.get()};
-            case ScopedValue<?> scoped -> new Object[] {scoped.isBound()};
-            case Future<?> future ->
-                new @Nullable Object[] {future.state() == Future.State.SUCCESS ? future.resultNow() : null};
-            case Buffer buffer ->
-                new Object[] {
-                    buffer.position(),
-                    buffer.limit(),
-                    buffer.duplicate().clear().hashCode()
-                };
-            default -> {
-                metUnreadable |=
-                        object.getClass().isHidden() || (isJdk(object.getClass()) && !(object instanceof Enum));
-                yield new Object[0];
-            }
-        };
-    }
-
-    private List<Field> fieldsOf(Class<?> type) {
-        return Stream.<Class<?>>iterate(type, owner -> owner != null && !isJdk(owner), Class::getSuperclass)
-                .flatMap(owner -> Arrays.stream(owner.getDeclaredFields()).sorted(Comparator.comparing(Field::getName)))
-                .filter(field ->
-                        !Modifier.isStatic(field.getModifiers()) && counts(type, field) && field.trySetAccessible())
-                .toList();
-    }
-
-    private boolean counts(Class<?> type, Field field) {
-        Class<?> owner = field.getDeclaringClass();
-        if (isCache(field)
-                || Ref.class.isAssignableFrom(owner)
-                || owner.getName().matches("(ch\\.qos\\.logback|org\\.(slf4j|apache\\.logging))\\..*")) {
-            return false;
-        }
-        return isAuthored.test(owner.getNestHost())
-                || owner.isRecord()
-                || Modifier.isPublic(field.getModifiers())
-                || Arrays.stream(owner.getMethods())
-                        .anyMatch(method -> method.getName().equalsIgnoreCase("set" + field.getName()))
-                || (!hasElements(type) && libraries.get().isState(type, field))
-                || (thorough
-                        && (!hasElements(type) || isSetting(field))
-                        && libraries.get().mayBeState(field));
-    }
-
-    /** A collection may have a default value or a limit, besides its table and its views. */
-    private static boolean isSetting(Field field) {
-        return field.getType().isPrimitive() || field.getType() == Object.class;
-    }
-
-    /** The elements tell all about a collection, whose fields depend on its history and on identity hash codes. */
-    private static boolean hasElements(Class<?> type) {
-        return Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type);
-    }
-
-    private static boolean extendsConcreteJdkClass(Class<?> type) {
+    private Shape describe(Class<?> type) {
+        boolean isUnwatched = !type.isArray() && isUnwatched(type);
+        List<MethodHandle> fields = new ArrayList<>();
+        List<MethodHandle> traits = new ArrayList<>();
+        Elements elements = Elements.NONE;
         Class<?> base = type;
-        while (!isJdk(base)) {
+        while (base != null && !ORDERED.contains(base.getName()) && !HASHED.contains(base.getName())) {
             base = base.getSuperclass();
         }
-        return base != Object.class && !Modifier.isAbstract(base.getModifiers());
+        if (base != null) {
+            elements = ORDERED.contains(base.getName()) ? Elements.ORDERED : Elements.HASHED;
+        }
+        boolean isGuavas = base != null && !isJdk(base);
+        boolean inBase = false;
+        boolean isSkipped =
+                isUnwatched || type.isArray() || isGuavas || Ref.class.isAssignableFrom(type) || isLeftToBarrier(type);
+        for (Class<?> owner = type; owner != null && owner != Enum.class && !isSkipped; owner = owner.getSuperclass()) {
+            inBase |= owner == base;
+            for (Field field : declaredBy(owner)) {
+                if (inBase
+                        && TRAITS.contains(field.getName())
+                        && !owner.getName().contains("ImmutableCollections")) {
+                    traits.add(Inspection.getter(field));
+                } else if (!inBase && !exempt.covers(field, scrutiny)) {
+                    fields.add(Inspection.getter(field));
+                }
+            }
+        }
+        // A logger or an executor may be of another class on a worker.
+        String kind = isUnwatched
+                ? ""
+                : isGuavas ? String.valueOf(base) : type.isHidden() ? nameOfLambda(type) : type.getName();
+        return new Shape(kind, fields, traits, elements, TrustedTypes.isContainer(type));
     }
 
-    private static boolean isJdk(Class<?> type) {
+    private static List<Field> declaredBy(Class<?> owner) {
+        try {
+            return Arrays.stream(owner.getDeclaredFields())
+                    .filter(field -> !Modifier.isStatic(field.getModifiers()))
+                    .sorted(Comparator.comparing(Field::getName))
+                    .toList();
+        } catch (LinkageError typeOfAFieldIsMissing) {
+            throw new Unreadable(owner, typeOfAFieldIsMissing);
+        }
+    }
+
+    /** The barrier also leaves out some values, since they cannot change. They can still differ. */
+    private boolean isUnwatched(Class<?> type) {
+        boolean isValue = Clock.class.isAssignableFrom(type)
+                || TemporalAccessor.class.isAssignableFrom(type)
+                || TemporalAmount.class.isAssignableFrom(type)
+                || ZoneRules.class == type
+                || Enum.class.isAssignableFrom(type)
+                || type.isHidden();
+        return exempt.covers(type) || (!isValue && TrustedTypes.isUnwatched(type, isJdk(type)));
+    }
+
+    private boolean isLeftToBarrier(Class<?> type) {
+        return scrutiny == Scrutiny.WATCHED
+                && catalog.isOpaque(type.getNestHost().getName().replace('.', '/'));
+    }
+
+    /**
+     * A lambda's class has another name in each process, so it goes by the method that it calls. The weaver sends some
+     * references to {@code Math} elsewhere, so those go by their names alone.
+     */
+    private String nameOfLambda(Class<?> type) {
+        return Inspection.calledBy(type).stream()
+                .filter(member -> !member.getFirst().contains("$$Lambda"))
+                .map(member -> member.getFirst().matches("java/lang/(Strict)?Math|dev/knotwork/.*")
+                        ? member.get(1)
+                        : String.join(" ", member))
+                .sorted()
+                .collect(Collectors.joining(","));
+    }
+
+    static boolean isJdk(Class<?> type) {
         return type.getClassLoader() == null || type.getClassLoader() == ClassLoader.getPlatformClassLoader();
     }
 }

@@ -1,136 +1,153 @@
 package dev.knotwork.code.statics;
 
-import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.values.Key;
+import java.io.BufferedOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Array;
-import java.lang.reflect.Field;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.ServiceConfigurationError;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A hash of all that one static field leads to, which is the same in any process where that is the same. It needs no
- * flag or agent, so it sees the JDK's objects only through their methods: see {@link Contents}.
- *
- * <p>Objects may form cycles and long chains, and a hash table's order differs between processes. So the graph is not
- * hashed in the order of a walk. Each object starts with a hash of its own values, and for a few rounds takes in the
- * hashes of the objects that it holds. The fingerprint is the sum over all objects.
+ * A digest of all that one static field leads to, to any depth, with which objects are the same. {@link Contents} says
+ * what each object holds.
  */
 final class Fingerprint {
-    /** Two objects that have changed places are noticed if they differ within this many steps. */
-    private static final int ROUNDS = 6;
-
-    private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+    /** How many objects of a hash table's entry decide its place. Entries that tie can only cause a refusal. */
+    private static final int RANKED_OBJECTS = 256;
 
     private final Contents contents;
-    private final IdentityHashMap<Object, Node> nodes = new IdentityHashMap<>();
-    private final List<Node> found = new ArrayList<>();
+    private final boolean isRank;
+    private final MessageDigest digest;
+    private final DataOutputStream out;
+    private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>();
 
-    private static final class Node {
-        final @Nullable Object object;
-        Node[] parts = {};
-        boolean unordered;
-        long hash;
-        long next;
+    /** What is still to be written, last first. */
+    private final List<@Nullable Object> open = new ArrayList<>();
 
-        Node(@Nullable Object object, long hash) {
-            this.object = object;
-            this.hash = hash;
-        }
-    }
-
-    Fingerprint(Contents contents) {
+    private Fingerprint(Contents contents, boolean isRank) {
         this.contents = contents;
-    }
-
-    /** Stands for a field's null. */
-    private static final Object NULL = new Object();
-
-    /** A static field's value. There is none for a cache, or if it cannot be read, as then no function can read it. */
-    static Optional<Object> valueOf(ClassLoader loader, Symbol name) {
+        this.isRank = isRank;
         try {
-            Field field =
-                    Class.forName(name.owner().replace('/', '.'), false, loader).getDeclaredField(name.name());
-            return Contents.isCache(field) || !field.trySetAccessible()
-                    ? Optional.empty()
-                    : Optional.of(Objects.requireNonNullElse(field.get(null), NULL));
-        } catch (ReflectiveOperationException | LinkageError | ServiceConfigurationError _) {
-            return Optional.empty();
+            digest = MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError(e);
+        }
+        out = new DataOutputStream(
+                new BufferedOutputStream(new DigestOutputStream(OutputStream.nullOutputStream(), digest), 256));
+    }
+
+    /** @throws Contents.Unreadable if the value leads to an object that cannot be told from another */
+    static Key of(Contents contents, @Nullable Object value) {
+        return Key.ofContent(new Fingerprint(contents, false).walk(value));
+    }
+
+    private byte[] walk(@Nullable Object root) {
+        try {
+            open.add(root);
+            while (!open.isEmpty() && !(isRank && numbers.size() >= RANKED_OBJECTS)) {
+                write(open.removeLast());
+            }
+            out.flush();
+            return digest.digest();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
-    String of(Object value) {
-        Node root = nodeOf(value == NULL ? null : value);
-        for (int i = 0; i < found.size(); i++) {
-            read(found.get(i));
-        }
-        for (int round = 0; round < ROUNDS; round++) {
-            found.forEach(node -> node.next = takeIn(node));
-            found.forEach(node -> node.hash = node.next);
-        }
-        long sum = found.stream().mapToLong(node -> node.hash).sum();
-        return Long.toUnsignedString(mix(root.hash, sum), Character.MAX_RADIX);
-    }
-
-    private Node nodeOf(@Nullable Object object) {
-        String text = object == null ? "null" : Contents.textOf(object);
-        if (object == null || text != null) {
-            return new Node(null, hash(String.valueOf(text)));
-        }
-        return nodes.computeIfAbsent(object, _ -> {
-            Node node = new Node(object, hash(Contents.kindOf(object)));
-            found.add(node);
-            return node;
-        });
-    }
-
-    private void read(Node node) {
-        Object object = node.object;
-        if (object != null && object.getClass().isArray() && !(object instanceof Object[])) {
-            node.hash = mix(node.hash, hashOfPrimitives(object));
-        } else if (object != null) {
-            node.unordered = Contents.isUnordered(object);
-            node.parts = Arrays.stream(contents.of(object)).map(this::nodeOf).toArray(Node[]::new);
+    private void write(@Nullable Object object) throws IOException {
+        switch (object) {
+            case null -> out.writeByte(0);
+            case String text -> {
+                out.writeByte(1);
+                writeText(text);
+            }
+            case Double number -> writeNumber(2, Double.doubleToLongBits(number));
+            case Float number -> writeNumber(3, Float.floatToIntBits(number));
+            case Long number -> writeNumber(4, number);
+            case Integer number -> writeNumber(5, number);
+            case Short number -> writeNumber(6, number);
+            case Byte number -> writeNumber(7, number);
+            case Character letter -> writeNumber(8, letter);
+            case Boolean flag -> writeNumber(9, flag ? 1 : 0);
+            case Contents.Unordered table -> writeUnordered(table.entries());
+            default -> writeObject(object);
         }
     }
 
-    private static long takeIn(Node node) {
-        long hash = 0;
-        for (Node part : node.parts) {
-            hash = node.unordered ? hash + mix(0, part.hash) : mix(hash, part.hash);
+    private void writeObject(Object object) throws IOException {
+        Integer earlier = numbers.get(object);
+        Key encoded = earlier == null ? contents.encoded(object) : null;
+        if (earlier != null) {
+            writeNumber(10, earlier);
+        } else if (encoded != null) {
+            writeNumber(11, encoded.high());
+            out.writeLong(encoded.low());
+        } else {
+            numbers.put(object, numbers.size());
+            out.writeByte(12);
+            writeText(contents.kindOf(object));
+            if (object.getClass().isArray() && !(object instanceof Object[])) {
+                writePrimitives(object);
+            } else {
+                push(contents.of(object));
+            }
         }
-        return mix(node.hash, hash);
     }
 
-    private static long hashOfPrimitives(Object array) {
+    /** The order of a hash table differs between processes, so its entries go in the order of their own digests. */
+    private void writeUnordered(List<@Nullable Object[]> entries) throws IOException {
+        record Ranked(byte[] rank, @Nullable Object[] entry) {}
+        writeNumber(13, entries.size());
+        if (!isRank) {
+            push(entries.stream()
+                    .map(entry -> new Ranked(new Fingerprint(contents, true).walk(entry), entry))
+                    .sorted(Comparator.comparing(Ranked::rank, Arrays::compare))
+                    .<@Nullable Object>flatMap(ranked -> Arrays.stream(ranked.entry))
+                    .toList());
+        }
+    }
+
+    private void push(List<@Nullable Object> parts) throws IOException {
+        out.writeInt(parts.size());
+        open.addAll(parts.reversed());
+    }
+
+    private void writePrimitives(Object array) throws IOException {
         int length = Array.getLength(array);
-        long hash = length;
-        for (int i = 0; i < length; i++) {
-            hash = mix(
-                    hash,
-                    switch (array) {
-                        case double[] doubles -> Double.doubleToLongBits(doubles[i]);
-                        case float[] floats -> Float.floatToIntBits(floats[i]);
-                        case long[] longs -> longs[i];
-                        case int[] ints -> ints[i];
-                        case byte[] bytes -> bytes[i];
-                        case boolean[] flags -> flags[i] ? 1 : 0;
-                        default -> Array.getLong(array, i);
-                    });
+        out.writeInt(length);
+        if (array instanceof byte[] bytes) {
+            out.write(bytes);
+            return;
         }
-        return hash;
+        for (int i = 0; i < length; i++) {
+            switch (array) {
+                case double[] doubles -> out.writeDouble(doubles[i]);
+                case float[] floats -> out.writeFloat(floats[i]);
+                case int[] ints -> out.writeInt(ints[i]);
+                case long[] longs -> out.writeLong(longs[i]);
+                case boolean[] flags -> out.writeBoolean(flags[i]);
+                default -> out.writeShort(Array.getInt(array, i));
+            }
+        }
     }
 
-    private static long hash(String text) {
-        return text.chars().asLongStream().reduce(text.length(), Fingerprint::mix);
+    private void writeNumber(int tag, long number) throws IOException {
+        out.writeByte(tag);
+        out.writeLong(number);
     }
 
-    private static long mix(long hash, long value) {
-        long mixed = (hash * MULTIPLIER + value + 1) * MULTIPLIER;
-        return mixed ^ (mixed >>> 29);
+    private void writeText(String text) throws IOException {
+        out.writeInt(text.length());
+        out.writeChars(text);
     }
 }

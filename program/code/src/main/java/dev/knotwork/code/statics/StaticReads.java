@@ -1,14 +1,18 @@
 package dev.knotwork.code.statics;
 
+import dev.knotwork.code.classfile.IdentityScope;
 import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.Facts;
 import dev.knotwork.code.reach.Reach;
+import java.lang.classfile.Attributes;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
 import java.lang.reflect.AccessFlag;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -17,7 +21,7 @@ import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Finds the static fields that a function's code names, of those that can change or hold what can. */
+/** Finds the static fields that a function's code can read. */
 public final class StaticReads {
     /** The JDK's ways to find a field, and those of libraries' helpers such as {@code FieldUtils}. */
     private static final Pattern FIELD_LOOKUP = Pattern.compile("java/lang/Class\\.get(Declared)?Fields?"
@@ -25,50 +29,87 @@ public final class StaticReads {
 
     private StaticReads() {}
 
-    /** They are in order of name. An enum's constants count if one of its changeable fields is read. */
+    /** Those that can change or hold what can, in order of name. */
     public static List<Symbol> of(Catalog catalog, Symbol function) {
-        return of(catalog, reachOf(catalog, function));
+        return all(catalog, reachOf(catalog, function)).stream()
+                .filter(field -> catalog.mayBeState(field) || isConstantOfChangeableEnum(catalog, field))
+                .toList();
+    }
+
+    private static boolean isConstantOfChangeableEnum(Catalog catalog, Symbol field) {
+        return Objects.requireNonNull(catalog.classes.resolveField(field))
+                        .flags()
+                        .has(AccessFlag.ENUM)
+                && Objects.requireNonNull(catalog.classes.model(field.owner())).fields().stream()
+                        .anyMatch(
+                                other -> !other.flags().has(AccessFlag.STATIC) && catalog.mayBeState(Symbol.of(other)));
     }
 
     /**
-     * The same, with those that large libraries name too. That takes seconds, so it is done only if one of the fields in
-     * question could be among them.
+     * All but compile-time constants, in order of name. An enum's constants count if one of their fields is read.
      *
-     * @param fields such as {@code org.lib.Config.rate}
+     * @param inLibraries whether to add those that large libraries name, which takes seconds
      */
-    static List<Symbol> including(Collection<String> fields, Catalog catalog, Symbol function) {
+    static List<Symbol> all(Catalog catalog, Symbol function, boolean inLibraries) {
         Reach reach = reachOf(catalog, function);
-        List<Symbol> named = of(catalog, reach);
-        List<String> known = named.stream().map(StaticReads::nameOf).toList();
-        boolean hidden = fields.stream()
-                .filter(field -> !known.contains(field))
+        List<Symbol> named = all(catalog, reach);
+        if (!inLibraries || !reach.callsLibraries() || !leadsToLibrary(catalog, function)) {
+            return named;
+        }
+        Catalog reading = catalog.readingLibraries();
+        List<Symbol> hidden = all(reading, new Reach(reading, rootsOf(catalog, function, reach), false));
+        return Stream.concat(named.stream(), hidden.stream()).distinct().toList();
+    }
+
+    /** Whether its code names a large library or reflects. A parameter such as a list, which may be a library's, does not count. */
+    private static boolean leadsToLibrary(Catalog catalog, Symbol function) {
+        Reach named = new Reach(catalog, List.of(Objects.requireNonNull(catalog.classes.resolve(function))), false);
+        return Classes.namedIn(function.descriptor()).stream().anyMatch(catalog::isOpaque)
+                || named.methods.values().stream()
+                        .map(catalog::facts)
+                        .flatMap(facts -> Stream.concat(facts.calls(), facts.fields.stream()))
+                        .anyMatch(used -> catalog.isOpaque(used.owner()) || IdentityScope.isReflection(used));
+    }
+
+    /** Whether any of these fields, such as {@code org.lib.Config.rate}, is in a large library that the function calls. */
+    static boolean entersLibraryOf(Collection<String> fields, Catalog catalog, Symbol function) {
+        Reach reach = reachOf(catalog, function);
+        return fields.stream()
                 .map(field -> field.substring(0, field.lastIndexOf('.')).replace('.', '/'))
-                .anyMatch(owner -> catalog.isOpaque(owner)
-                        && catalog.classes.ancestors(owner).stream().anyMatch(reach::enters));
-        return hidden
-                ? Stream.concat(named.stream(), of(catalog.readingLibraries(), function).stream())
-                        .distinct()
-                        .toList()
-                : named;
+                .anyMatch(owner -> catalog.classes.ancestors(owner).stream().anyMatch(reach::enters));
     }
 
     static String nameOf(Symbol field) {
         return field.owner().replace('/', '.') + "." + field.name();
     }
 
+    /** With the code that reflection can lead to. */
     private static Reach reachOf(Catalog catalog, Symbol function) {
-        return new Reach(catalog, List.of(Objects.requireNonNull(catalog.classes.resolve(function))), false);
+        List<MethodModel> roots = List.of(Objects.requireNonNull(catalog.classes.resolve(function)));
+        while (true) {
+            Reach reach = new Reach(catalog, roots, false);
+            Set<MethodModel> more = new LinkedHashSet<>(roots);
+            if (!more.addAll(rootsOf(catalog, function, reach))) {
+                return reach;
+            }
+            roots = List.copyOf(more);
+        }
     }
 
-    private static List<Symbol> of(Catalog catalog, Reach reach) {
+    private static List<MethodModel> rootsOf(Catalog catalog, Symbol function, Reach reach) {
+        return Stream.concat(
+                        Stream.of(Objects.requireNonNull(catalog.classes.resolve(function))),
+                        new ReflectedCode(catalog, reach).methods())
+                .toList();
+    }
+
+    private static List<Symbol> all(Catalog catalog, Reach reach) {
         Set<Symbol> afterInitialization = reach.afterInitialization();
         SortedSet<Symbol> found = new TreeSet<>(Comparator.comparing(Symbol::toString));
         reach.methods.forEach((member, method) -> {
             for (Symbol named : catalog.facts(method).fields) {
                 // An initializer is done with its own class's fields before anything else can change them.
-                if (catalog.mayBeState(named)
-                        && (afterInitialization.contains(member)
-                                || !named.owner().equals(member.owner()))) {
+                if (afterInitialization.contains(member) || !named.owner().equals(member.owner())) {
                     add(catalog, named, found);
                 }
             }
@@ -96,19 +137,22 @@ public final class StaticReads {
         owners.flatMap(owner -> Objects.requireNonNull(catalog.classes.model(owner)).fields().stream())
                 .filter(field -> field.flags().has(AccessFlag.STATIC))
                 .map(Symbol::of)
-                .filter(catalog::mayBeState)
-                .forEach(found::add);
-    }
-
-    /** Those that one method names. */
-    static void addNamedBy(Catalog catalog, MethodModel method, Set<Symbol> found) {
-        catalog.facts(method).fields.stream().filter(catalog::mayBeState).forEach(named -> add(catalog, named, found));
+                .forEach(field -> add(catalog, field, found));
     }
 
     private static void add(Catalog catalog, Symbol named, Set<Symbol> found) {
-        FieldModel field = Objects.requireNonNull(catalog.classes.resolveField(named));
+        FieldModel field = catalog.classes.isBundled(named.owner()) ? catalog.classes.resolveField(named) : null;
+        if (field == null
+                || !catalog.classes.isBundled(Symbol.of(field).owner())
+                || field.flags().has(AccessFlag.SYNTHETIC)
+                || field.flags().has(AccessFlag.ENUM)) {
+            return;
+        }
         if (field.flags().has(AccessFlag.STATIC)) {
-            found.add(Symbol.of(field));
+            if (!field.flags().has(AccessFlag.FINAL)
+                    || field.findAttribute(Attributes.constantValue()).isEmpty()) {
+                found.add(Symbol.of(field));
+            }
             return;
         }
         for (String type : catalog.classes.ancestors(Symbol.of(field).owner())) {

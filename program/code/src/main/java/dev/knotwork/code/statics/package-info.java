@@ -1,10 +1,11 @@
 /**
- * Refuses a call whose caller has changed static state that it reads. Workers never run {@code main}, so they see each
- * static field as its initializer left it, and would give another answer than plain Java.
+ * Refuses a call that would find other static state on a worker than its caller has. Workers never run {@code main}, so
+ * they see each static field as its initializer left it there.
  *
- * <p>The check belongs to the caller, because a saved result is served without running any code. Under {@code run}, the
- * write barrier knows which fields have changed. A client's JVM has no barrier, so it sends a fingerprint of each field
- * with the call, and the worker compares that with its own.
+ * <p>A saved result is served without running any code, so the check comes before the call is looked up. The caller,
+ * be it {@code main} under {@code run} or a client, sends a fingerprint of the fields that the function can read, and the
+ * worker compares that with its own. A client takes it again for each call. Under {@code run} it is taken once, since
+ * the write barrier reports every later change, with its place.
  */
 @NullMarked
 package dev.knotwork.code.statics;

@@ -1,5 +1,6 @@
 package dev.knotwork.worker.isolation;
 
+import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.Key;
 import dev.knotwork.worker.core.Attempt;
@@ -48,7 +49,7 @@ public final class IsolatedFunctions implements Slots.Witness {
         Task task = attempt.task();
         return task == null
                 ? hashOf(attempt.callee().bundle(), attempt.callee().name())
-                : hashOf(task.bundle(), task.routine());
+                : hashOf(task.bundle(), StaticChecks.withoutFingerprint(task.routine()));
     }
 
     private static long hashOf(Key bundle, String routine) {

@@ -1,0 +1,135 @@
+package dev.knotwork.code.statics;
+
+import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.guard.runtime.Trust;
+import dev.knotwork.guard.runtime.TrustedTypes;
+import dev.knotwork.guard.weave.LazyConstants;
+import java.lang.classfile.Attributes;
+import java.lang.classfile.FieldModel;
+import java.lang.reflect.Field;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The fields that may differ between two processes. They are those that the barrier lets a function write. */
+final class Exempt {
+    /** They count changes for iterators, or keep what was worked out from other fields. */
+    private static final Set<String> JDK_BOOKKEEPING = Set.of("modCount", "expectedModCount", "lastRulesCache");
+
+    /**
+     * Libraries fill these from the clock or an identity hash code. Jackson's only spread the keys of its tables, or are
+     * set before each use. Guava's is read only for constants that are compared. The rest
+     * are generators, and the barrier refuses a function that steps one.
+     */
+    private static final Set<String> SEEDS = Set.of(
+            "com.fasterxml.jackson.core.sym.ByteQuadsCanonicalizer._seed",
+            "com.fasterxml.jackson.core.sym.CharsToNameCanonicalizer._seed",
+            "com.fasterxml.jackson.databind.JavaType._hash",
+            "com.fasterxml.jackson.databind.type.TypeBindings._hashCode",
+            "com.fasterxml.jackson.databind.util.StdDateFormat.CALENDAR",
+            "com.google.common.hash.Hashing.GOOD_FAST_HASH_SEED",
+            "org.apache.commons.math3.distribution.AbstractIntegerDistribution.random",
+            "org.apache.commons.math3.distribution.AbstractIntegerDistribution.randomData",
+            "org.apache.commons.math3.distribution.AbstractMultivariateRealDistribution.random",
+            "org.apache.commons.math3.distribution.AbstractRealDistribution.random",
+            "org.apache.commons.math3.distribution.AbstractRealDistribution.randomData",
+            "org.apache.commons.math3.distribution.EnumeratedDistribution.random");
+
+    private final Catalog catalog;
+    private final Set<String> vouched;
+    private final Map<String, Map<String, String>> lazy = new ConcurrentHashMap<>();
+    private volatile @Nullable Set<Symbol> authorsCalls;
+
+    Exempt(Catalog catalog) {
+        this.catalog = catalog;
+        this.vouched = Set.copyOf(catalog.classes.listedIn(StaticChecks.VOUCHED));
+    }
+
+    boolean covers(Class<?> type) {
+        return vouched.contains(type.getName());
+    }
+
+    boolean covers(Symbol field, Scrutiny scrutiny) {
+        String name = StaticReads.nameOf(field);
+        FieldModel model = catalog.classes.isBundled(field.owner()) ? catalog.classes.resolveField(field) : null;
+        return vouched.contains(name)
+                || vouched.contains(field.owner().replace('/', '.'))
+                || SEEDS.contains(name)
+                || Trust.isHarmless(name)
+                || (TrustedTypes.isCache(name) && (scrutiny != Scrutiny.UNWATCHED || !callsSetterOf(field.owner())))
+                || (model != null
+                        && model.findAttribute(Attributes.runtimeVisibleAnnotations()).stream()
+                                .flatMap(attribute -> attribute.annotations().stream())
+                                .anyMatch(mark -> mark.className().equalsString("Ldev/knotwork/Cache;")));
+    }
+
+    /** A client may change what a lazy constant holds, so that counts unless it is a number or a text. */
+    boolean covers(Field field, Scrutiny scrutiny) {
+        Class<?> owner = field.getDeclaringClass();
+        Class<?> type = field.getType();
+        if (Contents.isJdk(owner)) {
+            String name = owner.getName() + "." + field.getName();
+            return JDK_BOOKKEEPING.contains(field.getName()) || Trust.isLazy(name) || TrustedTypes.isUnwatched(name);
+        }
+        if (owner.isHidden()) {
+            return TrustedTypes.isCache(owner.getNestHost().getName() + "$$Lambda." + field.getName());
+        }
+        Symbol symbol = new Symbol(owner.getName().replace('.', '/'), field.getName(), type.descriptorString());
+        boolean isFixed = type.isPrimitive()
+                || type == String.class
+                || (Contents.isJdk(type) && Number.class.isAssignableFrom(type));
+        return covers(symbol, scrutiny) || ((isFixed || scrutiny != Scrutiny.UNWATCHED) && getterOf(symbol) != null);
+    }
+
+    /** The name of the method that fills this field on first use, if it is a lazy constant. */
+    @Nullable
+    String getterOf(Symbol field) {
+        return catalog.classes.isBundled(field.owner())
+                ? lazy.computeIfAbsent(
+                                field.owner(),
+                                owner -> LazyConstants.in(Objects.requireNonNull(catalog.classes.bytes(owner))))
+                        .get(field.name())
+                : null;
+    }
+
+    /** Whether the authors' code may have put a setting in one of this class's caches. */
+    private boolean callsSetterOf(String type) {
+        String outermost = type.split("\\$", -1)[0];
+        return authorsCalls().stream()
+                .filter(call -> catalog.classes.isBundled(call.owner()))
+                .anyMatch(call -> catalog.classes.ancestors(call.owner()).stream()
+                        .anyMatch(owner -> owner.startsWith(outermost)
+                                && TrustedTypes.isSetter(owner.replace('/', '.') + "." + call.name())));
+    }
+
+    /** Whether the authors' code gives any generator a seed after it was made. */
+    boolean seedsGenerators() {
+        return authorsCalls().stream().anyMatch(call -> call.name().equals("setSeed"));
+    }
+
+    /** Whether the authors' code may store entries of its own choice in a library's cache of this class. */
+    boolean storesIn(Class<?> type) {
+        String name = type.getName().replace('.', '/');
+        return catalog.classes.isBundled(name)
+                && authorsCalls().stream()
+                        .anyMatch(call -> call.name().startsWith("put")
+                                && catalog.classes.isBundled(call.owner())
+                                && catalog.classes.ancestors(name).contains(call.owner()));
+    }
+
+    private Set<Symbol> authorsCalls() {
+        Set<Symbol> known = authorsCalls;
+        if (known == null) {
+            known = catalog.authored.stream()
+                    .flatMap(type -> catalog.classes.methods(type).stream())
+                    .flatMap(method -> catalog.facts(method).calls())
+                    .collect(Collectors.toSet());
+            authorsCalls = known;
+        }
+        return known;
+    }
+}
