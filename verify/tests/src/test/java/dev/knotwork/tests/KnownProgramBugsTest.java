@@ -1,0 +1,225 @@
+package dev.knotwork.tests;
+
+import static dev.knotwork.tests.ExpectedFailure.shows;
+import static dev.knotwork.tests.Snippets.program;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.knotwork.guard.jdk.ClassLocation;
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs in which a program prints something else than in plain Java. */
+class KnownProgramBugsTest extends OnSharedCluster {
+    @Test
+    @KnownBug("4.9")
+    void reflectionListsOnlyAClasssOwnMethods() throws Exception {
+        showsADifference(program("""
+                static final class Measures {
+                    @Knot static double delta(double x) { return 2 * x; }
+                }
+
+                @Knot static int columns() { return Measures.class.getDeclaredMethods().length; }
+
+                public static void main(String[] args) { System.out.print(columns()); }
+                """));
+    }
+
+    @Test
+    @KnownBug(value = "3.3", sometimes = true)
+    void aFirstAnswerIsNotTakenPastAnItemThatThrows() throws Exception {
+        showsADifference(program("""
+                @Knot(acceptFirstAnswer = true) static int read(String dir, int i) {
+                    if (i == 0) {
+                        work(3000);
+                        throw new IllegalArgumentException();
+                    }
+                    mark(dir, "read");
+                    return i;
+                }
+
+                public static void main(String[] args) {
+                    try {
+                        Knotwork.map(upTo(2), i -> read(args[0], i));
+                    } catch (IllegalArgumentException e) {
+                        System.out.print(new File(args[0], "read").exists());
+                    }
+                }
+                """));
+    }
+
+    @Test
+    @KnownBug("4.3")
+    void mainFindsWhatItsCallPutInALibrarysCache() throws Exception {
+        showsADifference(program(new UserProgram(ClassLocation.of(Caffeine.class), ""), """
+                static final com.github.benmanes.caffeine.cache.Cache<String, Integer> CURVES =
+                        com.github.benmanes.caffeine.cache.Caffeine.newBuilder().build();
+
+                @Knot static int load(String currency) { return CURVES.get(currency, String::length); }
+
+                public static void main(String[] args) { System.out.print(load("USD") + " " + CURVES.getIfPresent("USD")); }
+                """));
+    }
+
+    @Test
+    @KnownBug("4.4")
+    void aFunctionSeesWhatAChannelPutInAStaticBuffer() throws Exception {
+        showsADifference(program("""
+                static final java.nio.ByteBuffer RATES = java.nio.ByteBuffer.allocateDirect(1);
+
+                @Knot static int rate() { return RATES.get(0); }
+
+                static java.nio.ByteBuffer view() { return RATES.duplicate(); }
+
+                public static void main(String[] args) throws IOException {
+                    mark(args[0], "rates");
+                    try (var channel = Files.newByteChannel(Path.of(args[0], "rates"))) {
+                        channel.read(view());
+                    }
+                    System.out.print(rate());
+                }
+                """));
+    }
+
+    @Test
+    @KnownBug("4.5")
+    void aCalleeSeesWhatItsCallerFedToAThreadLocalDigest() throws Exception {
+        showsADifference(program("""
+                static final ThreadLocal<java.security.MessageDigest> DIGEST = ThreadLocal.withInitial(() -> {
+                    try {
+                        return java.security.MessageDigest.getInstance("SHA-256");
+                    } catch (java.security.NoSuchAlgorithmException e) {
+                        throw new IllegalStateException(e);
+                    }
+                });
+
+                @Knot static byte[] digest() { return DIGEST.get().digest(); }
+
+                public static void main(String[] args) {
+                    DIGEST.get().update((byte) 1);
+                    System.out.print(Arrays.toString(digest()));
+                }
+                """));
+    }
+
+    @Test
+    @KnownBug("4.8")
+    void aFunctionSeesASecurityPropertyThatMainSet() throws Exception {
+        showsADifference(program("""
+                @Knot static String storeType() { return java.security.KeyStore.getDefaultType(); }
+
+                public static void main(String[] args) {
+                    java.security.Security.setProperty("keystore.type", "jks");
+                    System.out.print(storeType());
+                }
+                """));
+    }
+
+    @Test
+    @KnownBug("4.7")
+    void aFunctionSeesThatAFileHasComeToExist() throws Exception {
+        showsADifference(program("""
+                @Knot static boolean isHoliday(String dir) { return Files.exists(Path.of(dir, "holiday")); }
+
+                public static void main(String[] args) {
+                    if (!isHoliday(args[0])) mark(args[0], "holiday");
+                    System.out.print(isHoliday(args[0]));
+                }
+                """));
+    }
+
+    @Test
+    @KnownBug("5.3")
+    void aLazyFieldThatAFunctionFilledIsFilledForItsCaller() throws Exception {
+        showsADifference(program("""
+                static final class Book {
+                    final double[] sizes = {1};
+                    private Double total;
+
+                    double total() {
+                        if (total == null) total = sizes[0];
+                        return total;
+                    }
+                }
+
+                @Knot static double value(Book book) { return book.total(); }
+
+                public static void main(String[] args) {
+                    Book book = new Book();
+                    book.sizes[0] = 8 + value(book);
+                    System.out.print(book.total());
+                }
+                """));
+    }
+
+    @Test
+    @KnownBug("5.4")
+    void aFirstAnswersFunctionGetsAStaticArrayItself() throws Exception {
+        showsADifference(program("""
+                static final double[] FLAT = {1, 1};
+
+                @Knot(acceptFirstAnswer = true) static boolean isFlat(double[] curve) { return curve == FLAT; }
+
+                public static void main(String[] args) { System.out.print(isFlat(FLAT)); }
+                """));
+    }
+
+    @Test
+    @KnownBug("5.5")
+    void aHashCodeThatAConstructorWasGivenFitsTheCopy() throws Exception {
+        showsADifference(program(
+                UserProgram.ofSource("table.Entry", "package table; public record Entry(Object key, int hash) {}"),
+                """
+                static final class Trade {}
+
+                @Knot static boolean fits(table.Entry entry) { return entry.hash() == entry.key().hashCode(); }
+
+                public static void main(String[] args) {
+                    Trade trade = new Trade();
+                    System.out.print(fits(new table.Entry(trade, trade.hashCode())));
+                }
+                """));
+    }
+
+    @Test
+    @KnownBug("5.7")
+    void reflectionReadsEveryFieldOfAnException() throws Exception {
+        showsADifference(program("""
+                static final class BadInput extends RuntimeException {
+                    final java.util.regex.Pattern expected = java.util.regex.Pattern.compile("[0-9]+");
+                }
+
+                @Knot static int parse(String text) { throw new BadInput(); }
+
+                public static void main(String[] args) throws Exception {
+                    try {
+                        parse("x");
+                    } catch (BadInput bad) {
+                        System.out.print(BadInput.class.getDeclaredField("expected").get(bad));
+                    }
+                }
+                """));
+    }
+
+    @Test
+    @KnownBug("5.8")
+    void aParallelStreamOverASortedSetIsCutAsItsOriginalIs() throws Exception {
+        showsADifference(program("""
+                @Knot static String parts(Set<Integer> ids) {
+                    return ids.parallelStream().map(String::valueOf).reduce((a, b) -> "(" + a + " " + b + ")").orElseThrow();
+                }
+
+                public static void main(String[] args) {
+                    Set<Integer> ids = new TreeSet<>();
+                    upTo(12).forEach(ids::add);
+                    System.out.print(parts(ids));
+                }
+                """));
+    }
+
+    private void showsADifference(UserProgram program) throws Exception {
+        String plain = program.plainOutput(Files.createDirectory(dir.resolve("plain")));
+        String printed = cluster.run(program, Files.createDirectory(dir.resolve("cluster")));
+        shows(() -> assertThat(printed).isEqualTo(plain));
+    }
+}
