@@ -17,3 +17,4 @@ That changes keys, which a saved first answer could not survive. So a function w
 **Cost.** Each immutable part beyond the first 256 KB of an argument is encoded twice and hashed. A first-answer call encodes its arguments once more.
 
 **Still open.** A `Ref` that the program makes has one digest for all functions, and saved first answers depend on it, so it is left as it was. Two equal `Ref`s of more than 256 KB with different sharing still make two calls.
+So is C6, which had the same row: after `forget` or `drop`, an open run keeps the old result while new runs compute another. `KnownSharingBugsTest` shows both.

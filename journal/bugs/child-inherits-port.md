@@ -2,8 +2,8 @@
 
 Found by a tester, which was a model. **It is open.**
 
-**How it shows.** `KNOTWORK_JAVA_OPTS` gives a worker a fixed JMX port. After a call has crashed that worker, sound calls of the same function fail.
+**How it shows.** `KNOTWORK_JAVA_OPTS` gives a worker a fixed JMX port. After a crash, calls that must run in isolation fail. The test shows only that the child cannot start: a sound call that it made after the crash still got its answer.
 
-**Cause.** Such calls run in a child process. `Jvm.command` gives the child those flags too, so it cannot bind the port and exits, and the call is blamed.
+**Cause.** Such calls run in a child process. `Jvm.command` gives the child those flags too, so it cannot bind the port and exits.
 
-**Test.** `KnownWorkerBugsTest.aWorkerWithAJmxPortRunsCallsInAChildProcess`, which is expected to fail.
+**Test.** `KnownWorkerBugsTest.aWorkerWithAJmxPortCanStartAChildProcess`, which is expected to fail.

@@ -8,6 +8,7 @@ import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs of {@code run} and of {@code Cluster}. */
@@ -90,6 +91,27 @@ class KnownClientBugsTest extends OnSharedCluster {
         run.await();
 
         shows(() -> assertThat(dir.resolve("went on")).doesNotExist());
+    }
+
+    @Test
+    @KnownBug("6.9")
+    void replayHasTheLocaleThatMainHadSet() throws Exception {
+        UserProgram program = program("""
+                @Knot static double rounded(double amount) { return Double.parseDouble(String.format("%.2f", amount)); }
+
+                public static void main(String[] args) {
+                    Locale.setDefault(Locale.GERMANY);
+                    rounded(1.5);
+                }
+                """);
+        String failure = cluster.knotwork("run", program.jar()).await().err();
+        assertThat(failure).contains("NumberFormatException");
+        Path saved = Path.of(failure.replaceFirst("(?s).*\\s(/\\S+\\.call).*", "$1"));
+
+        Command.Result replay = cluster.knotwork("replay", program.jar(), Files.copy(saved, dir.resolve("failed.call")))
+                .await();
+
+        shows(() -> assertThat(replay.status()).as(replay.out()).isOne());
     }
 
     @Test

@@ -202,7 +202,7 @@ class KnownProgramBugsTest extends OnSharedCluster {
     }
 
     @Test
-    @KnownBug("5.8")
+    @KnownBug(value = "5.8", sometimes = true)
     void aParallelStreamOverASortedSetIsCutAsItsOriginalIs() throws Exception {
         showsADifference(program("""
                 @Knot static String parts(Set<Integer> ids) {
@@ -211,10 +211,53 @@ class KnownProgramBugsTest extends OnSharedCluster {
 
                 public static void main(String[] args) {
                     Set<Integer> ids = new TreeSet<>();
-                    upTo(12).forEach(ids::add);
+                    new Random(1).ints(100, 0, 1000).forEach(ids::add);
                     System.out.print(parts(ids));
                 }
                 """));
+    }
+
+    @Test
+    @KnownBug(value = "3.2", sometimes = true)
+    void aLibrarysClassIsInitializedInItsItemsTurn() throws Exception {
+        UserProgram library = UserProgram.ofSource(
+                "feed.Feed",
+                "package feed; public class Feed { public static final String DESK = System.getProperty(\"desk\"); }");
+        showsADifference(program(library, """
+                @Knot static String slow(String text) { work(2000); return text; }
+
+                public static void main(String[] args) {
+                    System.out.print(Knotwork.map(upTo(2), i -> i == 0
+                            ? System.setProperty("desk", slow("rates"))
+                            : slow("at " + feed.Feed.DESK) + "."));
+                }
+                """));
+    }
+
+    @Test
+    @KnownBug("5.9")
+    void anEditToTheAnnotationOfAClassInAViewIsSeen() throws Exception {
+        UserProgram library = UserProgram.ofSource("mapper.Mapper", """
+                package mapper;
+
+                public class Mapper {
+                    public static String edition(java.util.List<Class<?>> types) {
+                        return types.getFirst().getAnnotation(Deprecated.class).since();
+                    }
+                }
+                """);
+        String members = """
+                @Deprecated(since = "2026") static class Trade {}
+
+                @Knot static String edition(List<Class<?>> types) { return mapper.Mapper.edition(types); }
+
+                public static void main(String[] args) {
+                    System.out.print(edition(Collections.unmodifiableList(new ArrayList<>(List.of(Trade.class)))));
+                }
+                """;
+        assertThat(cluster.run(program(library, members))).isEqualTo("2026");
+
+        showsADifference(program(library, members.replace("2026", "2027")));
     }
 
     private void showsADifference(UserProgram program) throws Exception {

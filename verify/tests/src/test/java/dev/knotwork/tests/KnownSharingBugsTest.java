@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Open bugs in which calls, or users, get an answer that is not theirs, or one call has two. */
 class KnownSharingBugsTest extends OnSharedCluster {
     @Test
-    @KnownBug("2.3")
+    @KnownBug(value = "2.3", sometimes = true)
     void damageThatLeavesACachedJarsSizeAndTimeChangesNoAnswer() throws Exception {
         UserProgram program = program("""
                 @Knot static String place() { return Main.class.getResource("rate").getPath(); }

@@ -25,6 +25,36 @@ class KnownWaitingBugsTest {
     Path dir;
 
     @Test
+    @KnownBug(value = "3.6", sometimes = true)
+    void anEndlessItemAfterOneThatThrowsIsNeverReached() throws Exception {
+        UserProgram program = program("""
+                @Knot static int check(int i) { throw new IllegalArgumentException(); }
+
+                @Knot static int total(String dir) {
+                    mark(dir, "begun");
+                    try {
+                        return sum(Knotwork.map(upTo(2), i -> {
+                            int size = i;
+                            while (size != 0) size |= 1;
+                            return check(size);
+                        }));
+                    } catch (IllegalArgumentException e) {
+                        return -1;
+                    }
+                }
+
+                public static void main(String[] args) { System.out.print(total(args[0])); }
+                """);
+        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--workers=1", "--slots=2")) {
+            Command run = cluster.knotwork("run", program.jar(), dir);
+            awaitMarks(dir, "begun", 1);
+
+            shows(() -> assertThat(run.process().waitFor(HANG)).as("ended").isTrue());
+            assertThat(run.await().output()).isEqualTo("-1");
+        }
+    }
+
+    @Test
     @KnownBug(value = "7.1", sometimes = true)
     void aLostCallsChildrenStartAgainWithinTenSeconds() throws Exception {
         UserProgram program = program("""
@@ -111,7 +141,7 @@ class KnownWaitingBugsTest {
         UserProgram program = program("""
                 static final Lock RATES = new ReentrantLock();
 
-                @Knot static int rate(String dir) { mark(dir, "rate"); work(4000); return 7; }
+                @Knot static int rate(String dir) { mark(dir, "rate"); work(8000); return 7; }
 
                 @Knot static int locked(String dir) {
                     mark(dir, "locking");

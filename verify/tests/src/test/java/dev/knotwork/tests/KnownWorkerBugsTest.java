@@ -79,7 +79,7 @@ class KnownWorkerBugsTest {
             Command run = cluster.knotwork("run", program(LEAK).jar(), dir, 4);
             awaitMarks(dir, "begun", 1);
 
-            shows(() -> assertThat(run.process().waitFor(Duration.ofSeconds(45)))
+            shows(() -> assertThat(run.process().waitFor(Duration.ofMinutes(2)))
                     .as("ended")
                     .isTrue());
             assertThat(run.await().err()).contains("KnotworkException");
@@ -108,7 +108,7 @@ class KnownWorkerBugsTest {
 
     @Test
     @KnownBug(value = "child-inherits-port", sometimes = true)
-    void aWorkerWithAJmxPortRunsCallsInAChildProcess() throws Exception {
+    void aWorkerWithAJmxPortCanStartAChildProcess() throws Exception {
         UserProgram program = program(LEAK);
         try (PortLease port = PortLease.take();
                 TestCluster cluster = TestCluster.start("--coordinators=1", "--workers=0")) {
@@ -118,15 +118,14 @@ class KnownWorkerBugsTest {
             addWorker(cluster, Map.of("KNOTWORK_JAVA_OPTS", flags));
             assertThat(cluster.run(program, dir, 0)).isEqualTo("0");
 
-            // After a call has exhausted the heap, its function runs in child processes for a while.
-            assertThat(cluster.knotwork("run", program.jar(), dir, 1_000_000)
-                            .await()
-                            .err())
-                    .contains("KnotworkException");
-            Command.Result sound =
-                    cluster.knotwork("run", program.jar(), dir, -1).await();
+            // A call that exhausts the heap is tried again in a child process.
+            Command.Result leak =
+                    cluster.knotwork("run", program.jar(), dir, 1_000_000).await();
+            assertThat(leak.err()).contains("KnotworkException");
 
-            shows(() -> assertThat(sound.output()).isEqualTo("0"));
+            shows(() -> assertThat(Path.of(cluster.node("worker-1").log()))
+                    .content()
+                    .doesNotContain("Cannot start a child process"));
         }
     }
 
