@@ -67,7 +67,9 @@ final class Constants {
     @Nullable
     List<Place> find(Object value, Form form, Encoder out) {
         boolean ordinary = form instanceof ObjectForm;
-        if (out.naming == Naming.NONE || !(ordinary || form.nature == Form.Nature.MUTABLE || form.isTied(value))) {
+        if (out.naming == Naming.NONE
+                || !(ordinary || form.nature == Form.Nature.MUTABLE || form.isTied(value))
+                || Holdings.areBeingFound()) {
             return null;
         }
         List<Place> places =

@@ -36,6 +36,8 @@ final class Holdings {
     /** A library's static fields lead to much that is its own business. */
     private static final int LIBRARY_DEPTH = 4;
 
+    private static final ScopedValue<Boolean> SEARCHING = ScopedValue.newInstance();
+
     /** @param ownWay whether no library's object lies on the way, so that every JVM has the same object there */
     record Place(Holdings holdings, long path, boolean ownWay, boolean ambiguous) {}
 
@@ -51,7 +53,12 @@ final class Holdings {
         name = new StaticField(field.getDeclaringClass().getName(), field.getName());
         isFinal = Modifier.isFinal(field.getModifiers());
         inLibrary = values.program.isLibrary(field.getDeclaringClass());
-        new Search(values).from(root);
+        ScopedValue.where(SEARCHING, true).run(() -> new Search(values).from(root));
+    }
+
+    /** Whether this thread is finding paths. The digests that make those up must not ask for paths in turn. */
+    static boolean areBeingFound() {
+        return SEARCHING.isBound();
     }
 
     @Nullable
