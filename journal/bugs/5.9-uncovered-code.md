@@ -47,3 +47,6 @@ These edits rerun more than they did:
 **Still open.** Nothing says which call a pool's thread works for, so such a thread may run whatever any function that has begun on that worker covers. A library that goes two steps
 from an exposed class, to a sibling, and only reads its annotations or constants is not seen. Nor is one that only reads those of a `Class` passed inside a view.
 Classes older than Java 5, and methods within 35 bytes of the JVM's limit, have no check.
+
+**A bug that the check caused.** After a deadlock of initializers, a new worker runs them first, for no call, and the check refused them. `InitializerDeadlockTest` and `InitializerCycleTest` showed it in the first whole run of the tests.
+That work is now exempt, like the copying of a value, and so is whatever runs before any function has begun.

@@ -74,8 +74,13 @@ public final class CodeCheck {
     private final Map<Symbol, Integer> numbers = new HashMap<>();
     private final List<Symbol> methods = new ArrayList<>();
 
-    /** Nothing says which call a pool's thread works for, so it may run what any function that has begun covers. */
-    private volatile Covered byAny = new Covered(new boolean[0], false, false);
+    /**
+     * Nothing says which call a pool's thread works for, so it may run what any function that has begun covers. Until
+     * one has begun, no thread works for a call.
+     */
+    private volatile Covered byAny = Covered.EVERYTHING;
+
+    private boolean begun;
 
     CodeCheck(Catalog catalog, Dispatcher dispatcher) {
         this.catalog = catalog;
@@ -96,7 +101,8 @@ public final class CodeCheck {
 
     /** A routine is about to run for the first time. */
     synchronized void beginning(Covered covered) {
-        byAny = byAny.or(covered);
+        byAny = begun ? byAny.or(covered) : covered;
+        begun = true;
     }
 
     private synchronized int numberOf(Symbol method) {
@@ -167,6 +173,7 @@ public final class CodeCheck {
                                 .takeWhile(name -> !name.startsWith("dev.knotwork.worker."))
                                 .noneMatch(name -> ByNameCheck.isLogging(name)
                                         || name.startsWith("dev.knotwork.values.")
+                                        || name.startsWith("dev.knotwork.code.deadlock.")
                                         || name.startsWith("dev.knotwork.code.statics.")));
     }
 
