@@ -63,20 +63,19 @@ class KnownProgramBugsTest extends OnSharedCluster {
 
     @Test
     @KnownBug("4.4")
-    void aFunctionSeesWhatAChannelPutInAStaticBuffer() throws Exception {
+    void mainSeesWhatAFunctionsChannelPutInAStaticBuffer() throws Exception {
         showsADifference(program("""
                 static final java.nio.ByteBuffer RATES = java.nio.ByteBuffer.allocateDirect(1);
 
-                @Knot static int rate() { return RATES.get(0); }
-
-                static java.nio.ByteBuffer view() { return RATES.duplicate(); }
+                @Knot(acceptFirstAnswer = true) static int load(String dir) throws IOException {
+                    try (var channel = Files.newByteChannel(Path.of(dir, "rates"))) {
+                        return channel.read(RATES.duplicate());
+                    }
+                }
 
                 public static void main(String[] args) throws IOException {
                     mark(args[0], "rates");
-                    try (var channel = Files.newByteChannel(Path.of(args[0], "rates"))) {
-                        channel.read(view());
-                    }
-                    System.out.print(rate());
+                    System.out.print(load(args[0]) + " " + RATES.get(0));
                 }
                 """));
     }

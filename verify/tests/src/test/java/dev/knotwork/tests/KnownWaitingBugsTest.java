@@ -84,7 +84,7 @@ class KnownWaitingBugsTest {
 
             cluster.kill("worker-1");
 
-            shows(() -> await().atMost(Duration.ofSeconds(10)).until(() -> marks(dir, "held") > before));
+            shows(() -> await().atMost(Duration.ofSeconds(10)).until(() -> marks(dir, "held") >= before + 2));
         }
     }
 
