@@ -2,6 +2,7 @@ package dev.knotwork.faults.record;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.knotwork.Cache;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -14,6 +15,8 @@ import java.util.UUID;
 public final class Recorder {
     static final String SUFFIX = ".events";
 
+    /** It differs in every process, and no answer depends on it. */
+    @Cache
     private static final String FILE = ProcessHandle.current().pid() + "-" + UUID.randomUUID() + SUFFIX;
 
     private final Path dir;
