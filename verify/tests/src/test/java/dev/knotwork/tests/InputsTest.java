@@ -202,8 +202,11 @@ class InputsTest {
         assertThat(run(HERE, "register native")).containsExactly("Desk 1", "done");
 
         program = UserProgram.ofSource("Surroundings", source.replace("priced", "valued"));
-        String probes = "zone locale property registered register native";
-        assertThat(run(HERE, probes)).isEqualTo(plain(HERE, probes));
+        // The calls of one run may go side by side, so it looks for the other program's provider before it adds its
+        // own.
+        for (String probes : List.of("zone locale property registered", "register native")) {
+            assertThat(run(HERE, probes)).isEqualTo(plain(HERE, probes));
+        }
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.knotwork.tests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.knotwork.Cache;
 import dev.knotwork.Cluster;
 import dev.knotwork.Knot;
 import dev.knotwork.Ref;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 class RetentionTest {
     static final class Functions {
         /** It tells whether a worker has restarted. */
+        @Cache
         static final long INCARNATION = ThreadLocalRandom.current().nextLong();
 
         static long[] numbers(int seed) {

@@ -10,6 +10,7 @@ import dev.knotwork.values.form.Inspection;
 import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.lang.reflect.Proxy;
 import java.time.Clock;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalAmount;
@@ -237,9 +238,7 @@ final class Contents {
             }
         }
         // A logger or an executor may be of another class on a worker.
-        String kind = isUnwatched
-                ? ""
-                : isGuavas ? String.valueOf(base) : type.isHidden() ? nameOfLambda(type) : type.getName();
+        String kind = isUnwatched ? "" : isGuavas ? String.valueOf(base) : nameOf(type);
         return new Shape(kind, fields, traits, elements, TrustedTypes.isContainer(type));
     }
 
@@ -268,6 +267,14 @@ final class Contents {
     private boolean isLeftToBarrier(Class<?> type) {
         return scrutiny == Scrutiny.WATCHED
                 && catalog.isOpaque(type.getNestHost().getName().replace('.', '/'));
+    }
+
+    /** A proxy's class is numbered in the order of its making, so it goes by its interfaces. */
+    private String nameOf(Class<?> type) {
+        if (Proxy.class.isAssignableFrom(type)) {
+            return Arrays.toString(type.getInterfaces());
+        }
+        return type.isHidden() ? nameOfLambda(type) : type.getName();
     }
 
     /**
