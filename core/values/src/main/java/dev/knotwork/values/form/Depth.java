@@ -12,6 +12,7 @@ public final class Depth {
 
     private static final int ON_ANY_STACK = 100;
     private static final long STACK_BYTES = 512L << 20;
+    private static final ScopedValue<Boolean> SHALLOW = ScopedValue.newInstance();
 
     /** An {@code Error}, so that nothing on the way up takes it for a fault of the value. */
     private static final class Restart extends Error {
@@ -33,6 +34,9 @@ public final class Depth {
 
     static void check(int depth) {
         if (depth > ON_ANY_STACK) {
+            if (SHALLOW.isBound()) {
+                throw new Refusal("it is nested more than " + ON_ANY_STACK + " deep");
+            }
             if (!(Thread.currentThread() instanceof DeepThread)) {
                 throw new Restart();
             }
@@ -40,6 +44,11 @@ public final class Depth {
                 throw tooDeep();
             }
         }
+    }
+
+    /** Has the walks within refuse what is deep, alike on every thread. */
+    static <T extends @Nullable Object> T shallow(Supplier<T> walks) {
+        return ScopedValue.where(SHALLOW, true).call(walks::get);
     }
 
     /** Runs a walk, which must be safe to start twice. */

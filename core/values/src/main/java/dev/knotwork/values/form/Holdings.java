@@ -192,8 +192,9 @@ final class Holdings {
             });
         }
 
+        /** Keys that are parts of one large graph would each take a walk of all of it, so deep ones count as alike. */
         private long contentOf(@Nullable Object part) {
-            Key digest = Encoder.tryDigest(values, part);
+            Key digest = Depth.<@Nullable Key>shallow(() -> Encoder.tryDigest(values, part));
             return digest == null ? 0 : digest.high();
         }
 
