@@ -9,3 +9,8 @@
 **Test.** `RegisteredConstantTest`. Its first two forms passed without the fix, since only a library's `readResolve` is ever tried.
 
 **Cost.** None.
+
+## The same search took minutes
+
+With that fixed, `RestoreTest` stood in the same search for over ten minutes, when it ran after other tests in one JVM. Some static table had a great many keys that led into one deep graph, and each key's digest began again on a thread with a large stack.
+I did not find which table. A key that is over 100 levels deep now has no digest, so such keys count as alike, and passing one of them is refused.

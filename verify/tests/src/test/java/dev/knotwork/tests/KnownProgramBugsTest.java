@@ -259,6 +259,31 @@ class KnownProgramBugsTest extends OnSharedCluster {
         showsADifference(program(library, members.replace("2026", "2027")));
     }
 
+    @Test
+    @KnownBug(value = "helper-makes-forks-serial", sometimes = true)
+    void forksInMainAreParallelWhateverTheirArgumentsCost() throws Exception {
+        UserProgram program = program("""
+                @Knot static int slow(int i) { work(300); return i; }
+
+                static double series(int i) {
+                    double sum = 0;
+                    for (int j = 1; j < 400_000; j++) sum += 1.0 / (j + i);
+                    return sum;
+                }
+
+                public static void main(String[] args) {
+                    List<Fork<Integer>> forks = new ArrayList<>();
+                    for (int i : upTo(12)) forks.add(Knotwork.fork(() -> slow(100 * i + (int) series(i)) + 1));
+                    for (Fork<Integer> fork : forks) System.out.print(fork.join());
+                }
+                """);
+
+        Command.Result result = cluster.knotwork("run", program.jar()).await();
+
+        assertThat(result.output()).isEqualTo(program.plainOutput());
+        shows(() -> assertThat(result.err()).doesNotContain("one at a time"));
+    }
+
     private void showsADifference(UserProgram program) throws Exception {
         String plain = program.plainOutput(Files.createDirectory(dir.resolve("plain")));
         String printed = cluster.run(program, Files.createDirectory(dir.resolve("cluster")));

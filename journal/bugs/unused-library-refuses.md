@@ -1,0 +1,13 @@
+# A client is refused for a library that its call never enters
+
+**Open.** **Found by** our own `RetentionTest`, when it ran after a test that had used Byte Buddy. The fix of [6.3](6.3-client-static-summary.md) caused it. The error is explicit, and names a remedy that works.
+
+**Cause.** A lambda's captured values have erased types, so a captured `Ref` or list could bring any of the program's classes. Some of those lead to a library, whose static fields are then compared. The client had filled its caches for ends of its own.
+
+**What was tried.** The first field to differ held a proxy, whose class has a number that differs between processes. That was a fault of the comparison, and is fixed. The next was a real cache.
+I then compared only the libraries that the authors' own code leads to. That changed nothing here, since the classes that might arrive are the authors' too, and I took it out.
+Leaving out what only arguments could bring would end the refusal, and let wrong answers through. A real fix compares a class's fields when a call first uses that class.
+
+The cluster tests now get a JVM for each class, so that none depends on what ran before it.
+
+**Test.** `KnownStaticStateBugsTest.aClientsOwnUseOfALibraryIsNoConcernOfACallThatNeverEntersIt`.

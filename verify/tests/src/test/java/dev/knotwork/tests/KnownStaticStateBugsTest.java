@@ -1,0 +1,76 @@
+package dev.knotwork.tests;
+
+import static dev.knotwork.tests.ExpectedFailure.shows;
+import static dev.knotwork.tests.Snippets.program;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.knotwork.Cluster;
+import dev.knotwork.Knot;
+import dev.knotwork.Ref;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs about what one call, or a client, leaves in static state. */
+class KnownStaticStateBugsTest extends OnSharedCluster {
+    static final class Functions {
+        @Knot
+        static int first(Ref<List<Integer>> numbers) {
+            return numbers.get().getFirst();
+        }
+    }
+
+    @Test
+    @KnownBug("unused-library-refuses")
+    void aClientsOwnUseOfALibraryIsNoConcernOfACallThatNeverEntersIt() throws Exception {
+        try (Cluster client = cluster.connect()) {
+            // This fills caches of Byte Buddy's.
+            assertSoftly(softly -> softly.assertThat(client.answered()).isZero());
+            Ref<List<Integer>> numbers = Ref.of(List.of(7));
+
+            shows(() -> assertThatCode(() -> client.call(() -> Functions.first(numbers)))
+                    .doesNotThrowAnyException());
+        }
+    }
+
+    @Test
+    @KnownBug("provider-seen-early")
+    void aCallSeesNoProviderThatOnlyAnotherCallHasRegistered() throws Exception {
+        UserProgram program = program("""
+                static class Desk {
+                    static final int PLACE = java.security.Security.addProvider(new java.security.Provider("Desk", "1", "") {});
+                }
+
+                @Knot static boolean register() { return Desk.PLACE > 0; }
+
+                @Knot static boolean isRegistered() { return java.security.Security.getProvider("Desk") != null; }
+
+                public static void main(String[] args) { System.out.print(args.length > 0 ? register() : isRegistered()); }
+                """);
+        assertThat(cluster.run(program, "register")).isEqualTo("true");
+
+        String printed = cluster.run(program);
+
+        shows(() -> assertThat(printed).isEqualTo(program.plainOutput()));
+    }
+
+    @Test
+    @KnownBug("coarse-key-still-passes")
+    void aCacheKeyThatIsComputedWithLossIsRefused() throws Exception {
+        UserProgram program = program(new UserProgram(ClassLocation.of(Caffeine.class), ""), """
+                static final com.github.benmanes.caffeine.cache.Cache<Integer, Double> RATES =
+                        com.github.benmanes.caffeine.cache.Caffeine.newBuilder().build();
+
+                @Knot static double rate(int days) { return RATES.get(days / 30, month -> days * 1.0); }
+
+                public static void main(String[] args) { System.out.print(rate(Integer.parseInt(args[0]))); }
+                """);
+        cluster.knotwork("run", program.jar(), 1).await();
+
+        String printed = cluster.knotwork("run", program.jar(), 2).await().out();
+
+        shows(() -> assertThat(printed).isIn("2.0", ""));
+    }
+}
