@@ -10,6 +10,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.Cluster;
 import dev.knotwork.Knot;
 import dev.knotwork.Ref;
+import dev.knotwork.guard.jdk.ClassLocation;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
