@@ -17,6 +17,7 @@ import itertools
 import json
 import os
 import queue
+import re
 import shutil
 import subprocess
 import threading
@@ -156,7 +157,7 @@ class _Process:
 
     def send(self, function, arguments):
         number = next(self._ids)
-        line = json.dumps({"id": number, "function": function, "arguments": arguments}, default=_plain)
+        line = _dumps({"id": number, "markDecimals": True, "function": function, "arguments": arguments})
         future = concurrent.futures.Future()
         written = threading.Event()
         with self._lock:
@@ -195,7 +196,7 @@ class _Process:
             with io.BufferedReader(self._process.stdout) as lines:
                 for line in lines:
                     # int() refuses a text of over 4,300 digits.
-                    self._settle(json.loads(line, parse_int=lambda digits: int(decimal.Decimal(digits))))
+                    self._settle(json.loads(line, parse_int=lambda digits: int(decimal.Decimal(digits)), parse_float=_fraction))
         except BaseException:
             self._process.terminate()
             raise
@@ -232,8 +233,39 @@ def _find_command():
     return command
 
 
+def _fraction(text):
+    """The stream marks a BigDecimal with a small e."""
+    return decimal.Decimal(text) if "e" in text else float(text)
+
+
+def _dumps(request):
+    """The json module cannot write a Decimal's digits, so each goes in as a marked string, and loses its quotes."""
+    mark = uuid.uuid4().hex
+    text = json.dumps(request, default=lambda v: mark + str(v) if isinstance(v, decimal.Decimal) else _plain(v))
+    return re.sub(f'"{mark}([^"]*)"', r"\1", text) if mark in text else text
+
+
+def _numpy_time(value):
+    """ISO text, since tolist gives bare numbers for the finer units. NumPy's times have no zone."""
+    if value.ndim:
+        return list(value)
+    if value != value:
+        return None
+    if value.dtype.kind == "M":
+        return str(value.astype("M8[m]") if value.dtype == "M8[h]" else value)
+    nanos = value.astype("m8[ns]")
+    if value.dtype in ("m8", "m8[Y]", "m8[M]") or nanos.astype(value.dtype) != value:
+        raise TypeError(f"{value!r} is not a duration in nanoseconds. Pass ISO 8601 text.")
+    return f"PT{decimal.Decimal(str(nanos.astype('int64')) + 'e-9'):f}S"
+
+
 def _plain(value):
     """What stands for a value that the json module does not know."""
+    if isinstance(value, datetime.datetime) and value.tzinfo:
+        zone = getattr(value.tzinfo, "key", None) or getattr(value.tzinfo, "zone", None)
+        return value.isoformat() + (f"[{zone}]" if zone else "")
+    if getattr(getattr(value, "dtype", None), "kind", None) in ("M", "m"):
+        return _numpy_time(value)
     if isinstance(value, (datetime.date, datetime.time)):
         return value.isoformat()
     if isinstance(value, uuid.UUID):

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import datetime
+import decimal
 import math
 import multiprocessing
 import os
@@ -47,6 +48,26 @@ class ProgramTest(unittest.TestCase):
 
     def test_a_type_with_a_codec_is_what_it_encodes_to(self):
         self.assertEqual(self.desk.call("Desk.doubled", "call 1.5"), "call 3.0")
+
+    def test_a_decimal_keeps_its_digits_and_scale(self):
+        for text in "12345678901234567.89", "1.10", "1E+400", "2":
+            self.assertEqual(repr(self.desk.call("Desk.same", decimal.Decimal(text))), repr(decimal.Decimal(text)))
+
+    def test_a_time_keeps_its_zone(self):
+        class London(datetime.tzinfo):
+            key = "Europe/London"
+
+            def utcoffset(self, time):
+                return datetime.timedelta()
+
+        noon = datetime.datetime(2027, 1, 5, 12, tzinfo=London())
+        self.assertEqual(self.desk.call("Desk.halfYearOn", noon, noon), "2027-07-05T11:00:00Z 2027-01-05T12:00:00Z")
+
+    def test_a_failure_is_described_whatever_to_string_does(self):
+        with self.assertRaises(knotwork.KnotworkError):
+            self.desk.call("Desk.mute")
+        with self.assertRaisesRegex(knotwork.CallError, r"Shy\[size=4]"):
+            self.desk.call("Desk.refuse", {"size": 4})
 
     def test_a_plain_class_is_its_fields(self):
         flat = {"@type": "Desk$Flat", "day": datetime.date(2027, 1, 5), "rate": 0.25}

@@ -75,7 +75,73 @@ public class Desk {
                 .sum();
     }
 
+    @Knot
+    static java.math.BigDecimal same(java.math.BigDecimal amount) {
+        return amount;
+    }
+
+    @Knot
+    static String halfYearOn(java.time.ZonedDateTime time, java.time.Instant same) {
+        return time.plusMonths(6).toInstant() + " " + same;
+    }
+
+    @Knot
+    static int spread(int count) {
+        return IntStream.range(100, 100 + count).parallel().map(Desk::rate).sum();
+    }
+
+    static final class Mute extends RuntimeException {
+        @Override
+        public String toString() {
+            throw new IllegalStateException();
+        }
+    }
+
+    static final class Shy {
+        int size;
+
+        @Override
+        public String toString() {
+            throw new IllegalStateException();
+        }
+    }
+
+    @Knot
+    static int refuse(Shy shy) {
+        throw new IllegalArgumentException();
+    }
+
+    @Knot
+    static int mute() {
+        throw new Mute();
+    }
+
+    static final class Breach extends RuntimeException {
+        final long amount;
+
+        Breach(long amount) {
+            this.amount = amount;
+        }
+    }
+
+    @Knot
+    static int steady() {
+        throw new Breach(1);
+    }
+
+    @Knot
+    static int drifting() {
+        throw new Breach(System.nanoTime());
+    }
+
     public static void main(String[] args) {
+        if (args.length > 0) {
+            try {
+                System.out.println(args[0].equals("steady") ? steady() : drifting());
+            } catch (Breach breach) {
+                return;
+            }
+        }
         List<Position> book = IntStream.range(30, 90)
                 .mapToObj(id -> new Position(id, "x".repeat(5000) + " end of " + id))
                 .toList();

@@ -80,6 +80,29 @@ class AnalystToolsTest {
     }
 
     @Test
+    void inspectListsEveryCallOfAParallelStreamInOneOrder() throws Exception {
+        String all = cluster.knotwork("inspect", "--limit", 3000, jar, "Desk.spread", 1000)
+                .await()
+                .output();
+        assertThat(all.lines().skip(1).filter(line -> line.contains("Desk.rate")))
+                .hasSize(1000);
+        assertThat(cluster.knotwork("inspect", "--limit", 3, jar, "Desk.spread", 1000)
+                        .await()
+                        .output()
+                        .lines()
+                        .limit(4))
+                .containsExactlyElementsOf(all.lines().limit(4).toList());
+    }
+
+    @Test
+    void verifyComparesAnExceptionsFields() throws Exception {
+        assertThat(cluster.knotwork("run", "--verify", jar, "steady").await().err())
+                .contains("All agree");
+        assertThat(cluster.knotwork("run", "--verify", jar, "drifting").await().err())
+                .contains("is impure");
+    }
+
+    @Test
     void replayWaitsForADebugger() throws Exception {
         try (PortLease ports = PortLease.take()) {
             Command replay = cluster.knotwork("replay", "--debug", ports.first(), jar, "Desk.rate", 37);

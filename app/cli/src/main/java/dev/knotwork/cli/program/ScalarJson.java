@@ -68,7 +68,7 @@ final class ScalarJson {
                 Locale.class,
                 Locale::toLanguageTag,
                 text -> new Locale.Builder().setLanguageTag(text).build());
-        text(Instant.class, Instant::parse);
+        text(Instant.class, text -> Instant.parse(withoutZone(text)));
         text(Duration.class, Duration::parse);
         text(Period.class, Period::parse);
         text(LocalDate.class, LocalDate::parse);
@@ -80,7 +80,10 @@ final class ScalarJson {
         text(LocalTime.class, DateTimeFormatter.ISO_LOCAL_TIME::format, LocalTime::parse);
         text(LocalDateTime.class, DateTimeFormatter.ISO_LOCAL_DATE_TIME::format, LocalDateTime::parse);
         text(OffsetTime.class, DateTimeFormatter.ISO_OFFSET_TIME::format, OffsetTime::parse);
-        text(OffsetDateTime.class, DateTimeFormatter.ISO_OFFSET_DATE_TIME::format, OffsetDateTime::parse);
+        text(
+                OffsetDateTime.class,
+                DateTimeFormatter.ISO_OFFSET_DATE_TIME::format,
+                text -> OffsetDateTime.parse(withoutZone(text)));
         text(ZonedDateTime.class, DateTimeFormatter.ISO_ZONED_DATE_TIME::format, ZonedDateTime::parse);
         text(Date.class, date -> date.toInstant().toString(), ScalarJson::date);
     }
@@ -133,8 +136,13 @@ final class ScalarJson {
         return value;
     }
 
+    /** Python names a time's zone, whatever the parameter's type. The offset before it fixes the instant. */
+    private static String withoutZone(String text) {
+        return text.endsWith("]") ? DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(ZonedDateTime.parse(text)) : text;
+    }
+
     private static Date date(String text) {
-        Instant instant = Instant.parse(text);
+        Instant instant = Instant.parse(withoutZone(text));
         if (!instant.truncatedTo(ChronoUnit.MILLIS).equals(instant)) {
             throw new IllegalArgumentException("it has a fraction of a millisecond");
         }

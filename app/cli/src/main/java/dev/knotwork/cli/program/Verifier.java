@@ -5,7 +5,9 @@ import dev.knotwork.client.Call;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Signature;
+import dev.knotwork.values.form.RawObjects;
 import java.io.PrintWriter;
+import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
@@ -13,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +33,8 @@ final class Verifier {
     private final Map<String, String> impure = new ConcurrentSkipListMap<>();
     private final AtomicLong checked = new AtomicLong();
 
-    /** @param identity the encoded result, or the class and message of the exception */
-    private record Outcome(Object identity, String text) {}
+    /** @param identity the encoded result, or the class, message and fields of the exception */
+    private record Outcome(Object identity, Supplier<String> text) {}
 
     final class Sample {
         private final Routine function;
@@ -78,15 +81,55 @@ final class Verifier {
     private static @Nullable Outcome outcomeOf(Signature signature, Body body) {
         try {
             Object result = body.run();
-            String text = Arrays.deepToString(new Object[] {result});
-            return new Outcome(signature.encodeResult(result), "returned " + text.substring(1, text.length() - 1));
+            return new Outcome(signature.encodeResult(result), () -> {
+                String text = Arrays.deepToString(new Object[] {result});
+                return "returned " + text.substring(1, text.length() - 1);
+            });
         } catch (Throwable thrown) {
+            if (Outcomes.isCircumstance(thrown)) {
+                return null;
+            }
             String text = thrown.getClass().getName() + ": " + thrown.getMessage();
-            return Outcomes.isCircumstance(thrown) ? null : new Outcome(text, "threw " + text);
+            return new Outcome(new Object[] {text, fieldsOf(thrown, signature)}, () -> "threw " + text);
         }
     }
 
-    private static String shortened(String text) {
+    /** The encodings of the fields that the program's classes give an exception, as its callers would get them. */
+    private static Object[] fieldsOf(Throwable thrown, Signature signature) {
+        try {
+            signature.decodeOutcome(signature.encodeThrown(thrown, ""));
+            throw new IllegalStateException("An exception was decoded as a result");
+        } catch (Throwable copy) {
+            return ClassJson.supertypes(copy.getClass())
+                    .filter(type -> !ClassJson.isJdk(type))
+                    .flatMap(type -> Arrays.stream(type.getDeclaredFields()))
+                    .filter(field -> !Modifier.isStatic(field.getModifiers()))
+                    .map(field -> signature.encodeThrown(new Carrier(RawObjects.get(field, copy)), ""))
+                    .toArray();
+        }
+    }
+
+    /** Has one field encoded without the stack trace, which differs from place to place. */
+    private static final class Carrier extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        @SuppressWarnings({"UnusedVariable", "serial"})
+        private final @Nullable Object value;
+
+        Carrier(@Nullable Object value) {
+            super(null, null, false, false);
+            this.value = value;
+        }
+    }
+
+    /** The text comes from the program's toString, which must have no say in the verdict. */
+    private static String shortened(Supplier<String> description) {
+        String text;
+        try {
+            text = description.get();
+        } catch (RuntimeException | StackOverflowError _) {
+            text = "returned a value whose toString fails";
+        }
         return text.length() <= MOST_CHARS ? text : text.substring(0, MOST_CHARS) + "...";
     }
 

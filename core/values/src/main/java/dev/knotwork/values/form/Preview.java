@@ -1,14 +1,19 @@
 package dev.knotwork.values.form;
 
+import dev.knotwork.Ref;
 import java.lang.reflect.Array;
+import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -66,8 +71,25 @@ public final class Preview {
                 }
                 add(first);
             }
+            case AtomicReference<?> reference -> add(Collections.singletonList(reference.get()));
+            case Enum<?> constant -> text.append(constant.name());
+            case Ref<?> _ -> text.append("Ref");
+            case Object object when !Member.isJdk(object.getClass()) -> addFields(object);
             default -> text.append(clip(value.toString(), MAX_STRING));
         }
+    }
+
+    /** Its own toString could take any time or memory, or throw. */
+    private void addFields(Object object) {
+        List<Field> fields = Layout.hierarchy(object.getClass()).stream()
+                .flatMap(owner -> Member.declaredBy(owner).stream())
+                .toList();
+        Consumer<@Nullable Object> add = each -> {
+            Field field = (Field) Objects.requireNonNull(each);
+            text.append(field.getName()).append('=');
+            add(RawObjects.get(field, object));
+        };
+        list(object.getClass().getSimpleName() + "[", fields, MAX_ITEMS, add, "]");
     }
 
     private void list(
