@@ -23,3 +23,5 @@ With `--first-answers` added to its `forget`, it is as strict as before.
 Healing it needs dates that may fall, and both the cut and the copying of slices rely on their order.
 
 **Cost.** Each coordinator opens a short link to each peer every 20 seconds.
+
+A second tester checked the changed case. It passes with its control, and still fails if all three clocks are ahead. That tester also noted, from reading, that a dead peer's last reading keeps its vote.

@@ -17,3 +17,5 @@ word with U+FFFD is refused, and each streamed line must be UTF-8.
 `textThatTheLocaleHasSpoiledIsRefused`. They use the new classes, so they cannot be run on the old code. The six cases of 6.5 are the evidence for the old behaviour.
 
 **Cost.** A Joda bean's JSON must give every property that is not optional, even one with a default. Times can no longer be numbers. A real U+FFFD on the command line must be escaped.
+
+**A lead, seen once by a tester and not followed up.** In an argument of type `Map<String, String>`, the entry `"@type":"java.util.TreeMap"` is taken for the map's class, and is not among its entries.

@@ -66,8 +66,8 @@ class KnownWorkerBugsTest {
                 await().atMost(Duration.ofSeconds(40))
                         .until(() -> !worker.isAlive() || !run.process().isAlive());
                 assertThat(worker.isAlive()).as("the worker's first JVM lives").isTrue();
+                assertThat(run.await().output()).isEqualTo("180900");
             });
-            assertThat(run.await().output()).isEqualTo("180900");
         }
     }
 

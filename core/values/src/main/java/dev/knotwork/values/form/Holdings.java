@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.ConcurrentModificationException;
 import java.util.Deque;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,7 +146,21 @@ final class Holdings {
                 addByContent(at, table, 1, false);
             } else if (form != null) {
                 addInOrder(at, form.parts(object), true, false);
+            } else if (object.getClass().isHidden()) {
+                addInOrder(
+                        at,
+                        capturedBy(object),
+                        !values.program.isLibrary(object.getClass().getNestHost()),
+                        false);
             }
+        }
+
+        private static @Nullable Object[] capturedBy(Object lambda) {
+            return Stream.of(lambda.getClass().getDeclaredFields())
+                    .filter(field -> !Modifier.isStatic(field.getModifiers()) && field.trySetAccessible())
+                    .sorted(Comparator.comparing(Field::getName))
+                    .map(field -> RawObjects.get(field, lambda))
+                    .toArray();
         }
 
         private @Nullable Object[] fieldsOf(Enum<?> constant) {

@@ -90,12 +90,15 @@ final class Contents {
             boolean isContainer) {}
 
     private final Catalog catalog;
+    private final ClassLoader loader;
     private final Exempt exempt;
     private final Scrutiny scrutiny;
     private final Map<Class<?>, Shape> shapes = new ConcurrentHashMap<>();
     private final Set<Class<?>> unencoded = ConcurrentHashMap.newKeySet();
 
-    Contents(Catalog catalog, Exempt exempt, Scrutiny scrutiny) {
+    /** @param loader the program's, which stands for itself in every process */
+    Contents(Catalog catalog, ClassLoader loader, Exempt exempt, Scrutiny scrutiny) {
+        this.loader = loader;
         this.catalog = catalog;
         this.exempt = exempt;
         this.scrutiny = scrutiny;
@@ -124,6 +127,9 @@ final class Contents {
     }
 
     String kindOf(Object object) {
+        if (loader.equals(object)) {
+            return "";
+        }
         return object instanceof Enum<?> constant
                 ? constant.getDeclaringClass().getName() + "." + constant.name()
                 : shapeOf(object.getClass()).kind;
@@ -144,10 +150,12 @@ final class Contents {
         boolean isClient = scrutiny == Scrutiny.UNWATCHED;
         if (object instanceof @Nullable Object[] array) {
             return Arrays.asList(array);
+        } else if (loader.equals(object)) {
+            return parts();
         } else if (object instanceof Ref<?> ref) {
             return parts(ref.get());
         } else if (object instanceof ThreadLocal<?> local) {
-            return isClient ? parts(local.get()) : parts();
+            return isClient ? contentOf(local) : parts();
         } else if (object instanceof Random && isJdk(type) && !(isClient && exempt.seedsGenerators())) {
             return parts(); // A function can step it only if it has no seed.
         }
@@ -169,6 +177,19 @@ final class Contents {
         }
         if (shape.elements != Elements.NONE) {
             addElements(object, shape.elements, parts);
+        }
+        return parts;
+    }
+
+    /** This thread's value, and the fields that a subclass adds. */
+    private List<@Nullable Object> contentOf(ThreadLocal<?> local) throws Throwable {
+        List<@Nullable Object> parts = new ArrayList<>(parts(local.get()));
+        for (Class<?> owner = local.getClass(); !isJdk(owner); owner = owner.getSuperclass()) {
+            for (Field field : declaredBy(owner)) {
+                if (!exempt.covers(field, scrutiny)) {
+                    parts.add((Object) Inspection.getter(field).invokeExact((Object) local));
+                }
+            }
         }
         return parts;
     }

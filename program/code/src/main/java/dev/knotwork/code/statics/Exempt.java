@@ -116,7 +116,7 @@ final class Exempt {
         String name = type.getName().replace('.', '/');
         return catalog.classes.isBundled(name)
                 && authorsCalls().stream()
-                        .anyMatch(call -> call.name().startsWith("put")
+                        .anyMatch(call -> call.name().matches("put.*|asMap")
                                 && catalog.classes.isBundled(call.owner())
                                 && catalog.classes.ancestors(name).contains(call.owner()));
     }

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.sql.Timestamp;
 import java.text.DateFormatSymbols;
 import java.text.RuleBasedCollator;
 import java.text.SimpleDateFormat;
@@ -19,11 +20,13 @@ import java.time.temporal.TemporalField;
 import java.time.temporal.WeekFields;
 import java.util.Arrays;
 import java.util.Calendar;
+import java.util.Date;
 import java.util.GregorianCalendar;
 import java.util.List;
 import java.util.ResourceBundle;
 import java.util.concurrent.Future;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +37,7 @@ final class JdkContents {
     private JdkContents() {}
 
     /** Null for an object whose fields tell all. */
+    @SuppressWarnings("JavaUtilDate") // It is the program that has one.
     static @Nullable List<@Nullable Object> of(Object object) {
         return switch (object) {
             case Class<?> type -> parts(type.isHidden() ? "" : type.getName());
@@ -41,7 +45,8 @@ final class JdkContents {
             case Chronology _, TemporalField _, WeekFields _, Type _ -> parts(object.toString());
             case Member member -> parts(member.toString());
             case Pattern pattern -> parts(pattern.pattern(), pattern.flags());
-            case ResourceBundle texts -> parts(texts.getBaseBundleName(), texts.getLocale());
+            case ResourceBundle texts -> parts(texts.getBaseBundleName(), texts.getLocale(), entriesOf(texts));
+            case Date date -> parts(date.getTime(), date instanceof Timestamp stamp ? stamp.getNanos() : 0);
             case Throwable thrown -> parts(thrown.getMessage(), thrown.getCause());
             case MessageDigest digest -> parts(digest.getAlgorithm());
             case Reference<?> reference -> parts(reference.get());
@@ -82,6 +87,13 @@ final class JdkContents {
             }
             default -> null;
         };
+    }
+
+    private static Object[] entriesOf(ResourceBundle texts) {
+        return texts.keySet().stream()
+                .sorted()
+                .flatMap(key -> Stream.of(key, texts.getObject(key)))
+                .toArray();
     }
 
     private static Object rulesOf(Calendar calendar) {

@@ -70,6 +70,9 @@ final class ReflectedCode {
             return catalog.own();
         }
         Set<String> found = new TreeSet<>(reach.callsLibraries() ? catalog.loadableByName() : Set.of());
+        // A serializable lambda puts its class's name in a string, which is not there for a library to load.
+        found.removeIf(type ->
+                catalog.isOwn(type) && catalog.classes.methods(type).stream().anyMatch(this::isCallers));
         for (String literal : literals) {
             if (catalog.isOwn(literal)) {
                 found.addAll(catalog.subtypes(literal));

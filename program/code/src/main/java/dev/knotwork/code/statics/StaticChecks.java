@@ -69,7 +69,7 @@ public final class StaticChecks {
         this.loader = loader;
         this.exempt = new Exempt(catalog);
         for (Scrutiny scrutiny : Scrutiny.values()) {
-            contents.put(scrutiny, new Contents(catalog, exempt, scrutiny));
+            contents.put(scrutiny, new Contents(catalog, loader, exempt, scrutiny));
         }
     }
 

@@ -70,7 +70,9 @@ public enum Source {
             "java/nio/file/Files.notExists",
             "java/nio/file/Files.isRegularFile",
             "java/nio/file/Files.isDirectory",
-            "java/nio/file/Files.isReadable"),
+            "java/nio/file/Files.isReadable",
+            "java/nio/file/Files.isWritable",
+            "java/nio/file/Files.isExecutable"),
 
     WORKING_FOLDER("java/io/UnixFileSystem.resolve(Ljava/io/File;)", "sun/nio/fs/UnixFileSystem.defaultDirectory"),
 
