@@ -6,3 +6,4 @@
 - **A `ConcurrentHashMap`'s `keySet()` is refused if the map's values are not supported.** Such a set hands out its map, so since [5.8](5.8-rebuilt-containers.md) the map travels with it.
 
 Another tester found that draining a local queue with `poll(0, SECONDS)` now fails. By [2.4](2.4-fallback-saved.md) it is a wait that always runs out. Use `poll()`.
+A third found that a static `SimpleDateFormat` can no longer parse "CET", which changes the format's own zone. That has a step in the changelog too.

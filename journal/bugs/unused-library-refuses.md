@@ -11,3 +11,6 @@ Leaving out what only arguments could bring would end the refusal, and let wrong
 The cluster tests now get a JVM for each class, so that none depends on what ran before it.
 
 **Test.** `KnownStaticStateBugsTest.aClientsOwnUseOfALibraryIsNoConcernOfACallThatNeverEntersIt`.
+
+Our own fault harness was refused in this way too, over a field of picocli's, because one of its functions used `Method.invoke` to halt its JVM. I first blamed [its lambdas](cluster-lambda-makes-class-a-plugin.md), and that fix did not help.
+It now halts through `java.beans.Statement`, which is the same fault with less reach.

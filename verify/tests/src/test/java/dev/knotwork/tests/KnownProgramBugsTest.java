@@ -284,6 +284,24 @@ class KnownProgramBugsTest extends OnSharedCluster {
         shows(() -> assertThat(result.err()).doesNotContain("one at a time"));
     }
 
+    @Test
+    @KnownBug(value = "trial-writes-behind-jdk-holder", sometimes = true)
+    void itemsChangeAnObjectBehindAClockInOrder() throws Exception {
+        showsADifference(program("""
+                static class Ticking implements java.time.InstantSource {
+                    long ticks;
+                    public java.time.Instant instant() { return java.time.Instant.ofEpochSecond(ticks++); }
+                }
+
+                @Knot static int price(int i) { work(2000 - 600 * i); return i; }
+
+                public static void main(String[] args) {
+                    java.time.Clock clock = new Ticking().withZone(java.time.ZoneOffset.UTC);
+                    System.out.print(Knotwork.map(upTo(3), i -> price(i) + "@" + clock.instant().getEpochSecond()));
+                }
+                """));
+    }
+
     private void showsADifference(UserProgram program) throws Exception {
         String plain = program.plainOutput(Files.createDirectory(dir.resolve("plain")));
         String printed = cluster.run(program, Files.createDirectory(dir.resolve("cluster")));

@@ -74,4 +74,69 @@ class KnownStaticStateBugsTest extends OnSharedCluster {
 
         shows(() -> assertThat(printed).isIn("2.0", ""));
     }
+
+    @Test
+    @KnownBug("clock-hides-static-change")
+    void aChangeBehindAStaticClockIsSeenOrRefused() throws Exception {
+        UserProgram program = program("""
+                static class Simulated implements java.time.InstantSource {
+                    long seconds;
+                    public java.time.Instant instant() { return java.time.Instant.ofEpochSecond(seconds); }
+                }
+
+                static final Simulated TIME = new Simulated();
+                static final java.time.Clock CLOCK = TIME.withZone(java.time.ZoneOffset.UTC);
+
+                @Knot static long later(int seconds) { return CLOCK.instant().getEpochSecond() + seconds; }
+
+                public static void main(String[] args) {
+                    TIME.seconds = later(1);
+                    System.out.print(later(2));
+                }
+                """);
+
+        String printed = cluster.knotwork("run", program.jar()).await().out();
+
+        shows(() -> assertThat(printed).isIn("3", ""));
+    }
+
+    @Test
+    @KnownBug("id-counter-refused")
+    void aCounterInAnArgumentsConstructorIsNoConcernOfAFunctionThatCallsALibrary() throws Exception {
+        UserProgram program = program(new UserProgram(ClassLocation.of(Caffeine.class), ""), """
+                public static class Trade {
+                    private static int next;
+                    final int id = ++next;
+                }
+
+                @Knot static int value(Trade trade) {
+                    return com.github.benmanes.caffeine.cache.Caffeine.newBuilder().<Integer, Integer>build().get(trade.id, id -> id);
+                }
+
+                public static void main(String[] args) { System.out.print(value(new Trade())); }
+                """);
+
+        Command.Result result = cluster.knotwork("run", program.jar()).await();
+
+        shows(() -> assertThat(result.output()).isEqualTo("1"));
+    }
+
+    @Test
+    @KnownBug("whole-cache-key-refused")
+    void aCacheKeyThatHoldsAllItsValueNeedsIsAccepted() throws Exception {
+        UserProgram program = program(new UserProgram(ClassLocation.of(Caffeine.class), ""), """
+                record Position(String currency, int notional) {}
+
+                static final com.github.benmanes.caffeine.cache.Cache<String, Integer> RATES =
+                        com.github.benmanes.caffeine.cache.Caffeine.newBuilder().build();
+
+                @Knot static int rate(Position p) { return RATES.get(p.currency(), key -> p.currency().length()); }
+
+                public static void main(String[] args) { System.out.print(rate(new Position("EUR", 100))); }
+                """);
+
+        Command.Result result = cluster.knotwork("run", program.jar()).await();
+
+        shows(() -> assertThat(result.output()).isEqualTo("3"));
+    }
 }

@@ -155,7 +155,9 @@ final class Contents {
         } else if (object instanceof Ref<?> ref) {
             return parts(ref.get());
         } else if (object instanceof ThreadLocal<?> local) {
-            return isClient ? contentOf(local) : parts();
+            return isClient ? withOwnFields(local, parts(local.get())) : parts();
+        } else if (object instanceof ClassValue) {
+            return withOwnFields(object, parts());
         } else if (object instanceof Random && isJdk(type) && !(isClient && exempt.seedsGenerators())) {
             return parts(); // A function can step it only if it has no seed.
         }
@@ -181,13 +183,13 @@ final class Contents {
         return parts;
     }
 
-    /** This thread's value, and the fields that a subclass adds. */
-    private List<@Nullable Object> contentOf(ThreadLocal<?> local) throws Throwable {
-        List<@Nullable Object> parts = new ArrayList<>(parts(local.get()));
-        for (Class<?> owner = local.getClass(); !isJdk(owner); owner = owner.getSuperclass()) {
+    /** Adds the fields that a subclass of one of the JDK's classes has beyond that one's. */
+    private List<@Nullable Object> withOwnFields(Object object, List<@Nullable Object> others) throws Throwable {
+        List<@Nullable Object> parts = new ArrayList<>(others);
+        for (Class<?> owner = object.getClass(); !isJdk(owner); owner = owner.getSuperclass()) {
             for (Field field : declaredBy(owner)) {
                 if (!exempt.covers(field, scrutiny)) {
-                    parts.add((Object) Inspection.getter(field).invokeExact((Object) local));
+                    parts.add((Object) Inspection.getter(field).invokeExact(object));
                 }
             }
         }

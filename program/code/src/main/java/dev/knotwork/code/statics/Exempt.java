@@ -1,5 +1,7 @@
 package dev.knotwork.code.statics;
 
+import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
+
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.guard.runtime.Trust;
@@ -7,6 +9,8 @@ import dev.knotwork.guard.runtime.TrustedTypes;
 import dev.knotwork.guard.weave.LazyConstants;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.FieldModel;
+import java.lang.classfile.MethodModel;
+import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Field;
 import java.util.Map;
 import java.util.Objects;
@@ -32,6 +36,7 @@ final class Exempt {
             "com.fasterxml.jackson.databind.type.TypeBindings._hashCode",
             "com.fasterxml.jackson.databind.util.StdDateFormat.CALENDAR",
             "com.google.common.hash.Hashing.GOOD_FAST_HASH_SEED",
+            "com.opengamma.strata.math.impl.cern.AbstractDistribution.randomGenerator",
             "org.apache.commons.math3.distribution.AbstractIntegerDistribution.random",
             "org.apache.commons.math3.distribution.AbstractIntegerDistribution.randomData",
             "org.apache.commons.math3.distribution.AbstractMultivariateRealDistribution.random",
@@ -59,12 +64,27 @@ final class Exempt {
         return vouched.contains(name)
                 || vouched.contains(field.owner().replace('/', '.'))
                 || SEEDS.contains(name)
+                || (model != null && describesLayout(model, field))
                 || Trust.isHarmless(name)
                 || (TrustedTypes.isCache(name) && (scrutiny != Scrutiny.UNWATCHED || !callsSetterOf(field.owner())))
                 || (model != null
                         && model.findAttribute(Attributes.runtimeVisibleAnnotations()).stream()
                                 .flatMap(attribute -> attribute.annotations().stream())
                                 .anyMatch(mark -> mark.className().equalsString("Ldev/knotwork/Cache;")));
+    }
+
+    /** Whether it is a library's constant offset for {@code Unsafe}, which depends on the JVM's flags. */
+    private boolean describesLayout(FieldModel model, Symbol field) {
+        MethodModel initializer = catalog.classes.declared(field.owner(), CLASS_INIT_NAME, "()V");
+        return initializer != null
+                && model.flags().has(AccessFlag.STATIC)
+                && model.flags().has(AccessFlag.FINAL)
+                && field.descriptor().matches("[IJ]")
+                && !catalog.authored.contains(field.owner())
+                && catalog.facts(initializer)
+                        .calls()
+                        .anyMatch(call -> call.owner().equals("sun/misc/Unsafe")
+                                && call.name().endsWith("Offset"));
     }
 
     /** A client may change what a lazy constant holds, so that counts unless it is a number or a text. */

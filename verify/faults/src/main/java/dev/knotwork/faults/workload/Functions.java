@@ -8,6 +8,7 @@ import dev.knotwork.Knot;
 import dev.knotwork.Knotwork;
 import dev.knotwork.Ref;
 import dev.knotwork.faults.workload.Call.Kind;
+import java.beans.Statement;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -119,8 +120,9 @@ public final class Functions {
     static long halt(World world, Call call) {
         world.recorder().add(STARTED, 0, "", call.name(), "");
         try {
-            Runtime.class.getMethod("halt", int.class).invoke(Runtime.getRuntime(), 3);
-        } catch (ReflectiveOperationException e) {
+            // With Method.invoke, the functions could run all of the harness, whose static state no worker has.
+            new Statement(Runtime.getRuntime(), "halt", new Object[] {3}).execute();
+        } catch (Exception e) {
             throw new IllegalStateException(e);
         }
         return 0;

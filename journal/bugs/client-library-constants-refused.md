@@ -1,0 +1,12 @@
+# Clients were refused for constants of Strata's, Guava's and the JDK's
+
+**Found by** a tester (a model) who was set on the fix of [6.3](6.3-client-static-summary.md), which caused it.
+
+**How it showed.** After one local price by Strata's Black formula, no call could use that formula. After any use of a Guava loading cache, no call could use one. An unchanged static `ClassValue` was refused too.
+
+**Causes.** Strata's normal distribution holds a generator that is seeded from the date. Guava keeps offsets for `Unsafe`, which differ because workers have compact object headers. A `ClassValue` has a hash code from a counter.
+
+**Fix.** Strata's generator joins the list of those that no function may step, and which are therefore not compared. A library's constant numbers are not compared in a class whose initializer asks `Unsafe` for offsets.
+A `ClassValue` counts by its subclass's own fields. These are more exceptions, and other libraries will need others: the tester also saw Guava's `BEST_COMPARATOR` refused, once.
+
+**Tests.** A line of `statics.txt` has the `ClassValue`. Strata's and Guava's have only the tester's scripts, and no test of our own yet.
