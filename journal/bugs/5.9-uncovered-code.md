@@ -50,3 +50,5 @@ Classes older than Java 5, and methods within 35 bytes of the JVM's limit, have 
 
 **A bug that the check caused.** After a deadlock of initializers, a new worker runs them first, for no call, and the check refused them. `InitializerDeadlockTest` and `InitializerCycleTest` showed it in the first whole run of the tests.
 That work is now exempt, like the copying of a value, and so is whatever runs before any function has begun.
+
+The control of the tester's `library-plugin` is now refused by the barrier, for its made-up library's unlisted cache. With that field listed, the case and its control are both right. Nobody else has checked that variant.

@@ -9,4 +9,4 @@
 **Fix.** Strata's generator joins the list of those that no function may step, and which are therefore not compared. A library's constant numbers are not compared in a class whose initializer asks `Unsafe` for offsets.
 A `ClassValue` counts by its subclass's own fields. These are more exceptions, and other libraries will need others: the tester also saw Guava's `BEST_COMPARATOR` refused, once.
 
-**Tests.** A line of `statics.txt` has the `ClassValue`. Strata's and Guava's have only the tester's scripts, and no test of our own yet.
+**Tests.** The tester's three scripts now pass. There is no test of our own yet.

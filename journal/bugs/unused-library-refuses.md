@@ -14,3 +14,6 @@ The cluster tests now get a JVM for each class, so that none depends on what ran
 
 Our own fault harness was refused in this way too, over a field of picocli's, because one of its functions used `Method.invoke` to halt its JVM. I first blamed [its lambdas](cluster-lambda-makes-class-a-plugin.md), and that fix did not help.
 It now halts through `java.beans.Statement`, which is the same fault with less reach.
+
+**The common form is fixed.** The harness then broke P4: a first call with a captured `Ref` took 10.9 seconds, of which the search through every library took about 4 in the client, and again on each worker.
+A lambda that only hands its values to functions now leads where those functions' declared types do. `ClientStaticStateTest.aCapturedRefLeadsOnlyWhereItsFunctionsTypesDo` shows that. A parameter of type `Object`, and reflection, still lead everywhere.

@@ -2,11 +2,14 @@ package dev.knotwork.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.Cluster;
 import dev.knotwork.Knot;
+import dev.knotwork.Ref;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A client whose functions call a large library. */
@@ -17,6 +20,13 @@ class ClientStaticStateTest extends OnSharedCluster {
         @Knot
         static int rate(String currency) {
             return RATES.get(currency, String::length);
+        }
+    }
+
+    static final class Plain {
+        @Knot
+        static int first(Ref<List<Integer>> numbers) {
+            return numbers.get().getFirst();
         }
     }
 
@@ -45,6 +55,18 @@ class ClientStaticStateTest extends OnSharedCluster {
         Overridden.RATES.asMap().put("EUR", 5);
         try (Cluster client = cluster.connect()) {
             assertThatThrownBy(() -> client.call(() -> Overridden.rate("EUR"))).hasMessageContaining("RATES");
+        }
+    }
+
+    @Test
+    void aCapturedRefLeadsOnlyWhereItsFunctionsTypesDo() {
+        try (Cluster client = cluster.connect()) {
+            // This fills caches of Byte Buddy's.
+            assertSoftly(softly -> softly.assertThat(client.answered()).isZero());
+            Ref<List<Integer>> numbers = Ref.of(List.of(7));
+
+            assertThat(client.<Integer, RuntimeException>call(() -> Plain.first(numbers)))
+                    .isEqualTo(7);
         }
     }
 

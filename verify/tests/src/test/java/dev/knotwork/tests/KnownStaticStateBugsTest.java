@@ -9,17 +9,15 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.Cluster;
 import dev.knotwork.Knot;
-import dev.knotwork.Ref;
 import dev.knotwork.guard.jdk.ClassLocation;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs about what one call, or a client, leaves in static state. */
 class KnownStaticStateBugsTest extends OnSharedCluster {
     static final class Functions {
         @Knot
-        static int first(Ref<List<Integer>> numbers) {
-            return numbers.get().getFirst();
+        static int hash(Object value) {
+            return value.hashCode();
         }
     }
 
@@ -27,11 +25,11 @@ class KnownStaticStateBugsTest extends OnSharedCluster {
     @KnownBug("unused-library-refuses")
     void aClientsOwnUseOfALibraryIsNoConcernOfACallThatNeverEntersIt() throws Exception {
         try (Cluster client = cluster.connect()) {
+            Object seven = 7;
             // This fills caches of Byte Buddy's.
             assertSoftly(softly -> softly.assertThat(client.answered()).isZero());
-            Ref<List<Integer>> numbers = Ref.of(List.of(7));
 
-            shows(() -> assertThatCode(() -> client.call(() -> Functions.first(numbers)))
+            shows(() -> assertThatCode(() -> client.call(() -> Functions.hash(seven)))
                     .doesNotThrowAnyException());
         }
     }

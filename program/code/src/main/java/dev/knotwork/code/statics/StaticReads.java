@@ -63,12 +63,33 @@ public final class StaticReads {
 
     /** Whether its code names a large library or reflects. A parameter such as a list, which may be a library's, does not count. */
     private static boolean leadsToLibrary(Catalog catalog, Symbol function) {
-        Reach named = new Reach(catalog, List.of(Objects.requireNonNull(catalog.classes.resolve(function))), false);
-        return Classes.namedIn(function.descriptor()).stream().anyMatch(catalog::isOpaque)
-                || named.methods.values().stream()
-                        .map(catalog::facts)
-                        .flatMap(facts -> Stream.concat(facts.calls(), facts.fields.stream()))
-                        .anyMatch(used -> catalog.isOpaque(used.owner()) || IdentityScope.isReflection(used));
+        MethodModel method = Objects.requireNonNull(catalog.classes.resolve(function));
+        Facts own = catalog.facts(method);
+        if (Classes.namedIn(function.descriptor()).stream().anyMatch(catalog::isOpaque) || namesLibrary(catalog, own)) {
+            return true;
+        }
+        // A lambda's parameters are erased, and could bring anything. If it only unboxes them and hands them on, its
+        // callees' types say what.
+        List<Symbol> callees = own.calls()
+                .filter(call -> catalog.classes.isBundled(call.owner()))
+                .toList();
+        if (Facts.isLambda(method)
+                && own.virtual.stream().allMatch(call -> call.name().endsWith("Value"))
+                && callees.stream().allMatch(call -> isKnot(catalog, call))) {
+            return callees.stream().anyMatch(callee -> leadsToLibrary(catalog, callee));
+        }
+        return new Reach(catalog, List.of(method), false)
+                .methods.values().stream().anyMatch(reached -> namesLibrary(catalog, catalog.facts(reached)));
+    }
+
+    private static boolean namesLibrary(Catalog catalog, Facts facts) {
+        return Stream.concat(facts.calls(), facts.fields.stream())
+                .anyMatch(used -> catalog.isOpaque(used.owner()) || IdentityScope.isReflection(used));
+    }
+
+    private static boolean isKnot(Catalog catalog, Symbol call) {
+        MethodModel callee = catalog.classes.resolve(call);
+        return callee != null && Classes.isKnot(callee);
     }
 
     /** Whether any of these fields, such as {@code org.lib.Config.rate}, is in a large library that the function calls. */
