@@ -1,7 +1,9 @@
 package dev.knotwork.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.knotwork.store.forget.Mending;
 import dev.knotwork.store.slice.Slices;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Recomputable;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -68,6 +71,17 @@ class SlicesTest {
                     .isEqualTo(keys.stream()
                             .filter(key -> key.shard(SLICES) == SLICE && source.get(key) != null)
                             .count());
+        }
+    }
+
+    @Test
+    void aCopyThatIsInDoubtByItselfIsRefused(@TempDir Path dir) throws IOException {
+        try (Shards source = new Shards();
+                ResultStore copy = ResultStore.open(dir, Samples.TINY)) {
+            copy.apply(0, ByteBuffer.wrap(Mending.doubt(copy.marks())));
+
+            assertThatThrownBy(() -> copyPage(source.store(0), copy, new Random(1)))
+                    .hasMessageContaining("empty their folders");
         }
     }
 

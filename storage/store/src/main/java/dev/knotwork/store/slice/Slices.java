@@ -67,6 +67,12 @@ public final class Slices {
     public Page page(Request request, long readBytes) throws IOException {
         while (true) {
             Marks marks = retirement.marks();
+            long ticket = request.marks().ticket();
+            if (request.marks().inDoubt() && ticket != marks.ticket() && ticket != marks.epoch()) {
+                // Its ticket is its own, and would make it ignore this store's forgettings.
+                throw new IOException("the copy may have lost data. Stop the new machines, empty their folders, and"
+                        + " start them again");
+            }
             Page page = read(request, readBytes, marks, !holdsRetired());
             // Otherwise a forgetting has moved on, and the page may hold batches from both sides of it.
             if (marks.equals(retirement.marks())) {
