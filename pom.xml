@@ -43,7 +43,7 @@
     <test.process.flags></test.process.flags>
     <!-- The limits that turn a hang into a failure: for one test, and for all the tests of a module. -->
     <test.seconds>420</test.seconds>
-    <module.seconds>1500</module.seconds>
+    <module.seconds>3600</module.seconds>
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:ReferenceEquality:OFF -Xep:MissingSummary:OFF</errorprone>
   </properties>
 

@@ -9,7 +9,7 @@ Many figures are single runs on a busy machine, and each entry says so. Trust th
 
 [`bugs/`](bugs) has a file for each bug found at or after commit ca269c89: who found it, how it showed, its cause, its fix and its test. A number is that of the testers' list, worst first.
 Where one of them and an entry below disagree, the bug's file is the later. In particular, trust by name, guessed layouts and the list of effects on trial have all been replaced.
-[cost-of-the-fixes](cost-of-the-fixes.md) has what they cost in speed.
+[cost-of-the-fixes](cost-of-the-fixes.md) has what they cost in speed, and [checked-tests](checked-tests.md) a second opinion on the tests that they changed.
 
 ## The design as a whole
 
@@ -29,6 +29,7 @@ Where one of them and an entry below disagree, the bug's file is the later. In p
 | [write-barrier](write-barrier.md) | Writes to shared state are caught as they happen, on a patched JDK. | Yes |
 | [lambdas-on-trial](lambdas-on-trial.md) | Lambdas are tried at once, stopped before a write, and run again in order. | Yes |
 | [changed-statics](changed-statics.md) | `run` records what `main` changes, and a client sends hashes of it. | Yes |
+| [unforeseen-reads](unforeseen-reads.md) | Static state that only reflection could reach refuses a call only if such code has run. | Yes |
 | [machine-inputs](machine-inputs.md) | The JDK reports each input, and a result carries a stamp of what was read. | Yes |
 | [independent-batch-1](independent-batch-1.md) | Forty fresh programs found eight wrong answers and five needless refusals, and all but one of each were fixed. | Yes. It lists the gaps that remain. |
 | [independent-batch-2](independent-batch-2.md) | Forty more found three wrong answers, of which two were fixed, and a race in reading class files. | Yes. It lists the gaps that remain. |

@@ -7,8 +7,10 @@
 It needs only the standard library, and the knotwork command.
 """
 
+import atexit
 import collections
 import concurrent.futures
+import contextlib
 import dataclasses
 import datetime
 import decimal
@@ -20,14 +22,25 @@ import queue
 import re
 import shutil
 import subprocess
+import sys
 import threading
 import uuid
 import weakref
 
 __all__ = ["CallError", "KnotworkError", "Program"]
 
-# How many calls of one map may be unanswered.
-_WINDOW = 4096
+# How many calls of one map may be unanswered. The process takes one more request, which may withdraw them.
+_WINDOW = 4095
+
+# A process whose window is full reads no more, and must not hold up Python's exit.
+_GOODBYE_SECONDS = 12
+
+# The member that tells Java which dicts are one object. No dict of the program's has such a key.
+_LABEL = "@" + uuid.uuid4().hex
+
+_SCALARS = {str, int, float, bool, type(None)}
+
+_COLLECTIONS = {list, tuple, range, set, frozenset, dict, str, itertools.repeat, *map(type, ({}.keys(), {}.values(), {}.items()))}
 
 
 class KnotworkError(Exception):
@@ -48,6 +61,13 @@ class CallError(KnotworkError):
         return ("" if self.index is None else f"item {self.index}: ") + self.trace.rstrip()
 
 
+class _Returned(dict):
+    """A part of a result that is an argument's very object in Java. Its `origin` is what Python passed for that."""
+
+    def __copy__(self):
+        return dict(self)
+
+
 class Program:
     """A jar, loaded in one knotwork process. Any number of threads may share it, and a forked child starts its own.
 
@@ -58,7 +78,7 @@ class Program:
     def __init__(self, jar, cluster=None, command=None):
         command = command or _find_command()
         words = [command] if isinstance(command, (str, os.PathLike)) else list(command)
-        self._words = [*words, "call", "--stream", *(["--cluster", cluster] if cluster else []), "--", jar]
+        self._words = [*words, "call", "--stream", "--await-goodbye", *(["--cluster", cluster] if cluster else []), "--", jar]
         self._folder = os.getcwd()
         self._lock = threading.Lock()
         self._process = None
@@ -72,12 +92,15 @@ class Program:
 
     def call(self, function, *arguments):
         """Returns the result of a function, such as "com.acme.Model.value"."""
-        return self._own_process().send(function, arguments).result()
+        return self._own_process().call(function, arguments).result()
 
     def map(self, function, *iterables):
         """Like the built-in map, but in parallel. Returns a list, or raises the first failure in order."""
         results = []
         waiting = collections.deque()
+        group = uuid.uuid4().hex
+        # The program's own iterator may change a file that an earlier call has yet to read or ask about.
+        one_by_one = not all(map(_is_plain, iterables)) and self._own_process().depends_on_files(function)
 
         def take():
             try:
@@ -89,33 +112,42 @@ class Program:
         def sent():
             try:
                 for arguments in zip(*iterables):
-                    yield self._own_process().send(function, arguments)
+                    yield self._own_process().call(function, arguments, group=group)
             except Exception as error:
                 # It comes after the failures of earlier items, as it would in a loop.
                 failed = concurrent.futures.Future()
                 failed.set_exception(error)
                 yield failed
 
-        for future in sent():
-            waiting.append(future)
-            if len(waiting) == _WINDOW:
+        try:
+            for future in sent():
+                waiting.append(future)
+                if one_by_one or len(waiting) == _WINDOW:
+                    take()
+            while waiting:
                 take()
-        while waiting:
-            take()
+        except BaseException:
+            # A loop would never have made the other calls.
+            if self._process:
+                self._process.withdraw(group)
+            raise
         return results
 
     def close(self):
         """Ends the process, and cancels any calls that are still under way."""
+        self._close(sys.exc_info()[1])
+
+    def _close(self, error):
         with self._lock:
             self._closed = True
         if self._process:
-            self._process.close()
+            self._process.close(error)
 
     def __enter__(self):
         return self
 
-    def __exit__(self, *exception):
-        self.close()
+    def __exit__(self, type, error, trace):
+        self._close(error)
 
     def _own_process(self):
         with self._lock:
@@ -134,7 +166,16 @@ class Program:
 
 
 _programs = weakref.WeakSet()
+_processes = weakref.WeakSet()
 os.register_at_fork(after_in_child=lambda: [program._forked() for program in _programs])
+
+
+@atexit.register
+def _say_goodbyes():
+    """Nothing is closed here, since a later handler may still make calls. An interactive session outlives its errors."""
+    uncaught = None if hasattr(sys, "ps1") else getattr(sys, "last_value", None)
+    for process in list(_processes):
+        process.say_goodbye(uncaught)
 
 
 class _Process:
@@ -148,34 +189,57 @@ class _Process:
         self._ids = itertools.count()
         self._lock = threading.Lock()
         self.ready = concurrent.futures.Future()
-        self._open = {None: self.ready}
+        self._open = {None: (self.ready, {})}
         self._ended = False
         self._lines = queue.SimpleQueue()
         self._reader = threading.Thread(target=self._read, daemon=True)
         self._reader.start()
         threading.Thread(target=self._write, daemon=True).start()
+        _processes.add(self)
 
-    def send(self, function, arguments):
+    def call(self, function, arguments, **more):
+        future, written = self._send(markDecimals=True, label=_LABEL, function=function, arguments=arguments, **more)
+        written.wait()
+        return future
+
+    def depends_on_files(self, function):
+        return self._send(function=function, dependsOnFiles=True)[0].result()
+
+    def withdraw(self, group):
+        with contextlib.suppress(KnotworkError):  # The calls have ended with the process.
+            self._send(withdraw=group)
+
+    def _send(self, **request):
         number = next(self._ids)
-        line = _dumps({"id": number, "markDecimals": True, "function": function, "arguments": arguments})
+        objects = {}
+        line = _dumps({"id": number, **request}, objects)
         future = concurrent.futures.Future()
         written = threading.Event()
         with self._lock:
             if self._ended:
                 raise self._end_error()
-            self._open[number] = future
+            self._open[number] = future, objects
             self._lines.put((line.encode() + b"\n", written))
-        written.wait()
-        return future
+        return future, written
 
-    def close(self):
+    def say_goodbye(self, error):
+        """Says how the run has ended. Without that, the end of the process's input may mean that Python was killed."""
+        succeeded = error is None or isinstance(error, GeneratorExit) or (isinstance(error, SystemExit) and not error.code)
+        ending = "finished" if succeeded else "abandoned" if isinstance(error, KeyboardInterrupt) else "failed"
+        with contextlib.suppress(KnotworkError):
+            concurrent.futures.wait([self._send(goodbye=ending)[0]], _GOODBYE_SECONDS)
+
+    def close(self, error):
         if self._open:
             self._process.terminate()
+        else:
+            self.say_goodbye(error)
         self._lines.put((None, threading.Event()))
         self._reader.join()
 
     def disown(self):
         """Closes a forked child's copies of the pipes, which would keep the process from seeing its input end."""
+        _processes.discard(self)
         self._process.stdin.close()
         self._process.stdout.close()
 
@@ -196,7 +260,8 @@ class _Process:
             with io.BufferedReader(self._process.stdout) as lines:
                 for line in lines:
                     # int() refuses a text of over 4,300 digits.
-                    self._settle(json.loads(line, parse_int=lambda digits: int(decimal.Decimal(digits)), parse_float=_fraction))
+                    answer = json.loads(line, parse_int=lambda digits: int(decimal.Decimal(digits)), parse_float=_fraction)
+                    self._settle(answer, _LABEL.encode() in line)
         except BaseException:
             self._process.terminate()
             raise
@@ -207,13 +272,18 @@ class _Process:
                 self._lines.put((None, threading.Event()))
                 self._lines.put(None)
                 while self._open:
-                    self._open.popitem()[1].set_exception(self._end_error())
+                    self._open.popitem()[1][0].set_exception(self._end_error())
 
-    def _settle(self, answer):
+    def _settle(self, answer, has_labels):
         with self._lock:
-            future = self._open.pop(answer.get("id"))
+            future, objects = self._open.pop(answer.get("id"))
         error = answer.get("error")
-        if error is None:
+        if error is None and has_labels:
+            try:
+                future.set_result(_linked(answer["result"], objects))
+            except RecursionError:
+                future.set_exception(KnotworkError("The result is nested too deeply."))
+        elif error is None:
             future.set_result(answer.get("result"))
         elif error["type"].startswith("dev.knotwork."):
             future.set_exception(KnotworkError(error["message"]))
@@ -233,16 +303,60 @@ def _find_command():
     return command
 
 
+def _is_plain(iterable):
+    """Whether going through it runs none of the program's code."""
+    return type(iterable) in _COLLECTIONS or type(iterable) is getattr(sys.modules.get("numpy"), "ndarray", None)
+
+
 def _fraction(text):
     """The stream marks a BigDecimal with a small e."""
     return decimal.Decimal(text) if "e" in text else float(text)
 
 
-def _dumps(request):
-    """The json module cannot write a Decimal's digits, so each goes in as a marked string, and loses its quotes."""
+def _dumps(request, objects):
+    """The json module cannot write a Decimal's digits, so each goes in as a marked string, and comes out named."""
     mark = uuid.uuid4().hex
-    text = json.dumps(request, default=lambda v: mark + str(v) if isinstance(v, decimal.Decimal) else _plain(v))
-    return re.sub(f'"{mark}([^"]*)"', r"\1", text) if mark in text else text
+    encoder = json.JSONEncoder(default=lambda v: mark + str(v) if isinstance(v, decimal.Decimal) else _plain(v))
+    if "arguments" in request:
+        try:
+            request = {**request, "arguments": _labelled(request["arguments"], objects)}
+        except RecursionError:
+            raise ValueError("An argument holds itself, or is nested too deeply.") from None
+    text = encoder.encode(request)
+    return re.sub(f'"{mark}([^"]*)"', r'["java.math.BigDecimal",\1]', text) if mark in text else text
+
+
+def _members(value):
+    """Those of what becomes a JSON object, or else None."""
+    return value if isinstance(value, dict) else _plain(value) if dataclasses.is_dataclass(value) else None
+
+
+def _labelled(value, objects):
+    """A copy in which each object says which it is, so that one that occurs twice is one in Java too."""
+    if isinstance(value, (list, tuple)):
+        return value if _SCALARS.issuperset(map(type, value)) else [_labelled(item, objects) for item in value]
+    members = None if type(value) in _SCALARS else _members(value)
+    if members is None:
+        is_scalar = value is None or isinstance(value, (str, int, float, decimal.Decimal))
+        return value if is_scalar else _labelled(_plain(value), objects)
+    origin = value.origin if isinstance(value, _Returned) else value
+    objects[id(origin)] = origin
+    copy = {name: _labelled(part, objects) for name, part in members.items()}
+    keys = {json.dumps(key): key for key in members if key is None or isinstance(key, (int, float))}
+    return {**copy, _LABEL: id(origin), **({_LABEL + "-keys": keys} if keys else {})}
+
+
+def _linked(value, objects):
+    """Turns the labels in a result into links to the objects that were passed."""
+    if isinstance(value, list):
+        return [_linked(item, objects) for item in value]
+    if not isinstance(value, dict):
+        return value
+    members = {name: _linked(part, objects) for name, part in value.items() if name != _LABEL}
+    if _LABEL in value:
+        members = _Returned(members)
+        members.origin = objects[value[_LABEL]]
+    return members
 
 
 def _numpy_time(value):

@@ -53,6 +53,18 @@ class ProgramTest(unittest.TestCase):
         for text in "12345678901234567.89", "1.10", "1E+400", "2":
             self.assertEqual(repr(self.desk.call("Desk.same", decimal.Decimal(text))), repr(decimal.Decimal(text)))
 
+    def test_a_decimal_is_one_where_no_class_is_declared(self):
+        amount = decimal.Decimal("1.10")
+        self.assertEqual(self.desk.call("Desk.classOf", amount, amount), "BigDecimal 1.10 1.1")
+
+    def test_a_failed_map_withdraws_its_other_calls(self):
+        with self.assertRaises(knotwork.CallError):
+            self.desk.map("Desk.slowRate", [37, *range(10_000, 14_000)])
+        # They would keep the two slots busy for 400 seconds.
+        for call, _ in list(self.desk._process._open.values()):
+            call.exception(timeout=60)
+        self.assertEqual(within_limit(lambda: self.desk.call("Desk.slowRate", 13_999)), 27_998)
+
     def test_a_time_keeps_its_zone(self):
         class London(datetime.tzinfo):
             key = "Europe/London"

@@ -14,4 +14,15 @@ A program may keep a resource's URL for long, so `FileAccess` mends any path und
 
 **Cost.** Each process hashes each of a program's jars once, and each class load makes two more `stat` calls. The cache's files are no longer synced, since they are checked. Entries have new names, so each jar is copied once more after the upgrade.
 
-**Still open.** The patched JDK in the cache folder is not checked. Damage that comes after a process has checked a jar, and that changes no attribute, is not seen in a resource that is read through its URL.
+## Damage that changes no attribute, and the patched JDK
+
+The first fix left two gaps. A disk can damage a jar after a process has checked it, and the JDK checks no CRC when it reads an entry. That included `getResourceAsStream`, which the README had recommended as safe. And nothing checked the patched JDK in the same folder.
+
+**Fix.** The patched JDK passes each entry that is opened in a cached jar to `CheckedEntries`, which checks all of it first, and mends the jar if it must. A URL handler of our own would have missed every URL that a program rebuilds from its text.
+A file of an unpacked folder, or a jar that is opened as a plain file, is compared again at each open. The patched JDK has a list of checksums. It is checked before each start of a worker and beside each start of `run`, and a damaged one is built again.
+
+**Test.** `WorkerCacheTest`. Without the fix, functions returned the damaged text, and the worker restarted on the damaged JDK.
+
+**Cost.** A resource of over 64 KB in a jar is read twice at each open, and so is any file of a folder. Each start of a worker or of `run` reads about 200 MB, which is usually in the page cache.
+
+**Still open.** Damage to the patched JDK under a running JVM is found only at the next start. `inspect` and `replay`, which save nothing, do not check it.

@@ -14,4 +14,7 @@ A lock is different, because plain Java would have found it free: the authors' `
 
 **Cost.** A function that relies on catching a missing file, or on a timeout such as a polling loop's, now gets an error. A try at a lock that is held for good takes 30 seconds to fail. Each caught exception costs a walk of its causes.
 
-**Limits.** A library's `tryLock`, and faults in loggers and in a library's initializers and own threads, are let through, because libraries meet those as a matter of course. `Object.wait` with a limit does not say whether it ran out, and a deadline that is computed from the clock is not seen.
+**Later.** A library's `tryLock` and `tryAcquire` now wait as the authors' do, except in loggers and in listed caches, which try a lock only to share out chores. `Object.wait` is timed, and one that lasts its whole limit is a fault,
+so a loop that polls with it now gets the error too. Before that, `BusyLibraryTest` printed `[-1, 100, -1]`, and saved the result of a wait that had run out.
+
+**Limits.** Faults in loggers and in a library's initializers and own threads are let through, because libraries meet those as a matter of course. A deadline that code works out from `nanoTime` is a stopwatch, which has no one value on a single machine either, so its first answer stands.

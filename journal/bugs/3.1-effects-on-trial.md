@@ -20,5 +20,13 @@ What keeps such code parallel is that running in order is now the defining loop 
 
 **Cost.** A lambda that logs, or calls native code, before its call is parallel only as far as looking ahead foresees its calls. A fork of `main` does its own computing on the parent's thread.
 
-**Left.** A library's native method that overrides an abstract one, or is called from another package, is seen only if the lambda reaches its object or goes through JDBC. A downcall of `java.lang.foreign` is not seen.
-A library's logger with a buffer or a thread of its own can still repeat a line.
+## Loggers, foreign functions and hidden natives
+
+Three kinds were left, and `ItemTurnsTest` showed each. A Logback buffer got every line twice, a C library's generator lost draws, and a native method behind an abstract one ran on a helper thread.
+
+**Fix.** The JDK's linker makes each downcall an effect. In `main`, `HiddenEffects` stops a trial where Logback or Log4j takes a line, and before any call that may arrive at a native method of the class that it names, of a supertype, or of a subtype in the same package.
+Workers go without those two, since a function may repeat its effects anyway. The first try changed nothing: the JDK's `andThen` joins two filtered class transforms into one that needs both filters to pass.
+
+**Cost.** A lambda of `main` that logs through those libraries is parallel only through looking ahead, even if it logs to the console. The first start of `main` on a machine reads every class that a loaded one calls.
+
+**Left.** A native method is missed if it is called by method reference or reflection, or through a supertype in another package, unless the lambda captured its object. A logging library other than Logback, Log4j and the JDK's can repeat a buffered line.

@@ -19,4 +19,29 @@ A worker's initializers can read nothing that changes, so there the check does n
 
 **Cost.** The first map of `main` that needs a class with an initializer runs one item in order. So does a lambda that fills a lazy field, and if each item has its own, the calls after that are parallel only through looking ahead.
 
-**Left.** In `main`, a class that is started through a method reference or reflection, or that is a library's, can still be initialized on trial.
+## Libraries, method references and reflection
+
+The first fix saw only instructions of the authors' code that named one of their own classes. `ItemTurnsTest.aClassIsInitializedInItsItemsTurn` has seven other ways in, and all seven printed `at null` for `at rates`.
+
+**Fix.** The check is now a last weaving step, `StartChecks`, for all classes of the process that runs `main`, and workers have none of it. `ClassStartsPatch` adds the JDK's routes: `Class.forName`, `Unsafe.ensureClassInitialized`, which
+all reflection and method handles come down to, and the class that the JDK generates for a method reference. Making that class go through a method handle would have been one line, but looking ahead reads a lambda's target from its constant pool.
+
+A cold library has hundreds of initializers, and with three trials to a map it would have ended in the plain loop. So a trial that was stopped for a new class is not counted, up to 64, and the next starts as soon as
+the stopped item's lambda has returned, while its call is under way. `itemsThatStartClassesAreStillParallel` guards that.
+
+Two other designs were set aside. An initializer that waits for its turn holds its class's lock. And letting the first item start classes on trial is wrong if that item is stopped later, since it then runs again and sees the initializer's effects too soon.
+
+**Cost.** Each library class of `main` is woven once more on a machine, and has a thread's scope read before each use of a class with an initializer. If the lambda goes on after its call, one call runs alone for each new class that comes before it.
+A method that the checks would push over the JIT's or the JVM's limit is not run on trial.
+
+**Left.** An item is not stopped while the JDK looks up its own providers, or while Knotwork encodes or decodes a value, since an error there could be remembered for good. So a provider's class, or a result's, can still start early, as can one that native code starts.
+That is also why `MainDeadlocks` stays. `InitializerDeadlockTest` now reaches it through two results.
+
+## Lazy constants in `main`
+
+The composed programs were given `@Cache` fields, lazy statics and `catch (Throwable)` as further kinds of state, and found one more bug at once. A later item ran `if (rate == null) rate = base + 1` before the first had set `base`, and `main` went on with 1 for 11.
+A lazy field of an object in a static field did the same. The barrier trusts such a getter because on a worker it can read nothing that changes, which is untrue in `main`.
+
+**Fix.** In `main` that store stops a trial just as an initializer does, and is retried as freely. A getter under `hashCode` is exempt, since a library's constants fill their hashes one by one.
+
+**Cost.** Each such stop runs the later lambdas again, and asks again for their calls, which are saved by then.

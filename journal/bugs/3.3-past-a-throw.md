@@ -17,4 +17,17 @@ Holding those back too would have made `map(files, f -> load(f))` serial, and no
 **Cost.** Each map of `main` marks all that it reaches, with no limit, and runs its lambdas on helper threads. `i -> f(random.nextLong())` in `main` is parallel through looking ahead, and `i -> f(reader.readLine())` no longer is.
 `i -> load(i) + 1` and plain loops are serial if `load` can reach such a function. In return `main` now looks ahead for all the other functions of such a program.
 
-**Left.** A last call of that kind may start although an earlier item's call then throws, and its answer is saved.
+## A first answer past a throw
+
+A last call of that kind could still start although an earlier item's call then threw, and its answer was saved for good. `ItemTurnsTest.aFirstAnswerIsNotTakenPastAnItemThatThrows` showed the later items' marks, in `main` and in a function.
+
+**Fix.** An item that ends in a call of an `acceptFirstAnswer` function is stopped, and runs in order.
+
+**Cost.** `map(files, f -> load(f))` loads one file at a time, saved or not.
+
+**Left.** The same can happen if the item's function only *reaches* such a function, or if the `map` is itself in one (`KnownProgramBugsTest.aCalleeTakesNoFirstAnswerPastAnItemThatThrows`).
+Stopping those too is one condition less in `Dispatcher.takesFirstAnswer`. It was not done, since a model with one such leaf would have no parallel calls at any level, and the fault tests' crowd, flood and deep tree are such programs.
+The right fix is to run such a call early and save it only once it is due. That needs every worker to know at once whether a whole chain of callers is due, and today `DueWork` learns it at about one worker a second.
+
+Two narrower fixes were thought through later, and no code was written for either. Holding a first answer only when it really reads something would spare saved answers, but it must then wait for `DueWork`, which follows one call for each run, so a thousand new answers could take a thousand seconds.
+Failing it when it is early, and calling it again in its turn, needs each claim and stolen task to say whether it is early, and a call that is shared by an early and a due caller to change its state. That is a change of the protocol.

@@ -15,11 +15,24 @@ Found by independent testers, which were models, at ca269c89 (`programs/rejected
 - Items after a stopped one still warm the cache, which is what keeps `sum[0] += f(i)` parallel. They are withdrawn when none has ended for a second, or for twice as long as the stopped one took.
 - `main` names the call that it waits for, and the control leader names any other run's oldest. `DueWork` follows the due requests from there, across workers, and gives the last a reserve slot if all are stuck.
   A priority on every call would have changed the hot path and the saved form of tasks. This costs nothing until a call has lasted 300 ms.
-- Looking ahead no longer runs a numeric helper for real if it has a loop or a recursion.
+- Looking ahead stops a numeric helper that [runs for a second](helper-makes-forks-serial.md).
 
 **Tests.** `RunningAheadTest.workThatIsNeverReachedChangesNothing`: `rejected`, `checked`, `stale`, `helper`, `cycle` and `deep`.
 
 **Cost.** Four new messages, so builds before this refuse to join. A run with a long call sends each worker about one message a second for each worker on its path. A worker may run one call more than it has slots.
-Calls whose arguments come from a numeric loop of over a million steps go one at a time.
 
-**Left.** In a function, a lambda that ends in its call runs ahead on its parent's thread, so one that itself never ends for an item after a throwing call still hangs. So does a loop inside the JDK on a stale value.
+## An endless item on its parent's thread
+
+In a function, a lambda that ends in its call runs ahead on its parent's thread, and hung the map if it never ended for an item after a throwing call. There were two causes. A turn hands over its calls only between items, so the call that would throw was never even sent.
+And nothing could stop an item that was not on trial.
+
+**Fix.** `UnwantedCalls` already looks at every strand ten times a second. If it finds one in the same item twice, it hands over the turn's calls, and if that item has been withdrawn, it stops it at its next loop or wait.
+The first plan was to start the body over. That is needless: the earlier exception comes first anyway, and `MapRun` already starts over if the later items could have changed anything.
+The lambda runs ahead only on trial from then on, since a stop can cost a program with caches its copy, and would do so again in each new one.
+
+**Test.** `ItemTurnsTest.anEndlessItemAfterOneThatThrowsIsNeverReached`. A loop, a loop with a cache, a sleep and a semaphore were all still running after 30 seconds.
+
+**Cost.** An uncontended lock for each call that an item ends with.
+
+**Left.** A loop inside the JDK, or in a method of over 7,000 bytes, has no check. And in a function that calls itself, or over 64 calls deep, a later item's endless recursion still fails the map with the depth error (`KnownProgramBugsTest.anEndlessRecursionAfterAnItemThatThrowsIsNeverReached`).
+To wait for the earlier items there, the scheduler would have to run only what is due all the way from the root once a run has met the limit, or else a branching recursion never ends.

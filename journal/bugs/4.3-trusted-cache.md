@@ -16,5 +16,9 @@
 
 **Cost.** `cache.get(trade.id(), () -> price(trade))` is refused, since nothing shows that the id decides the trade. `@Cache` on the field allows it.
 
-**Open.** `main` may still look into its own copy of a listed cache, which lacks what its calls loaded, so `known-G6-cache-seen` fails on that one probe.
-A function can tell from `getIfPresent` whether a key is there, or read the statistics. A helper that is given a whole parameter and makes a coarse key of it is believed, and so is a value that depends on a parameter only through a branch.
+**The second fix.** `Sources` and its cost are gone, and [a check at run time](coarse-key-still-passes.md) replaces them. A function that misses a key and does not store it is refused, since plain Java might have found it.
+So is `main`, if it misses a key or asks for the size or the entries after a call that can use that cache. `SharedCachesTest.mainMayLookIntoACacheOnlyUntilItsCallsHaveUsedIt` printed a size of 0 for 1 before that.
+[A later fix](cache-misses-judged-wrongly.md) lets through a method that checks and then puts. A cache's `stats()` are not checked.
+
+**Cases that cannot tell a correct fix.** The controls of `known-G2`, `G3`, `G5`, `G6`, `G7` and `G8` demand an answer from an unknown library's write, which is refused by design. Their replacements list that field in `META-INF/knotwork/caches`,
+in the control only. `G6` and `G8` also expected a later probe to see a write that had been refused, so there the write and the look are one probe. The replacements need a second check.

@@ -18,4 +18,7 @@
 
 **Cost.** A thread that a function starts may not use a static semaphore without `@Cache`. Each use of one by a function walks the stack. The longer build of the patched JDK was not measured.
 
-**Open.** Native code, a direct buffer that a channel fills or that is a view of a segment, classes that a library generates in its own loader, and the `jdk.*` modules have no checks. So G21 stands for those.
+**Later.** A channel, an inflater or a deflater now tells the barrier before native code fills a direct buffer. The probe `directBufferFilledByAChannel` was missed before that.
+Four `jdk.*` modules whose objects a program may keep are patched too (charsets, the HTTP server, authentication and the DOM), with no test of their own.
+
+**Open.** Native code is not to be fixed. A direct buffer that is a view of a segment, classes that are generated at run time, and the other `jdk.*` modules have no checks. Weaving in `ClassLoader.defineClass` has not been tried, for want of time.

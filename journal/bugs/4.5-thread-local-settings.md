@@ -15,4 +15,14 @@
 **A case that still fails.** In `known/known-G8-library-thread-local` the call that sets the digits is now refused before its write. The program catches that error and goes on, and the case then expects the next call to see
 the write. `known-G4-refused-write-stays` demands the opposite of a refused write, so we think that this case cannot tell a correct fix. It is unchanged, and needs a second opinion.
 
-**Open.** A `MessageDigest` in a thread-local is still unwatched, so input that one call leaves in it does not reach another.
+## Input that is left in a digest
+
+A `MessageDigest` in a thread-local was exempt, so a callee hashed nothing where its caller had fed a byte. Marking it would refuse its ordinary use, which changes it and leaves it empty.
+
+**Fix.** `ThreadDigests` notes each thread's copies. A function that can read the field is refused if its caller's copy holds input at the call, or its own does when it returns.
+
+**Test.** `ThreadDigestsTest` got the hash of no input without the fix. It also shows that a caller may hold input across a call that does not use the digest.
+
+**Cost.** A function that resets the digest before each use, and returns with input left in it, is now refused although it was right.
+
+**Not covered.** A function that throws may leave input, since a reset before each use is there for just that. A digest that starts with input is taken to be there for cloning, and a `Cluster` client's copies are not looked at here.

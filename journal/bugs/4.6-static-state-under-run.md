@@ -18,8 +18,8 @@ A worker that cannot initialize a class was first going to refuse the call. But 
 No function can read such a class on a worker, so it is left out.
 
 **Cost.** A worker initializes the classes that `main` has initialized and the function can reach, even for a saved result. A function that reads a constant such as a start time is refused.
-A function that loads classes by name is refused if any method but `main` reads a field that `main` has changed.
+What reflection could run counts only if it [has run](../unforeseen-reads.md).
 
 **Open.** Only the worker that is dealt the top-level call compares, so another worker may still enter a cycle of initializers at another class. Under `run`, a large library's
-private fields are left to the barrier, and so are the insides of its objects unless a property or a default differs from the start. The comparison runs initializers outside a child process, so one that
+private fields are left to the barrier, and so are the insides of its objects unless a property or a default differs from the start. A client's lambda is compared in the child process that runs it. A function's comparison runs initializers outside one, so one that
 crashes only a worker's JVM is not isolated.

@@ -25,3 +25,8 @@ Three older tests asserted the trust, and were changed. `NaturalTypesTest` now l
 
 **Still open.** A function may fill a lazy field of an argument, and the caller's object stays unfilled. That shows if the caller then changes an array that the getter reads, or an object that the getter made and the function returned.
 A library's working field whose getter is called only by reflection is still taken for unseen.
+
+A fix for the first was weighed and not built. The outcome would carry the fills, and the caller would set them. But a filled field of a mutable object is in the key, so the items of a `map` over one such object would get keys that depend on which item ended first, and one call could have two answers.
+A refusal would have to come at the caller's later change, which nothing watches, or at every fill, which the manual allows.
+
+A later look weighed refusing only the fills of an owner that can change. That is any object with an array, such as a curve that builds its spline on first use, so it would refuse common sound programs. No code was written.

@@ -19,4 +19,10 @@ Numbers and strings are now filled before an object's other fields. A collection
 
 **Cost.** Such values are refused, not repaired. A library's table costs one lookup on each side for each object in it that is no string or number.
 
-**Still open.** A hash code that code outside the class's nest takes, and passes to its constructor, is not noticed.
+**A second fix.** A hash code that code outside the class's nest took, and passed to its constructor, was not noticed. The sender now looks at the object itself, and refuses it if one of its numbers is the identity hash code of one of its parts.
+Two rows of `copies.txt` got no error before. The cost is a look at the parts of each object that has both an `int` or a `long` and a field that may hash by identity.
+
+**Still open.** A number that such code has made from a hash code, by a shift or a sum, cannot be told from any other, and nor is an enum's hash code noticed in this way. `KnownProgramBugsTest` now shows that with a shifted one.
+Measuring every class that any code gives a hash code would bring back [needless refusals](statistics-refused.md).
+
+No check of the value can close this. `new Entry(trade, n)` has the same fields whether `n` came from the hash code or from a price that happens to equal it, and the copy must change the first and keep the second. Only following every number from its source would tell.

@@ -45,8 +45,12 @@ These edits rerun more than they did:
 - One that calls a library reruns after an edit to a field, an initializer or an annotation of a class around or inside one that the library can get at.
 
 **Still open.** Nothing says which call a pool's thread works for, so such a thread may run whatever any function that has begun on that worker covers. A library that goes two steps
-from an exposed class, to a sibling, and only reads its annotations or constants is not seen. Nor is one that only reads those of a `Class` passed inside a view.
+from an exposed class, to a sibling, and only reads its annotations or constants is not seen.
 Classes older than Java 5, and methods within 35 bytes of the JVM's limit, have no check.
+
+**A class inside a view.** A library that only read the annotation of a `Class` that came in an unmodifiable list still got a stale result, since no method ran. The manual allows only the JDK's and
+libraries' classes as values, and a plain list was refused. A view let any through, for the sake of a checked collection's element type. Now only that field may hold one of the program's, except in the keys of first
+answers. `ViewTest.aViewBringsNoClassOfTheProgramsButThatOfItsElements` failed before, with no error thrown. Covering every class for a parameter of type `Class` was rejected, because an `Object` can bring one too.
 
 **A bug that the check caused.** After a deadlock of initializers, a new worker runs them first, for no call, and the check refused them. `InitializerDeadlockTest` and `InitializerCycleTest` showed it in the first whole run of the tests.
 That work is now exempt, like the copying of a value, and so is whatever runs before any function has begun.

@@ -26,4 +26,8 @@ every field that the barrier's list does not exempt. What cannot be read is refu
 **Cost.** With Strata, on a machine with a load of 80 on 32 cores, a lambda's first call took 17 s, since client and worker each read the library, and the next took 83 ms. Under more load they took 32 s and 3 s. The old code was not measured.
 A client that reads a static field now gets the JVM's warning about `Unsafe`. A library that keeps an unlisted cache or seed in a field that the function can reach is refused.
 
-**Open.** A large library's private fields are not compared if its code is reached only through an argument that is declared as a type of the JDK. A listed setter that only another library calls is missed. Only Strata, finmath, Jackson, Gson, Guava, Caffeine, Joda-Time, SnakeYAML and three of Apache Commons were tried in a client. Order within a bucket, the text tables of a `DateTimeFormatter`, a half-fed `MessageDigest`, and objects that the barrier's list leaves unwatched, such as method handles, are not compared.
+**Open.** A large library's private fields are not compared if its code is reached only through an argument that is declared as a type of the JDK. A listed setter that only another library calls is missed. Only Strata, finmath, Jackson, Gson, Guava, Caffeine, Joda-Time, SnakeYAML and three of Apache Commons were tried in a client. Order within a bucket is not compared, nor is the order in which a method handle passes its arguments, what a `ClassValue` has kept, or a century of two-digit years that was moved within its usual year.
+
+**Objects that were passed over.** A client got the worker's answer after it had changed a bound `MethodHandle`, a `DateTimeFormatter`'s texts, the start of a `SimpleDateFormat`'s century, a failed `Future`, a half-fed `MessageDigest`, a logging `Level` or an annotation.
+It was refused needlessly for a formatter with `parseDefaulting`, whose text has an identity hash code, and for a `DecimalFormatSymbols` that had been hashed. All nine are lines of `statics.txt`, which failed, and `JdkContents` now reads them.
+Needless refusals over code that never runs are in [their own entry](../unforeseen-reads.md).

@@ -11,4 +11,34 @@ worth for 2 seconds rests, and if it leads it hands over to a follower that is n
 
 **Test.** `LeadershipTest.aLeaderThatIsOutOfReachHandsOverUntilItIsReachedAgain`.
 
-**Still open.** A leader that the coordinators' hubs reach, but the separate hubs do not, keeps the lead. Telling that apart needs the members to compare their counts.
+## A leader that only the separate hubs could not reach
+
+It kept the lead, since the coordinators' own hubs made up its count. The separate hubs sent their workers to those after 5 seconds, so calls hung only where workers could reach none of them.
+A worker could also be sent back and kept for 3 seconds more, which [is fixed](7.1-lost-work-waits.md).
+
+**Cause.** A member with no link from a separate hub could not tell a cut from a cluster that has no such hub.
+
+**Fix.** A separate hub that has missed some member for 3 seconds says so to the others, and the word goes on through the coordinators' hubs. A member that hears it and has no separate hub rests, as above.
+The word does not depend on who leads, so the preferred member does not take the lead back while the cut lasts.
+
+**What we turned down.** Comparing the members' counts of links would draw every lead to a coordinator that one stray hub reaches. A hub that reaches only a minority says nothing either:
+those may all be witnesses, and the holders would then all rest, and keep a leader that nobody reaches. A leader that some separate hub reaches stays too. In both cases a hub without a leader sends its workers elsewhere, as before.
+
+**Tests.** `UnreachedLeaderTest` was the expected failure, and now asks for the shards' leads too. `MissedMemberScenarioTest` has the word's way and its end on a made-up clock.
+
+**Cost.** There are two new messages. While a coordinator is down, each separate hub sends one a second to each member.
+If the last separate hub dies with its word under way, every member believes it for 5 seconds. They then all rest, so no lead moves.
+
+## Still open: a leader that another separate hub reaches
+
+**Found by** an independent tester (a model), after 9290fac0 (`other-hub-keeps-lead`).
+
+**How it showed.** Workers could reach only separate hubs. A shard's leader and one hub lost their links to the other hub, the workers and the client, while the coordinators still reached each other.
+No call ended in 45 seconds, the client was told nothing, and `health` said degraded. With the leader's hub dead, the answer came in 7 seconds.
+
+**Cause.** `SeparateHubs.heard` takes a member for missed only if it has no link from any separate hub. A link from a hub that no worker reaches is enough to keep the lead.
+
+**Why it is open.** We tried no fix, since there was no time to test another change of how leaders are chosen. Resting every member that some hub misses is not enough: hubs that miss different members could make all of them rest.
+Counting only the hubs that have workers is the next thing to try.
+
+**Test.** `UnreachedLeaderTest.aLeaderThatOneOfTwoSeparateHubsCannotReachHandsOver` is the expected failure. It shows that the lead stays, and does not cut the workers off. It may also pass, since a slow disk can move the lead.

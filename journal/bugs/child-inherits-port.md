@@ -1,9 +1,13 @@
-# A worker's child inherits its JMX port
+# A worker's child inherited its JMX port
 
-Found by a tester, which was a model. **It is open.**
+Found by a tester, which was a model.
 
-**How it shows.** `KNOTWORK_JAVA_OPTS` gives a worker a fixed JMX port. After a crash, calls that must run in isolation fail. The test shows only that the child cannot start: a sound call that it made after the crash still got its answer.
+**How it showed.** `KNOTWORK_JAVA_OPTS` gave a worker a fixed JMX port. After a crash, calls that had to run in isolation failed.
 
-**Cause.** Such calls run in a child process. `Jvm.command` gives the child those flags too, so it cannot bind the port and exits.
+**Cause.** Such calls run in a child process. `Jvm.command` gave the child those flags too, so it could not bind the port and exited.
 
-**Test.** `KnownWorkerBugsTest.aWorkerWithAJmxPortCanStartAChildProcess`, which is expected to fail.
+**Fix.** A child gets no flags for management and no agents, since debuggers and metrics exporters listen on ports too. They are also taken out of the variables from which a JVM reads flags by itself, such as `JAVA_TOOL_OPTIONS`.
+
+**Test.** `WorkerCacheTest.aChildProcessTakesNoneOfItsWorkersPorts`. Without the fix, the worker's log said "Cannot start a child process".
+
+**Cost.** An agent does not see the calls that run in a child.

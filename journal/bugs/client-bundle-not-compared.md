@@ -6,6 +6,6 @@
 
 **Cause.** Some of the JDK's objects are compared by a summary. That of a bundle had only its name and locale, and that of a thread-local only its value.
 
-**Fix.** They now have the entries, and the fields that a subclass adds. The tester also saw the summaries of `set2DigitYearStart` and of a cancelled `Future` lose something, once each. Those are unchanged, and every such summary is a guess that could hide another case.
+**Fix.** They now have the entries, and the fields that a subclass adds. The tester also saw the summaries of `set2DigitYearStart` and of a cancelled `Future` lose something, once each. Those are mended, with [others of the kind](6.3-client-static-summary.md), but every such summary is a guess that could hide another case.
 
 **Test.** A line of `statics.txt`, which `SharedStateTest` runs under `run` and as a client.

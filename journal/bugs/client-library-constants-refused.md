@@ -7,6 +7,9 @@
 **Causes.** Strata's normal distribution holds a generator that is seeded from the date. Guava keeps offsets for `Unsafe`, which differ because workers have compact object headers. A `ClassValue` has a hash code from a counter.
 
 **Fix.** Strata's generator joins the list of those that no function may step, and which are therefore not compared. A library's constant numbers are not compared in a class whose initializer asks `Unsafe` for offsets.
-A `ClassValue` counts by its subclass's own fields. These are more exceptions, and other libraries will need others: the tester also saw Guava's `BEST_COMPARATOR` refused, once.
+A `ClassValue` counts by its subclass's own fields. These are more exceptions, and other libraries will need others.
 
-**Tests.** The tester's three scripts now pass. There is no test of our own yet.
+Guava's `BEST_COMPARATOR` is of another class on a worker, since one class's initializer throws a bare `Error` where arrays have compact headers. Both give one order, so the field is listed.
+That `Error` also failed the comparison itself, with "cannot run: java.lang.Error". It now counts as any other initializer that fails on a worker.
+
+**Tests.** The tester's three scripts, and `ClientLibraryConstantsIT`, which failed with that `Error`.

@@ -1,10 +1,23 @@
 # A cache key that is computed with loss still passes
 
-**Open.** **Found by** a tester (a model) who was set on the fix of [4.3](4.3-trusted-cache.md). Commit ca269c89 has it too.
+**Found by** a tester (a model) who was set on the fix of [4.3](4.3-trusted-cache.md). Commit ca269c89 has it too.
 
 **How it shows.** `cache.get(days / 30, () -> days * 1.0)` gives a later run the value of an earlier one, with no error. So does a value that reaches the loader through a list.
 
-**Cause,** as inferred and not traced. The check takes a key that is computed from a parameter to hold all of that parameter. That is a guess from the code's shape, of the kind that the other fixes removed.
-A real fix would check at run time, for instance by keeping what the loader captured beside each entry.
+**Cause.** A search of the calling method's bytecode took a key that is computed from a parameter to hold all of that parameter. The same search [refused sound keys](whole-cache-key-refused.md), and
+[missed other ways of storing](cache-stores-unseen.md). It had been mended once already, so it is deleted.
 
-**Test.** `KnownStaticStateBugsTest.aCacheKeyThatIsComputedWithLossIsRefused`.
+**Fix.** The cache's own methods now call `SharedCaches`. Beside each entry lies a hash of the loader's class and of all that it captured. A call gets another's entry only if its own loader has that hash.
+Otherwise the entry is taken out under a lock for that key, the library loads it again, and the call is refused if the two values visibly differ. A look-up has no loader to compare, so it finds only the call's own entries and an initializer's.
+A call's answer is therefore the one that a fresh JVM would give it, or an error.
+
+**What failed.** Caffeine 3.3 has another `getAllPresent` than the version whose source we read, and only the test showed that. Refusing every differing value also refused a call that had invalidated the key first.
+We rejected running the loader on spoiled copies of its captured objects to learn what it reads, since user code would run on nonsense.
+
+**Tests.** `BarrierTest.aCallGetsFromASharedCacheOnlyWhatItWouldComputeItself` printed `[1, 1, 1, 1]` for the lossy key, `[1.0, 1.0]` for the list, and `[1, 1, 1, 1, 1]` for `get` and `put`, before the fix. `SharedCachesTest` runs on a cluster.
+Two probes of `Unsound` expected a refusal of a single call with a coarse key, which now gets its right answer. They are replaced by those probes of two calls. `Sound.caffeine` now misses its key before it puts it.
+
+**Cost.** A call's first use of a key hashes what the loader captured. A loader that captures more than its key, a bulk load, an asynchronous cache and the `getIfPresent` idiom all compute again in each call, and loads of one key take turns. The time was not measured.
+
+**Open.** In plain Java the second of two calls with one coarse key gets the first one's value. Here it gets its own if they run on different workers, or if the values differ only where [the comparison](cache-values-compared-wrongly.md) does not look.
+The old search refused some of those programs outright. To see it everywhere, results would have to carry the entries that they used. `KnownBarrierBugsTest` shows it.

@@ -1,9 +1,14 @@
 # An item that runs early changes an object behind a JDK wrapper
 
-**Open.** **Found by** a tester (a model) who was set on the fixes of part 3. Commit ca269c89 has it too.
+**Found by** a tester (a model) who was set on the fixes of part 3. Commit ca269c89 has it too.
 
 **How it shows.** A `map` read a ticking clock through `withZone`, and its items got the ticks in reverse order.
 
 **Cause.** The marking of what a lambda captured stops at the same trusted types as in [clock-hides-static-change](clock-hides-static-change.md).
 
-**Test.** `KnownProgramBugsTest.itemsChangeAnObjectBehindAClockInOrder`.
+**Fix.** Clocks are watched like any object. `trusted-jdk.txt` has a new kind of entry, `holder`, for the fields of unwatched types that hold an object of the program's choice: a method handle's bound arguments, a call site's target,
+an exception's cause, a channel's stream and a task's work and result. Marking goes through those. A `ClassValue` keeps its values in their classes, so each is marked when it is read, and an item that reads a captured one stops.
+
+**Test.** `HoldersTest.itemsChangeItInOrder` has five holders. Before the fix each printed `[0@2, 1@1, 2@0]` or `[0@2, 1@0, 2@1]`.
+
+**Cost.** A function may no longer change a value in a static `ClassValue` without `@Cache`. By reading the code, `MutableCallSite.setTarget` and the objects behind a thread, an executor or a resource bundle are still not seen.

@@ -23,6 +23,31 @@ mirror() {
   done
 }
 
+# The locale decides which file names a JVM can use, and a program's jars and resources keep theirs in the cache.
+if [[ $(locale charmap 2>/dev/null) != UTF-8 ]]; then
+  export LC_CTYPE=C.UTF-8
+  [[ $(locale charmap 2>&1) == UTF-8 ]] || export LC_ALL=C.UTF-8
+fi
+
+# The patched JDK lies in a cache, which may be damaged or cleared. This finds what it takes to check it and build it again.
+words=("$@") java_at='' plain='' classes=''
+for ((i = 0; i < $#; i++)); do
+  if [[ -z $java_at && -L ${words[i]%/bin/java}/original ]]; then
+    java_at=$i plain=$(readlink "${words[i]%/bin/java}/original")/bin/java
+  fi
+  [[ ${words[i]} != -cp ]] || classes=${words[i + 1]}
+done
+
+# Such variables may name a port, which is the worker's.
+mend_jdk() {
+  local java
+  until java=$(env -u JAVA_TOOL_OPTIONS -u JDK_JAVA_OPTIONS "$plain" -XX:+UseSerialGC -cp "$classes" \
+    dev.knotwork.guard.jdk.PatchedJdk "${words[java_at]}"); do
+    read -r -t 5 <> <(:)
+  done
+  words[java_at]=$java
+}
+
 jvm='' stopping=''
 trap 'stopping=1; kill -TERM "$jvm" 2>/dev/null' INT TERM HUP
 for ((restarts = 0; ; restarts++)); do
@@ -31,9 +56,11 @@ for ((restarts = 0; ; restarts++)); do
     jvm=$BASHPID
     (mirror "$jvm" </dev/null >/dev/null 2>&1 &)
     trap - INT QUIT
-    # The pause slows a worker that fails at every start.
-    ((restarts == 0)) || read -r -t 0.3 <> <(:)
-    KNOTWORK_RESTARTS=$restarts exec "$@"
+    # Either pause slows a worker that fails at every start.
+    if ((restarts > 0)); then
+      if [[ -n $java_at ]]; then mend_jdk; else read -r -t 0.3 <> <(:); fi
+    fi
+    KNOTWORK_RESTARTS=$restarts exec "${words[@]}"
   ) <&0 &
   jvm=$!
   [[ -z $stopping ]] || kill -TERM "$jvm"

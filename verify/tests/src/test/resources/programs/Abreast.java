@@ -1,14 +1,11 @@
 import dev.knotwork.Fork;
 import dev.knotwork.Knot;
 import dev.knotwork.Knotwork;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
+import signals.Signals;
 
 /** Says whether the calls of each shape ran side by side, in main and in a function. It takes a folder. */
 public class Abreast {
@@ -58,14 +55,10 @@ public class Abreast {
     /** The call for item 3 waits until the last has begun. It gives 0 if that takes a minute. */
     @Knot
     static int meet(String file, int item, int draw) {
-        try {
-            if (item == ITEMS.getLast()) {
-                Files.writeString(Path.of(file), "");
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        if (item == ITEMS.getLast()) {
+            Signals.give(file);
         }
-        for (long began = System.nanoTime(); item == 3 && !Files.exists(Path.of(file)); ) {
+        for (long began = System.nanoTime(); item == 3 && !Signals.isGiven(file); ) {
             if (System.nanoTime() - began > 60_000_000_000L) {
                 return 0;
             }

@@ -81,6 +81,17 @@ public class Desk {
     }
 
     @Knot
+    static String classOf(Object any, double rate) {
+        return any.getClass().getSimpleName() + " " + any + " " + rate;
+    }
+
+    @Knot
+    static int slowRate(int id) throws InterruptedException {
+        Thread.sleep(id == 37 ? 0 : 200);
+        return rate(id);
+    }
+
+    @Knot
     static String halfYearOn(java.time.ZonedDateTime time, java.time.Instant same) {
         return time.plusMonths(6).toInstant() + " " + same;
     }

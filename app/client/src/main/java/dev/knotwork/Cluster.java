@@ -4,8 +4,10 @@ import dev.knotwork.client.Call;
 import dev.knotwork.client.Caller;
 import dev.knotwork.client.Futures;
 import dev.knotwork.client.Session;
+import dev.knotwork.client.Unwinding;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.RunMessage.Ending;
 import java.io.Serializable;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,14 +15,17 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.NullMarked;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A connection to a cluster, through which any Java program makes top-level calls. Its calls form one run, and any
- * number of threads may share it.
+ * number of threads may share it. The run counts as failed if any of them throws or an exception closes it, and as
+ * abandoned if it is never closed.
  *
  * {@snippet :
  * try (Cluster cluster = Cluster.connect("risk1:7400,risk2:7400")) {
@@ -52,6 +57,8 @@ public final class Cluster implements AutoCloseable {
     private final Futures futures = new Futures();
     private final boolean patient;
     private final Consumer<String> notices;
+    private final AtomicInteger underWay = new AtomicInteger();
+    private volatile boolean anyThrew;
 
     private Cluster(Session session, boolean patient, Consumer<String> notices) {
         this.notices = notices;
@@ -101,7 +108,7 @@ public final class Cluster implements AutoCloseable {
      */
     @SuppressWarnings({"unchecked", "NullAway"}) // The result is null only if R allows it.
     public <R extends @Nullable Object, E extends Exception> R call(Work<R, E> work) throws E {
-        return (R) caller.submit(work).result();
+        return (R) track(() -> caller.submit(work).result());
     }
 
     /**
@@ -111,9 +118,11 @@ public final class Cluster implements AutoCloseable {
      */
     @SuppressWarnings("unchecked")
     public <R extends @Nullable Object> CompletableFuture<R> submit(Work<R, ?> work) {
-        Call call = caller.submit(work);
-        call.awaitAcceptance();
-        return (CompletableFuture<R>) futures.of(call);
+        return (CompletableFuture<R>) track(() -> {
+            Call call = caller.submit(work);
+            call.awaitAcceptance();
+            return futures.of(call);
+        });
     }
 
     /**
@@ -125,8 +134,10 @@ public final class Cluster implements AutoCloseable {
     public <T extends @Nullable Object, R extends @Nullable Object, E extends Exception> List<R> map(
             Collection<? extends T> items, ItemWork<? super T, ? extends R, E> work) throws E {
         List<R> results = new ArrayList<>(items.size());
-        caller.<T>stream(items, work, patient, (_, result) -> results.add((R) result), true);
-        return results;
+        return track(() -> {
+            caller.<T>stream(items, work, patient, (_, result) -> results.add((R) result), true);
+            return results;
+        });
     }
 
     /**
@@ -140,7 +151,28 @@ public final class Cluster implements AutoCloseable {
             ItemWork<? super T, ? extends R, E> work,
             BiConsumer<? super T, ? super R> results)
             throws E {
-        caller.<T>stream(items, work, patient, (item, result) -> results.accept(item, (R) result), false);
+        track(() -> {
+            caller.<T>stream(items, work, patient, (item, result) -> results.accept(item, (R) result), false);
+            return items;
+        });
+    }
+
+    private <V extends @Nullable Object> V track(Supplier<V> calls) {
+        underWay.incrementAndGet();
+        try {
+            return calls.get();
+        } catch (Throwable thrown) {
+            anyThrew = true;
+            throw thrown;
+        } finally {
+            underWay.decrementAndGet();
+        }
+    }
+
+    private Ending ending(boolean givesUp) {
+        boolean early = givesUp || underWay.get() > 0;
+        boolean failed = anyThrew || futures.anyFailed() || Unwinding.closes(Cluster.class);
+        return failed ? Ending.FAILED : early ? Ending.ABANDONED : Ending.FINISHED;
     }
 
     /** The id by which {@code knotwork runs}, {@code attach}, {@code logs} and {@code cancel} know this run. */
@@ -168,8 +200,8 @@ public final class Cluster implements AutoCloseable {
     }
 
     /**
-     * Waits for the futures that {@link #submit} has returned, and their callbacks, and then {@linkplain #disconnect
-     * disconnects}. It stops waiting if this thread is interrupted, or the cluster has been unavailable for 12 seconds.
+     * Waits for the futures that {@link #submit} has returned, and their callbacks, and then for the cluster to record
+     * how the run ended. It stops waiting if this thread is interrupted, or the cluster has been unavailable for 12 seconds.
      */
     @Override
     public void close() {
@@ -178,12 +210,14 @@ public final class Cluster implements AutoCloseable {
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
-        disconnect();
+        session.endAs(ending(futures.anyWanted()));
+        session.close();
     }
 
-    /** Leaves at once. Calls that are still waiting fail here, but the cluster finishes those that it has accepted. */
+    /** Leaves within a second. Calls that are still waiting fail here at once, but the cluster finishes those that it has accepted. */
     public void disconnect() {
-        session.close();
+        session.endAs(ending(false));
+        session.disconnect();
     }
 
     /** How to connect. */

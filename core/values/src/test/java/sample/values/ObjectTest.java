@@ -147,7 +147,9 @@ class ObjectTest {
     void onlyAClassWithoutEqualsKeepsItsIdentity() throws Throwable {
         Bond bond = new Bond("a", 5);
         assertThat(trip.encode(List.of(bond, bond))).isEqualTo(trip.encode(List.of(bond, new Bond("a", 5))));
-        assertThat(trip.here.isShareable(bond)).isTrue();
+        assertThat(trip.here.isShareable(bond))
+                .as("with a lazy field and no barrier")
+                .isFalse();
 
         Instrument plain = new Instrument("a");
         List<Instrument> copies = trip.copy(List.of(plain, plain, new Instrument("a")));

@@ -17,6 +17,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -123,18 +125,30 @@ class StoringTest {
         assertThat(written).hasValue(2);
     }
 
+    /** Only a run that has the machine to itself can tell a slow thread from a stalled one. */
     @Test
-    void aThreadThatRunsTooFarAheadOfTheDiskWaits() {
+    void aThreadThatRunsTooFarAheadOfTheDiskWaits() throws Exception {
+        Duration limit = Boolean.getBoolean("knotwork.full") ? Duration.ofSeconds(10) : Duration.ofMinutes(2);
         int each = 2 << 20;
-        Thread maker = Thread.startVirtualThread(() -> {
-            for (int i = 0; i < 2 * Unsynced.MOST_BYTES / each; i++) {
+        int refs = 2 * Unsynced.MOST_BYTES / each;
+        AtomicInteger passed = new AtomicInteger();
+        FutureTask<?> making = new FutureTask<>(() -> {
+            for (int i = 0; i < refs; i++) {
                 signature.passEarly(new Object[] {Ref.of(new byte[each + i])});
+                passed.incrementAndGet();
             }
+            return null;
         });
-        await().atMost(Duration.ofMinutes(2))
-                .until(() -> maker.getState() == Thread.State.WAITING && written.get() > 0);
+        Thread maker = Thread.startVirtualThread(making);
+
+        // Each is a little over its share, so one fewer than half of them fit.
+        int fitting = refs / 2 - 1;
+        await().atMost(limit).until(() -> passed.get() >= fitting && maker.getState() == Thread.State.WAITING);
+        assertThat(passed).hasValue(fitting);
         assertThat((long) written.get() * ChunkStore.MAX_BYTES).isLessThanOrEqualTo(Unsynced.MOST_BYTES + each);
+
         sync.complete(null);
-        await().atMost(Duration.ofMinutes(2)).until(() -> !maker.isAlive());
+        making.get(limit.toSeconds(), TimeUnit.SECONDS);
+        assertThat(passed).hasValue(refs);
     }
 }

@@ -44,6 +44,19 @@ import net.jqwik.api.Property;
 class ViewTest {
     private final Trip trip = new Trip();
 
+    record Trade() {}
+
+    @Example
+    void aViewBringsNoClassOfTheProgramsButThatOfItsElements() {
+        List<Trade> checked = Collections.checkedList(new ArrayList<>(List.of(new Trade())), Trade.class);
+        assertThat(trip.there.decodeArguments(trip.encode(checked))[0]).hasToString("[Trade[]]");
+
+        List<Object> types = new ArrayList<>(List.of(Trade.class));
+        for (Object view : List.of(Collections.unmodifiableList(types), Collections.checkedList(types, Object.class))) {
+            assertThatThrownBy(() -> trip.encode(view)).hasMessageContaining("Pass an enum");
+        }
+    }
+
     @Property(tries = 20_000, seed = "1")
     void viewsGoOnBehavingLikeTheOriginals(@ForAll long seed) {
         Random random = new Random(seed);

@@ -34,6 +34,13 @@ public final class Mains {
         PRELOADED.put("a", 1);
     }
 
+    private static final com.google.common.cache.Cache<String, Integer> OVERRIDES =
+            CacheBuilder.newBuilder().build();
+
+    public static void preloadsACacheByReference() {
+        Map.of("a", 1).forEach(OVERRIDES::put);
+    }
+
     public static void assigns() throws Throwable {
         Settings.scale = 2;
     }

@@ -248,7 +248,9 @@ public final class Sound {
     }
 
     public static Object caffeine() throws Throwable {
-        CAFFEINE.put(1000, new double[1]);
+        if (CAFFEINE.getIfPresent(1000) == null) {
+            CAFFEINE.put(1000, new double[1]);
+        }
         return inParallel(i -> CAFFEINE.get(i % 200).length);
     }
 

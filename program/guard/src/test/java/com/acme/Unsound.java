@@ -106,10 +106,6 @@ public final class Unsound {
         return lazy;
     }
 
-    private static double[] curve(int size, double level) {
-        return CURVES.get(size, _ -> new double[] {level});
-    }
-
     private static final DecimalFormat FORMAT = new DecimalFormat("0.0");
 
     private Unsound() {}
@@ -117,10 +113,6 @@ public final class Unsound {
     public static Object formatReconfigured() {
         FORMAT.setMaximumFractionDigits(3);
         return FORMAT.format(0.125);
-    }
-
-    public static Object cacheWithTooCoarseAKey() {
-        return curve(1, 0.5);
     }
 
     public static Object fixedKey() throws Throwable {
@@ -332,6 +324,14 @@ public final class Unsound {
         return OFF_HEAP.put(0, 1).get(0);
     }
 
+    static final java.nio.ByteBuffer RECEIVED = java.nio.ByteBuffer.allocateDirect(8);
+
+    public static Object directBufferFilledByAChannel() throws Throwable {
+        java.nio.channels.Pipe pipe = java.nio.channels.Pipe.open();
+        pipe.sink().write(java.nio.ByteBuffer.allocate(1));
+        return pipe.source().read(RECEIVED.duplicate());
+    }
+
     public static Object sizeOfACache() throws Throwable {
         return CURVES.asMap().size();
     }
@@ -364,18 +364,8 @@ public final class Unsound {
         return LEDGER.seat("a");
     }
 
-    record Market(String currency, double shock) {}
-
     private static final com.google.common.cache.Cache<String, Double> BY_CURRENCY =
             CacheBuilder.newBuilder().build();
-
-    private static double factor(Market market) throws Exception {
-        return BY_CURRENCY.get(market.currency(), () -> 1 + market.shock());
-    }
-
-    public static Object keyIsOnePartOfAParameter() throws Throwable {
-        return factor(new Market("USD", 0.25));
-    }
 
     public static Object whetherACacheHasAKey() {
         return BY_CURRENCY.asMap().containsKey("USD");

@@ -8,8 +8,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the cluster is told about the run itself: that it is open, how many calls it means to make, and that it has
- * closed. It hears of the run at its first call or upload, so that a session which only asks questions opens none.
+ * What the cluster is told about the run itself: that it is open, how many calls it means to make, and how it has
+ * ended. It hears of the run at its first call or upload, so that a session which only asks questions opens none.
  */
 final class Announcement {
     private enum State {
@@ -23,7 +23,10 @@ final class Announcement {
     private final RunMessage.Open open;
     private final CompletableFuture<@Nullable Void> confirmed = new CompletableFuture<>();
     private final AtomicLong expected = new AtomicLong();
+    private final CompletableFuture<Boolean> parted = new CompletableFuture<>();
+    private RunMessage.@Nullable Goodbye goodbye;
     private long expectedSent;
+    private long confirmedAt;
     private State state = State.UNMADE;
 
     Announcement(Loop loop, Uplink uplink, RunMessage.Open open) {
@@ -60,11 +63,15 @@ final class Announcement {
         if (isMade()) {
             uplink.send(open, 0);
             expectedSent = 0;
+            if (confirmed.isDone()) {
+                uplink.send(new RunMessage.Age(open.run(), loop.now() - confirmedAt), 0);
+            }
         }
     }
 
     void confirmed() {
         uplink.bindToEpoch();
+        confirmedAt = confirmed.isDone() ? confirmedAt : loop.now();
         confirmed.complete(null);
     }
 
@@ -75,10 +82,30 @@ final class Announcement {
         }
     }
 
-    void close() {
-        if (isMade()) {
-            uplink.send(new RunMessage.Close(open.run()), 0);
+    /** The run stays announced until the control leader has confirmed this. Only the first goodbye counts. */
+    void sayGoodbye(RunMessage.Ending ending, boolean dropsCalls) {
+        if (!isMade()) {
+            close(true);
+        } else if (goodbye == null) {
+            goodbye = new RunMessage.Goodbye(open.run(), ending, dropsCalls);
+            repeatGoodbye();
         }
+    }
+
+    void repeatGoodbye() {
+        if (isMade() && goodbye != null) {
+            sendExpected();
+            uplink.send(goodbye, 0);
+        }
+    }
+
+    /** Completes once there is no more to say, with whether the cluster knows how the run ended. Any thread. */
+    CompletableFuture<Boolean> parted() {
+        return parted;
+    }
+
+    void close(boolean heard) {
+        parted.complete(heard);
         state = State.CLOSED;
     }
 }

@@ -1,19 +1,30 @@
 package dev.knotwork.client;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.inputs.Assumptions;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Signature;
+import dev.knotwork.values.content.Stamped;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One top-level call, from its encoding to its answer. Its futures complete on the loop's thread, as a rule. */
 public final class Call {
+    private static final byte[] SHELVED = {};
+    private static final CompletableFuture<Optional<Corrections.Ahead>> NO_CORRECTION =
+            CompletableFuture.completedFuture(Optional.empty());
+
     private final Key bundle;
     private final String routine;
     private final Signature signature;
@@ -32,6 +43,28 @@ public final class Call {
     @Nullable
     CallStream stream;
 
+    /** Where it was submitted, if on its own. */
+    @Nullable
+    RunEndpoint endpoint;
+
+    /** The name of the thread that made it. */
+    final String thread;
+
+    /** How many times it has been corrected. */
+    final int round;
+
+    /** How many of those rounds a first answer has asked for. */
+    final int confirmations;
+
+    /** All the corrections that it is sent with. */
+    final Map<String, String> told;
+
+    /** What was begun as its answer arrived, until that is taken or withdrawn. */
+    private final AtomicReference<CompletableFuture<Optional<Corrections.Ahead>>> correction =
+            new AtomicReference<>(NO_CORRECTION);
+
+    private volatile boolean isWithdrawn;
+
     /** When the loop first saw it. */
     long since;
 
@@ -42,6 +75,11 @@ public final class Call {
     /** Its program may never reach it, so it does not outlast its client. */
     volatile boolean isEarly;
 
+    /** Where its answer waits, in place of in {@link #outcome}, if its stream has a shelf. */
+    private Shelf.@Nullable Place shelved;
+
+    private int answerBytes;
+
     /** The call that was sent in its place, or itself. */
     private Call carrier = this;
 
@@ -50,11 +88,29 @@ public final class Call {
         this.bundle = bundle;
         this.routine = routine;
         this.signature = signature;
+        this.thread = Corrections.threadName(Assumptions.MAIN_THREAD);
+        this.round = 0;
+        this.confirmations = 0;
+        this.told = Map.of();
         Arguments encoded = signature.passEarly(arguments);
         this.arguments = encoded.bytes();
         this.abridged = encoded.abridged();
         this.unsynced = encoded.isDurable() ? null : encoded;
         this.passed = encoded.mayBeNeeded() ? encoded : null;
+    }
+
+    /** The same call in another environment. */
+    Call(Call answered, Key bundle, Map<String, String> corrections, boolean confirms) {
+        this.bundle = bundle;
+        this.routine = answered.routine;
+        this.signature = answered.signature;
+        this.arguments = answered.arguments;
+        this.abridged = answered.abridged;
+        this.thread = answered.thread;
+        this.round = answered.round + 1;
+        this.confirmations = answered.confirmations + (confirms ? 1 : 0);
+        this.told = new HashMap<>(answered.told);
+        told.putAll(corrections);
     }
 
     /** Names the code, and the environment that it sees. */
@@ -76,7 +132,12 @@ public final class Call {
 
     /** Whether it has an answer that the same call will always get, whichever objects it is made with. */
     public boolean isSaved() {
-        return outcome.state() == Future.State.SUCCESS && !Outcomes.isFailure(outcome.resultNow()) && passed == null;
+        return outcome.state() == Future.State.SUCCESS && !hasFailed() && passed == null;
+    }
+
+    /** Whether its answer has come, and is a failure of circumstance. */
+    public boolean hasFailed() {
+        return outcome.state() == Future.State.SUCCESS && Outcomes.isFailure(outcome.resultNow());
     }
 
     public void awaitAcceptance() {
@@ -85,12 +146,37 @@ public final class Call {
 
     /** Waits for the answer, and returns a fresh copy of the result or throws what the call threw. */
     public @Nullable Object result() {
-        byte[] bytes = Blocking.get(outcome);
+        return resultOf(awaitOutcome());
+    }
+
+    /** The part of {@link #result} that waits for the call. It runs none of the program's code. */
+    @SuppressWarnings("ReferenceEquality")
+    public byte[] awaitOutcome() {
+        byte[] bytes = takeAnswer();
+        if (Stamped.hasAssumptions(bytes)) {
+            Call sent = carrier;
+            while (sent.carrier != sent) {
+                sent = sent.carrier;
+            }
+            CallStream sentOn = sent.stream;
+            bytes = Corrections.confirmed(
+                    sent, thread, bytes, sentOn != null ? sentOn.endpoint : Objects.requireNonNull(sent.endpoint));
+        }
+        return bytes;
+    }
+
+    public @Nullable Object resultOf(byte[] bytes) {
         try {
             return signature.decodeOutcome(bytes, passed);
         } catch (Throwable thrown) {
             throw Blocking.rethrow(FailedCalls.note(thrown, this));
         }
+    }
+
+    /** Waits for the answer. One that is on a shelf can be taken only once. */
+    byte[] takeAnswer() {
+        byte[] bytes = Blocking.get(outcome);
+        return shelved == null ? bytes : shelved.take();
     }
 
     /** Takes the answer of an identical call that has been sent, in place of being sent itself. */
@@ -124,10 +210,21 @@ public final class Call {
 
     /** Takes back a call of a stream that its program will not reach after all. It then fails, unless it has ended. */
     public void withdraw() {
+        carrier.isWithdrawn = true;
+        carrier.withdrawCorrection();
         CallStream sentOn = carrier.stream;
         if (sentOn != null && !isDone()) {
             sentOn.endpoint.withdraw(carrier);
         }
+    }
+
+    CompletableFuture<Optional<Corrections.Ahead>> takeCorrection() {
+        return correction.getAndSet(NO_CORRECTION);
+    }
+
+    void withdrawCorrection() {
+        var _ = takeCorrection()
+                .thenAccept(ahead -> ahead.ifPresent(sent -> sent.call().withdraw()));
     }
 
     /** Tells the cluster that the program is waiting for this call of a stream, so that early ones do not hold it up. */
@@ -154,7 +251,7 @@ public final class Call {
 
     /** What it holds in memory, once it is done. */
     public int heldBytes() {
-        return bytes() + 100 + (outcome.state() == Future.State.SUCCESS ? outcome.resultNow().length : 0);
+        return bytes() + 100 + (outcome.state() == Future.State.SUCCESS ? answerBytes : 0);
     }
 
     boolean isPatient() {
@@ -174,10 +271,27 @@ public final class Call {
     }
 
     void answer(byte[] bytes) {
-        if (passed != null && !outcome.isDone() && !Outcomes.needsArguments(bytes)) {
+        if (passed != null && !outcome.isDone() && !Stamped.hasAssumptions(bytes) && !Outcomes.needsArguments(bytes)) {
             passed = null;
         }
-        if (outcome.complete(bytes) && stream != null) {
+        if (outcome.isDone()) {
+            return;
+        }
+        answerBytes = bytes.length;
+        try {
+            shelved = stream == null || stream.shelf == null ? null : stream.shelf.put(bytes);
+        } catch (KnotworkException noRoom) {
+            fail(noRoom);
+            return;
+        }
+        // The corrected answer will wait in memory, so there must be room for it.
+        if (stream != null && Stamped.hasAssumptions(bytes) && (stream.shelf == null || !stream.shelf.overflows())) {
+            correction.set(Corrections.begin(this, bytes, stream.endpoint));
+            if (isWithdrawn) {
+                withdrawCorrection();
+            }
+        }
+        if (outcome.complete(shelved == null ? bytes : SHELVED) && stream != null) {
             stream.window.leave(this);
         }
     }

@@ -1,5 +1,7 @@
 package dev.knotwork.client;
 
+import org.jspecify.annotations.Nullable;
+
 /** Calls that belong together, such as those of one map, and are sent at the cluster's pace. Any thread may send. */
 public final class CallStream {
     final SendWindow window;
@@ -12,10 +14,19 @@ public final class CallStream {
 
     final RunEndpoint endpoint;
 
+    /** Where its answers wait, if each is read once. It is set before the first call is sent. */
+    @Nullable
+    Shelf shelf;
+
     CallStream(RunEndpoint endpoint, SendWindow window, boolean patient) {
         this.endpoint = endpoint;
         this.window = window;
         this.patient = patient;
+    }
+
+    /** No more calls will be sent on it. */
+    void end() {
+        endpoint.ended(this);
     }
 
     /** Submits a call, first waiting for room if there is none. */

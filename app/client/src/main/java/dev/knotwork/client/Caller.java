@@ -3,16 +3,21 @@ package dev.knotwork.client;
 import static java.util.Objects.requireNonNull;
 
 import dev.knotwork.code.Bundle;
+import dev.knotwork.code.BundleLoader;
 import dev.knotwork.code.ProgramValues;
 import dev.knotwork.code.Salts;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.inputs.FileUsers;
 import dev.knotwork.code.inputs.UncheckedInputs;
+import dev.knotwork.code.library.ClassPath;
+import dev.knotwork.code.library.Rebuilds;
 import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.values.call.Signature;
 import dev.knotwork.values.form.Values;
 import java.io.Serializable;
 import java.lang.reflect.Method;
+import java.net.URLClassLoader;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -26,20 +31,60 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes a session's calls out of the lambdas of a program that has not been woven. */
 public final class Caller {
+    /**
+     * What decides where a call's code finds classes and resources.
+     *
+     * @param context null if it is the loader itself, or above it
+     * @param isNarrow whether the context loader lacks what the loader itself has
+     * @param urls how many the two list, which {@code addURL} raises
+     */
+    record Loaders(ClassLoader own, @Nullable ClassLoader context, boolean isNarrow, int urls) {
+        static Loaders now(ClassLoader own) {
+            ClassLoader context = Thread.currentThread().getContextClassLoader();
+            boolean isNarrow = context != own && ClassPath.isNarrow(context, own);
+            for (ClassLoader next = own; next != null; next = next.getParent()) {
+                context = next == context ? null : context;
+            }
+            return new Loaders(own, context, isNarrow, urlsOf(own) + urlsOf(context));
+        }
+
+        private static int urlsOf(@Nullable ClassLoader loader) {
+            if (loader == null || loader instanceof BundleLoader) {
+                return 0;
+            }
+            return urlsOf(loader.getParent()) + (loader instanceof URLClassLoader listed ? listed.getURLs().length : 0);
+        }
+    }
+
     /** The code of one class loader, which is durable on the cluster. */
-    record Shipped(Bundle bundle, Salts salts, Values values, StaticChecks statics, UncheckedInputs unchecked) {}
+    record Shipped(
+            Loaders loaders,
+            Bundle bundle,
+            Salts salts,
+            Values values,
+            StaticChecks statics,
+            UncheckedInputs unchecked,
+            FileUsers fileAskers) {}
 
     private final Session session;
     private final SaltLease lease;
+    private final Publishing publishing;
     private final Consumer<String> notices;
     private final Set<String> told = ConcurrentHashMap.newKeySet();
-    private final Map<ClassLoader, Shipped> shipped = new HashMap<>();
+    private final Map<Loaders, Shipped> shipped = new HashMap<>();
     private final Map<Method, LambdaBody> bodies = new ConcurrentHashMap<>();
+
+    private final Set<Class<?>> checked = ConcurrentHashMap.newKeySet();
 
     public Caller(Session session, Consumer<String> notices) {
         this.notices = notices;
         this.session = session;
+        this.publishing = new Publishing(session);
         this.lease = new SaltLease(session);
+        ClassLoader context = Thread.currentThread().getContextClassLoader();
+        if (!(context instanceof BundleLoader)) {
+            Rebuilds.note(context);
+        }
     }
 
     /** Sends a lambda that takes nothing. */
@@ -62,16 +107,18 @@ public final class Caller {
             BiConsumer<? super T, @Nullable Object> results,
             boolean ownResults) {
         Lambda lambda = Lambda.read(function);
-        // Asking again could fail in an outage, which a stream that has begun must outlast.
-        Salts salts = lease.current();
-        AtomicReference<LambdaBody> body = new AtomicReference<>(bodyOf(lambda, salts));
+        SaltLease own = new SaltLease(session, patient);
+        AtomicReference<Salts> salts = new AtomicReference<>(lease.current());
+        AtomicReference<LambdaBody> body = new AtomicReference<>(bodyOf(lambda, requireNonNull(salts.get())));
         Supplier<LambdaBody> now = () -> {
-            if (!requireNonNull(body.get()).code().bundle.isCurrent()) {
-                body.set(bodyOf(lambda, salts));
+            Shipped code = requireNonNull(body.get()).code();
+            if (!code.salts.equals(salts.get()) || !code.bundle.isCurrent()) {
+                body.set(bodyOf(lambda, requireNonNull(salts.get())));
             }
             return requireNonNull(body.get()).now();
         };
-        LambdaMap<T> map = new LambdaMap<>(lambda, now, session.stream(patient), results, ownResults);
+        Runnable renew = () -> salts.set(own.current());
+        LambdaMap<T> map = new LambdaMap<>(lambda, now, renew, session.stream(patient), results, ownResults);
         if (items instanceof Collection<?> collection) {
             session.expect(collection.size());
         }
@@ -81,10 +128,18 @@ public final class Caller {
     private LambdaBody bodyOf(Lambda lambda, Salts salts) {
         Method method = lambda.body();
         LambdaBody known = bodies.get(method);
-        if (known != null && known.code().salts == salts && known.code().bundle.isCurrent()) {
+        Loaders loaders = Loaders.now(method.getDeclaringClass().getClassLoader());
+        if (known != null
+                && known.code().loaders.equals(loaders)
+                && known.code().salts.equals(salts)
+                && known.code().bundle.isCurrent()) {
             return known;
         }
-        Shipped code = ship(method.getDeclaringClass().getClassLoader(), salts);
+        Shipped code = publishing.inTurn(() -> ship(loaders, salts));
+        if (!checked.contains(method.getDeclaringClass())) {
+            code.bundle.requireSame(method.getDeclaringClass());
+            checked.add(method.getDeclaringClass());
+        }
         LambdaBody body = new LambdaBody(code, Routine.nameOf(method), Signature.of(code.values, method));
         body.code().unchecked.noticesFrom(Symbol.of(method)).stream()
                 .filter(told::add)
@@ -93,22 +148,26 @@ public final class Caller {
         return body;
     }
 
-    private synchronized Shipped ship(ClassLoader loader, Salts salts) {
-        Shipped before = shipped.get(loader);
-        if (before != null && before.salts == salts && before.bundle.isCurrent()) {
+    private Shipped ship(Loaders loaders, Salts salts) {
+        ClassLoader loader = loaders.own;
+        Shipped before = shipped.get(loaders);
+        if (before != null && before.salts.equals(salts) && before.bundle.isCurrent()) {
             return before;
         }
         Bundle bundle = (before == null ? Bundle.ofClassPath(loader) : before.bundle).with(salts);
         bundle.publish(session.chunks());
         Shipped code = before == null
                 ? new Shipped(
+                        loaders,
                         bundle,
                         salts,
                         ProgramValues.of(bundle, loader, session.chunks()),
                         bundle.staticsIn(loader),
-                        bundle.uncheckedInputs())
-                : new Shipped(bundle, salts, before.values, before.statics, before.unchecked);
-        shipped.put(loader, code);
+                        bundle.uncheckedInputs(),
+                        bundle.fileAskers())
+                : new Shipped(
+                        loaders, bundle, salts, before.values, before.statics, before.unchecked, before.fileAskers);
+        shipped.put(loaders, code);
         return code;
     }
 }

@@ -1,5 +1,6 @@
 package dev.knotwork.client;
 
+import dev.knotwork.KnotworkException;
 import dev.knotwork.values.form.Survey;
 import dev.knotwork.values.form.Values;
 import java.lang.reflect.Array;
@@ -65,10 +66,16 @@ final class Captures {
             return;
         }
         decided = true;
-        if (surveys.stream().mapToInt(survey -> survey.objects().size()).sum() == objects.size()) {
+        if (surveys.stream().mapToInt(survey -> survey.objects().size()).sum() == objects.size()
+                && surveys.stream().noneMatch(survey -> survey.holdsInRef(objects))) {
             @Nullable Object[] standIns = captured.clone();
             Arrays.setAll(standIns, i -> types[i].isPrimitive() ? captured[i] : values.byDigest(captured[i]));
             objects.forEach(object -> outlines.add(outline(object)));
+            for (Object object : objects) {
+                if (object instanceof Object[] array) {
+                    outlines.add(outline(Arrays.asList(array)));
+                }
+            }
             stored = standIns;
         }
     }
@@ -76,19 +83,36 @@ final class Captures {
     /** What may stand for the values beside this item, or null if they must go whole. */
     @Nullable
     Object @Nullable [] storedBeside(Survey item) {
-        return item.objects().stream().anyMatch(objects::contains) ? null : stored;
+        return stored == null || maySharePartWith(item) ? null : stored;
+    }
+
+    private boolean maySharePartWith(Survey item) {
+        if (item.objects().isEmpty() && item.refs().isEmpty()) {
+            return false;
+        }
+        return item.objects().stream().anyMatch(objects::contains)
+                || item.holdsInRef(objects)
+                || surveys.stream().anyMatch(survey -> survey.holdsInRef(item.objects()))
+                || (item.holdsUniqueInRef() && surveys.stream().anyMatch(Survey::holdsUniqueInRef));
     }
 
     /** Whether a result may hold a copy of a stored object, where it should hold that object. Then they go whole from now on. */
     boolean mayBeCopiedIn(@Nullable Object result) {
-        boolean may = !outlines.isEmpty()
-                && Survey.of(values, result, "Cannot read a result").objects().stream()
-                        .map(Captures::outline)
-                        .anyMatch(outlines::contains);
+        if (outlines.isEmpty()) {
+            return false;
+        }
+        Survey survey = Survey.of(values, result, "Cannot read a result");
+        boolean may = survey.holdsView()
+                || survey.objects().stream().map(Captures::outline).anyMatch(outlines::contains);
         if (may) {
             stored = null;
         }
         return may;
+    }
+
+    /** The same for an exception, which ends the map and so is not worth searching. */
+    boolean mayBeCopiedInThrown(Throwable thrown) {
+        return !outlines.isEmpty() && !(thrown instanceof KnotworkException);
     }
 
     /** Something that is equal for an object and any copy of it, and is quick to find. */

@@ -11,11 +11,19 @@ import org.jspecify.annotations.Nullable;
 /** The futures of submitted calls. Each is completed on a thread of its own, so that no callback can hold up another. */
 public final class Futures {
     private static final ScopedValue<Call> DELIVERING = ScopedValue.newInstance();
+    private static final DecodingTurn TURN = new DecodingTurn();
     private static final long POLL_MILLIS = 5;
     private static final long NOTICE_MILLIS = 3000;
 
     /** Bounded by the calls that the cluster accepts. It is read under its lock, or a chain of calls could slip past a reader. */
     private final Map<Call, CompletableFuture<?>> open = Collections.synchronizedMap(new LinkedHashMap<>());
+
+    private volatile boolean anyFailed;
+
+    /** Whether any that was still wanted has ended with an exception. */
+    public boolean anyFailed() {
+        return anyFailed;
+    }
 
     public CompletableFuture<@Nullable Object> of(Call call) {
         CompletableFuture<@Nullable Object> future = new CompletableFuture<>();
@@ -27,8 +35,12 @@ public final class Futures {
 
     private void deliver(Call call, CompletableFuture<@Nullable Object> future) {
         try {
-            future.complete(call.result());
+            byte[] outcome = call.awaitOutcome();
+            future.complete(TURN.<@Nullable Object>during(() -> call.resultOf(outcome)));
         } catch (Throwable thrown) {
+            if (!future.isCancelled()) {
+                anyFailed = true;
+            }
             future.completeExceptionally(thrown);
         } finally {
             open.remove(call);
@@ -49,7 +61,7 @@ public final class Futures {
         }
     }
 
-    private boolean anyWanted() {
+    public boolean anyWanted() {
         synchronized (open) {
             return !open.values().stream().allMatch(CompletableFuture::isCancelled);
         }

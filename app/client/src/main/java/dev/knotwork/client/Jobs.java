@@ -2,16 +2,19 @@ package dev.knotwork.client;
 
 import dev.knotwork.BusyException;
 import dev.knotwork.KnotworkException;
+import dev.knotwork.protocol.RunMessage.Settled;
 import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -105,6 +108,19 @@ final class Jobs {
         // A leader forgets a job once it has finished, and might then refuse it. So one in doubt is not open to
         // refusal.
         return new Submit(run, job.id, job.tasks, job.accepted || job.inDoubt);
+    }
+
+    /** The calls of a job that need no answer, if there are any. */
+    Optional<Settled> settled(long id) {
+        Job job = open.get(id);
+        if (job == null || job.unfinished == job.calls.size()) {
+            return Optional.empty();
+        }
+        BitSet calls = new BitSet();
+        for (int index = 0; index < job.calls.size(); index++) {
+            calls.set(index, job.calls.get(index) == null);
+        }
+        return Optional.of(new Settled(run, id, calls.toByteArray()));
     }
 
     /** When {@link #next} may have something that it has not now, if no message comes first. */

@@ -1,5 +1,6 @@
 package dev.knotwork.client;
 
+import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.values.call.Signature;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,11 @@ record LambdaBody(Caller.Shipped code, String name, Signature signature) {
     /** The same, named with the fingerprint of the static state that it reads, as that is now. */
     LambdaBody now() {
         return new LambdaBody(code, code.statics().withFingerprint(name), signature);
+    }
+
+    /** The same, for a call whose result is to show that the static state agrees for other calls too. */
+    LambdaBody strict() {
+        return new LambdaBody(code, StaticChecks.strict(name), signature);
     }
 
     Call call(@Nullable Object[] arguments) {

@@ -1,19 +1,33 @@
 package dev.knotwork.client;
 
+import dev.knotwork.Knot;
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.form.Survey;
 import java.lang.reflect.Array;
+import java.lang.reflect.Method;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.Vector;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +36,14 @@ import org.jspecify.annotations.Nullable;
  * One {@code Cluster.map}, which must give what its calls would give one by one. They are sent ahead of their turn, and
  * the program's iterator and consumer run meanwhile. So a result is handed over only if its call would still be the same.
  */
+@SuppressWarnings("ReferenceEquality")
 final class LambdaMap<T extends @Nullable Object> {
     private static final int MOST_REPEATED_BYTES = 512;
+
+    /** Stands for a result that only another call can give. */
+    private static final Object AGAIN = new Object();
+
+    private static final long MOST_ITEM_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
     /** The collections whose iterators run none of the program's code. */
     private static final Set<Class<?>> PLAIN = Set.of(
@@ -32,28 +52,50 @@ final class LambdaMap<T extends @Nullable Object> {
             List.of(0).getClass(),
             Arrays.asList().getClass());
 
+    /** Reading these or their views again has no effect, and no other thread may change them meanwhile. */
+    private static final Set<Class<?>> REREADABLE = Set.of(
+            ArrayList.class,
+            LinkedList.class,
+            Vector.class,
+            ArrayDeque.class,
+            PriorityQueue.class,
+            HashSet.class,
+            LinkedHashSet.class,
+            TreeSet.class,
+            HashMap.class,
+            LinkedHashMap.class,
+            TreeMap.class);
+
     /** All that a call depends on, but for its item. */
     private record State(LambdaBody body, Captures captures) {
         boolean isSameAs(State other) {
             return StaticChecks.keepsValues(body.name(), other.body.name())
-                    && body.code()
-                            .bundle()
-                            .key()
-                            .equals(other.body.code().bundle().key())
+                    && body.code().bundle().isSameButForSalts(other.body.code().bundle())
                     && captures.isSameAs(other.captures);
         }
     }
 
-    /** @param itemDigest null if the item cannot change */
+    /**
+     * @param itemDigest null if the item cannot change
+     * @param itemBytes the memory that keeping the item may cost
+     */
     private record Sent<T extends @Nullable Object>(
-            T item, @Nullable Key itemDigest, State state, Call call, boolean whole) {}
+            T item, @Nullable Key itemDigest, long itemBytes, State state, Call call, boolean whole) {}
 
     private final Supplier<LambdaBody> bodies;
+    private final Runnable renewSalts;
+    private final Method method;
     private final Class<?> itemType;
     private final CallStream stream;
     private final BiConsumer<? super T, @Nullable Object> results;
     private final boolean ownResults;
     private final Deque<Sent<T>> sent = new ArrayDeque<>();
+    private final Shelf shelf = new Shelf(2 * SendWindow.MOST_BYTES);
+    private long itemBytes;
+
+    /** A second iterator that moves as a loop's would, if the consumer could change the items and they can be read twice. */
+    private @Nullable Iterator<?> inTurn;
+
     private State state;
 
     /** Whether the program's code has run since the state was taken, and whether it has at all. */
@@ -67,16 +109,20 @@ final class LambdaMap<T extends @Nullable Object> {
 
     /**
      * @param bodies gives the lambda's body in the present environment and static state
+     * @param renewSalts makes those bodies honour every {@code drop} so far. It waits for the cluster, as sending may.
      * @param ownResults the consumer is ours, and changes nothing of the program's
      */
     LambdaMap(
             Lambda lambda,
             Supplier<LambdaBody> bodies,
+            Runnable renewSalts,
             CallStream stream,
             BiConsumer<? super T, @Nullable Object> results,
             boolean ownResults) {
-        Class<?>[] types = lambda.body().getParameterTypes();
+        method = lambda.body();
+        Class<?>[] types = method.getParameterTypes();
         this.bodies = bodies;
+        this.renewSalts = renewSalts;
         this.itemType = types[types.length - 1];
         this.stream = stream;
         this.results = results;
@@ -86,8 +132,58 @@ final class LambdaMap<T extends @Nullable Object> {
     }
 
     void run(Iterable<? extends T> items) {
+        stream.shelf = shelf;
+        try (shelf) {
+            sendAndDeliver(items);
+        } finally {
+            stream.end();
+            // One by one, these calls would never have been made. An interrupt leaves accepted calls be, as it says.
+            if (!Thread.currentThread().isInterrupted()) {
+                withdrawRest();
+            }
+        }
+    }
+
+    private void sendAndDeliver(Iterable<? extends T> items) {
         boolean plain = PLAIN.contains(items.getClass());
-        for (Iterator<? extends T> rest = items.iterator(); ; ) {
+        inTurn = !ownResults && (plain || isRereadable(items)) ? items.iterator() : null;
+        Iterator<? extends T> rest = items.iterator();
+        boolean isJdkCollection =
+                items instanceof Collection && items.getClass().getClassLoader() == null;
+        // The program's code may change a file that a first answer reads, and that answer would stand for good.
+        boolean isOneByOne = !isJdkCollection && takesFirstAnswers();
+        // What a call was told of a file is checked at its turn, and by then the iterator would have run further.
+        isOneByOne |= !isJdkCollection && state.body.code().fileAskers().include(Routine.nameOf(method));
+        State last;
+        boolean mayHaveMore;
+        do {
+            sendAll(rest, plain, isOneByOne);
+            last = state;
+            mayHaveMore = !ownResults && !sent.isEmpty();
+            deliver(0);
+        } while (mayHaveMore); // The consumer has run since the iterator said that it had no more.
+        if (!disturbed) {
+            // Only another thread can have changed anything.
+            stale = true;
+            require(last.isSameAs(now()));
+        }
+    }
+
+    /** One of the JDK's wrappers gives the spliterator of what it wraps, and making one reads nothing. */
+    private static boolean isRereadable(Iterable<?> items) {
+        Class<?> host = items.getClass().getNestHost();
+        return REREADABLE.contains(
+                host == Collections.class ? items.spliterator().getClass().getNestHost() : host);
+    }
+
+    private boolean takesFirstAnswers() {
+        Knot knot = method.getAnnotation(Knot.class);
+        return (knot != null && knot.acceptFirstAnswer())
+                || state.body.code().values().leadsToFirstAnswer(method);
+    }
+
+    private void sendAll(Iterator<? extends T> rest, boolean plain, boolean isOneByOne) {
+        while (true) {
             Sent<T> next;
             try {
                 stale |= !plain;
@@ -95,7 +191,7 @@ final class LambdaMap<T extends @Nullable Object> {
                 if (!rest.hasNext()) {
                     break;
                 }
-                next = prepare(rest.next());
+                next = prepare(rest.next(), plain || ownResults);
             } catch (Throwable thrown) {
                 // Earlier items' results and failures come first, as they would in a loop.
                 deliver(0);
@@ -106,17 +202,18 @@ final class LambdaMap<T extends @Nullable Object> {
             } while (!stream.window.awaitRoom());
             stream.send(next.call);
             sent.add(next);
-        }
-        State last = state;
-        deliver(0);
-        if (!disturbed) {
-            // Only another thread can have changed anything.
-            stale = true;
-            require(last.isSameAs(now()));
+            itemBytes += next.itemBytes;
+            if (isOneByOne) {
+                deliver(0);
+            }
         }
     }
 
-    private Sent<T> prepare(T item) {
+    /** @param isHeld the program holds all the items anyway */
+    private Sent<T> prepare(T item, boolean isHeld) {
+        if (disturbed) {
+            renewSalts.run(); // The program may have waited for a drop.
+        }
         State now = now();
         if (large) {
             now.captures.store();
@@ -125,13 +222,25 @@ final class LambdaMap<T extends @Nullable Object> {
         @Nullable Object[] stored = now.captures.storedBeside(survey);
         Call call = call(now.body, stored != null ? stored : now.captures.whole(), item);
         large |= call.arguments().length > MOST_REPEATED_BYTES || Outcomes.isSpilled(call.arguments());
-        return new Sent<>(item, survey.objects().isEmpty() ? null : survey.digest(), now, call, stored == null);
+        return new Sent<>(
+                item,
+                survey.objects().isEmpty() ? null : survey.digest(),
+                isHeld ? 0 : survey.bytes(),
+                now,
+                call,
+                stored == null);
     }
 
-    /** Hands over the results that are ready, and waits for more until at most {@code keep} calls are left. */
+    /** Hands over the results that are ready, and waits for more until at most {@code keep} calls are left, and they fit in memory. */
     private void deliver(long keep) {
-        while (!sent.isEmpty() && (sent.size() > keep || sent.getFirst().call.isDone())) {
+        while (!sent.isEmpty()
+                && (sent.size() > keep
+                        || itemBytes > MOST_ITEM_BYTES
+                        || shelf.overflows()
+                        || sent.getFirst().call.isDone())) {
             Sent<T> first = sent.removeFirst();
+            itemBytes -= first.itemBytes;
+            require(isStillListed(first));
             require(first.state.isSameAs(now())
                     && (!disturbed
                             || first.itemDigest == null
@@ -140,9 +249,12 @@ final class LambdaMap<T extends @Nullable Object> {
             LambdaBody body = now().body;
             boolean isOutdated =
                     !body.name().equals(first.state.body.name()) && !body.name().equals(compared);
-            Object result = isOutdated ? null : first.call.result();
-            if (isOutdated || (!first.whole && first.state.captures.mayBeCopiedIn(result))) {
-                Call again = call(body, first.state.captures.whole(), first.item);
+            if (isOutdated) {
+                first.call.whenDone(first.call::takeAnswer);
+            }
+            Object result = isOutdated ? AGAIN : resultOf(first);
+            if (result == AGAIN) {
+                Call again = call(isOutdated ? body.strict() : body, first.state.captures.whole(), first.item);
                 stream.send(again);
                 result = again.result();
             }
@@ -151,6 +263,39 @@ final class LambdaMap<T extends @Nullable Object> {
             disturbed |= !ownResults;
             results.accept(first.item, result);
         }
+    }
+
+    private void withdrawRest() {
+        sent.forEach(unreached -> unreached.call.withdraw());
+    }
+
+    private boolean isStillListed(Sent<T> next) {
+        if (inTurn == null) {
+            return true;
+        }
+        if (!inTurn.hasNext()) {
+            return false;
+        }
+        Object item = inTurn.next();
+        return item == next.item || (next.itemDigest == null && Objects.equals(next.item, item));
+    }
+
+    private @Nullable Object resultOf(Sent<T> next) {
+        Object result;
+        try {
+            result = next.call.result();
+        } catch (Throwable thrown) {
+            if (!next.whole && next.state.captures.mayBeCopiedInThrown(thrown)) {
+                // It is made again for an exception that holds the program's own objects, and must not queue behind the
+                // rest.
+                withdrawRest();
+                Call again = call(next.state.body, next.state.captures.whole(), next.item);
+                stream.send(again);
+                again.result();
+            }
+            throw thrown;
+        }
+        return !next.whole && next.state.captures.mayBeCopiedIn(result) ? AGAIN : result;
     }
 
     private State now() {

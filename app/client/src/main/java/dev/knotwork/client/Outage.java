@@ -12,13 +12,16 @@ final class Outage {
     private static final long SAME_OUTAGE_NANOS = 5_000_000_000L;
 
     private final Consumer<String> notices;
+    private final Progress progress;
     private @Nullable String cause;
     private long since;
     private boolean noticed;
     private long heardAt;
     private long shardOutageUntil = Long.MIN_VALUE;
+    private long noWorkerUntil = Long.MIN_VALUE;
 
-    Outage(Consumer<String> notices) {
+    Outage(Consumer<String> notices, Progress progress) {
+        this.progress = progress;
         this.notices = notices;
     }
 
@@ -34,13 +37,23 @@ final class Outage {
         cause = cause == null ? null : SILENT;
     }
 
+    /** A leader has dealt with a call. */
     void heardLeader(long now) {
+        end();
+        heardAt = now;
+    }
+
+    /** A leader is in reach, though it may be unable to accept calls. */
+    void end() {
+        if (cause == null) {
+            return;
+        }
         if (noticed) {
             notices.accept("The cluster is back.");
         }
         cause = null;
         noticed = false;
-        heardAt = now;
+        progress.cutOff = false;
     }
 
     /** Tells a user whose calls are waiting, once it has outlasted an election. */
@@ -58,6 +71,13 @@ final class Outage {
                     "A shard has no leader, so a majority of some stripe's machines may be down. Accepted calls will finish when it is back.");
         }
         shardOutageUntil = now + SAME_OUTAGE_NANOS;
+    }
+
+    void noWorker(long now) {
+        if (now >= noWorkerUntil) {
+            notices.accept("No worker is connected. Accepted calls will finish when one is.");
+        }
+        noWorkerUntil = now + SAME_OUTAGE_NANOS;
     }
 
     boolean beganBy(long time) {

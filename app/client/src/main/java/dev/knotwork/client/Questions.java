@@ -17,6 +17,7 @@ final class Questions {
     private static final class Question {
         final NodeMessage.Query query;
         final CompletableFuture<String> reply;
+        final boolean patient;
         final long since;
         long sentAt;
 
@@ -24,7 +25,8 @@ final class Questions {
         @Nullable
         String refusal;
 
-        Question(NodeMessage.Query query, CompletableFuture<String> reply, long since) {
+        Question(NodeMessage.Query query, CompletableFuture<String> reply, boolean patient, long since) {
+            this.patient = patient;
             this.query = query;
             this.reply = reply;
             this.since = since;
@@ -39,8 +41,8 @@ final class Questions {
         this.uplink = uplink;
     }
 
-    void ask(String verb, List<String> arguments, CompletableFuture<String> reply, long now) {
-        Question question = new Question(new NodeMessage.Query(nextId++, verb, arguments), reply, now);
+    void ask(String verb, List<String> arguments, boolean patient, CompletableFuture<String> reply, long now) {
+        Question question = new Question(new NodeMessage.Query(nextId++, verb, arguments), reply, patient, now);
         open.put(question.query.id(), question);
         send(question, now);
     }
@@ -59,6 +61,20 @@ final class Questions {
         }
     }
 
+    /** This hub may be the only one that is cut off from the leader, so its word is final only if no other is left. */
+    void refused(NodeMessage.NoLeader refusal) {
+        Question question = open.get(refusal.query());
+        if (question != null && uplink.tryAnother()) {
+            question.refusal = refusal.why();
+        } else {
+            replied(new NodeMessage.Reply(refusal.query(), false, refusal.why()));
+        }
+    }
+
+    boolean isWaiting() {
+        return !open.isEmpty();
+    }
+
     void repeatAll(long now) {
         open.values().forEach(question -> send(question, now));
     }
@@ -71,9 +87,9 @@ final class Questions {
         }
     }
 
-    void failAskedBy(long time, String why) {
+    void failAskedBy(long time, boolean sparePatient, String why) {
         for (Question question : List.copyOf(open.values())) {
-            if (question.since <= time) {
+            if (question.since <= time && !(sparePatient && question.patient)) {
                 open.remove(question.query.id());
                 question.reply.completeExceptionally(
                         new KnotworkException(question.refusal != null ? question.refusal : why));

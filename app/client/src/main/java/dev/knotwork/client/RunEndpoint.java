@@ -14,10 +14,12 @@ import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.Uplink;
 import dev.knotwork.protocol.WorkMessage;
-import dev.knotwork.values.content.ChunkStore;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,8 +54,10 @@ public final class RunEndpoint implements Endpoint {
     private final Withdrawals withdrawals;
     private final Progress progress = new Progress();
     private final SendWindow window = new SendWindow();
+    private final Set<CallStream> patientStreams = ConcurrentHashMap.newKeySet();
     private final Transfers transfers;
     private final Questions questions;
+    private final AtomicLong retirements = new AtomicLong();
     private final Outage outage;
     private final CompletableFuture<@Nullable Void> connected = new CompletableFuture<>();
     private final CompletableFuture<@Nullable Void> left = new CompletableFuture<>();
@@ -63,6 +67,11 @@ public final class RunEndpoint implements Endpoint {
     private long nextSweep;
     private long nextBusyNotice;
     private long shardHeardAt;
+    private boolean isCancelled;
+    private long leftAt;
+
+    /** How long a goodbye is repeated, from when it was said or an outage began. */
+    private long goodbyeNanos;
 
     /** @param notices takes lines for the user, on the loop's thread */
     public RunEndpoint(Loop loop, List<Address> seeds, RunMessage.Open open, Consumer<String> notices) {
@@ -76,7 +85,7 @@ public final class RunEndpoint implements Endpoint {
         announcement = new Announcement(loop, uplink, open);
         transfers = new Transfers(loop, chunks, announcement::request);
         questions = new Questions(uplink);
-        outage = new Outage(notices);
+        outage = new Outage(notices, progress);
         jobs = new Jobs(run);
         arrivals = new Arrivals(loop, jobs);
         withdrawals = new Withdrawals(run, uplink);
@@ -105,11 +114,20 @@ public final class RunEndpoint implements Endpoint {
 
     /** Any thread. */
     CallStream stream(boolean patient) {
-        return new CallStream(this, window, patient);
+        CallStream stream = new CallStream(this, window, patient);
+        if (patient) {
+            patientStreams.add(stream);
+        }
+        return stream;
     }
 
     /** Any thread. */
-    ChunkStore chunks() {
+    void ended(CallStream stream) {
+        patientStreams.remove(stream);
+    }
+
+    /** Any thread. */
+    Transfers chunks() {
         return transfers;
     }
 
@@ -138,14 +156,20 @@ public final class RunEndpoint implements Endpoint {
         announcement.expect(calls);
     }
 
-    void ask(String verb, List<String> arguments, CompletableFuture<String> reply) {
-        questions.ask(verb, arguments, reply, loop.now());
+    /** @param patient it waits out an outage while a stream that does so is under way */
+    void ask(String verb, List<String> arguments, boolean patient, CompletableFuture<String> reply) {
+        questions.ask(verb, arguments, patient, reply, loop.now());
+    }
+
+    /** See {@link Session#retirements}. Any thread. */
+    long retirements() {
+        return retirements.get();
     }
 
     void cancel(CompletableFuture<String> reply) {
-        arrivals.end(cancelled());
+        cancelled();
         if (announcement.isMade()) {
-            ask("cancel", List.of(id()), reply);
+            ask("cancel", List.of(id()), false, reply);
         } else {
             reply.complete("");
         }
@@ -156,22 +180,40 @@ public final class RunEndpoint implements Endpoint {
         return HexFormat.of().toHexDigits(run);
     }
 
-    /** The loop has stopped, so nobody may be left waiting for it. */
+    /** The loop has stopped, so nothing can be sent, and nobody may be left waiting for it. */
     void abort(Throwable failure) {
         arrivals.end(new KnotworkException("The client has failed: " + failure, failure));
         connected.completeExceptionally(failure);
-        leave();
+        announcement.close(false);
+        stop();
     }
 
-    /** Fails whatever still waits. The cluster finishes what it has accepted, but for calls that were sent early. */
-    void leave() {
+    /**
+     * Fails whatever still waits, and says goodbye. Unless they are dropped, the cluster finishes the calls that it has
+     * accepted, but for those that were sent early.
+     */
+    void leave(RunMessage.Ending ending, boolean dropsCalls, long patienceNanos) {
+        if (left.isDone()) {
+            return;
+        }
+        leftAt = loop.now();
+        goodbyeNanos = patienceNanos;
         jobs.sent().filter(call -> call.isEarly).forEach(withdrawals::add);
         withdrawals.send();
+        announcement.sayGoodbye(isCancelled ? RunMessage.Ending.CANCELLED : ending, dropsCalls);
+        stop();
+    }
+
+    /** See {@link Announcement#parted}. Any thread. */
+    CompletableFuture<Boolean> parted() {
+        return announcement.parted();
+    }
+
+    private void stop() {
         arrivals.end(new KnotworkException(
                 CLOSED + " Accepted calls still finish, and making them again fetches the results."));
-        questions.failAskedBy(Long.MAX_VALUE, CLOSED);
+        questions.failAskedBy(Long.MAX_VALUE, false, CLOSED);
         transfers.close(CLOSED + " Read a Ref that a call returned before closing it.");
-        announcement.close();
         census.stop();
         left.complete(null);
     }
@@ -179,6 +221,7 @@ public final class RunEndpoint implements Endpoint {
     @Override
     public void opened(Link link) {
         uplink.opened();
+        retirements.incrementAndGet();
         outage.linked();
         chunks.repeat();
         connected.complete(null);
@@ -212,12 +255,21 @@ public final class RunEndpoint implements Endpoint {
             case RunMessage about when about.run() == run -> received(about);
             case NodeMessage.Outdated _ -> {
                 arrivals.end(new KnotworkException(OUTDATED));
-                questions.failAskedBy(Long.MAX_VALUE, OUTDATED);
+                questions.failAskedBy(Long.MAX_VALUE, false, OUTDATED);
                 transfers.close(OUTDATED);
-                leave();
+                announcement.close(false);
+                stop();
             }
             case NodeMessage.NoShardLeader _ -> outage.noShardLeader(loop.now());
-            case NodeMessage.Reply reply -> questions.replied(reply);
+            case NodeMessage.NoWorker _ when !jobs.isEmpty() -> outage.noWorker(loop.now());
+            case NodeMessage.Retired _ -> retirements.incrementAndGet();
+            case NodeMessage.Reply reply -> {
+                if (reply.ok()) {
+                    outage.end();
+                }
+                questions.replied(reply);
+            }
+            case NodeMessage.NoLeader refusal -> questions.refused(refusal);
             case NodeMessage about -> uplink.received(from, about);
             default -> {}
         }
@@ -225,7 +277,10 @@ public final class RunEndpoint implements Endpoint {
 
     private void received(RunMessage message) {
         switch (message) {
-            case RunMessage.Opened _ -> announcement.confirmed();
+            case RunMessage.Opened _ -> {
+                outage.end();
+                announcement.confirmed();
+            }
             case RunMessage.Accepted accepted -> {
                 outage.heardLeader(loop.now());
                 jobs.accepted(accepted.job());
@@ -241,7 +296,9 @@ public final class RunEndpoint implements Endpoint {
             case RunMessage.Allowance allowance -> window.allow(allowance.calls(), allowance.bytes());
             case RunMessage.Resync _ -> repeat();
             case RunMessage.Unavailable unavailable -> outage.begin(unavailable.reason(), loop.now());
-            case RunMessage.Cancel _ -> arrivals.end(cancelled());
+            case RunMessage.Cancel _ -> cancelled();
+            case RunMessage.Goodbye _ -> announcement.close(true);
+            case RunMessage.Checkpoint checkpoint -> uplink.send(checkpoint, 0);
             default -> {}
         }
     }
@@ -261,7 +318,10 @@ public final class RunEndpoint implements Endpoint {
         arrivals.handOver(now);
         progress.unanswered = !jobs.isEmpty();
         if (left.isDone()) {
-            return Long.MAX_VALUE;
+            if (now - leftAt >= goodbyeNanos || outage.beganBy(now - goodbyeNanos)) {
+                announcement.close(false);
+            }
+            return parted().isDone() ? Long.MAX_VALUE : Math.min(now + SWEEP_NANOS, uplink.tick(now));
         }
         if (!jobs.isEmpty()) {
             announcement.make();
@@ -271,6 +331,7 @@ public final class RunEndpoint implements Endpoint {
             sweep(now);
         }
         for (RunMessage.Submit job; uplink.isOpen() && (job = jobs.next(now)) != null; ) {
+            jobs.settled(job.job()).ifPresent(settled -> uplink.send(settled, 0));
             uplink.send(job, 0);
         }
         return Math.min(Math.min(nextSweep, jobs.wakeAt(now)), uplink.tick(now));
@@ -279,17 +340,21 @@ public final class RunEndpoint implements Endpoint {
     /** Tells those who have waited too long why. */
     private void sweep(long now) {
         long overdue = now - GIVE_UP_NANOS;
+        boolean underWay = patientStreams.stream().anyMatch(stream -> stream.begun);
         progress.cutOff = outage.beganBy(overdue);
-        questions.failAskedBy(overdue, outage.reason());
+        // On a slow link a reply can be far behind the answers, which show that the leader is there.
+        if (outage.isSilentSince(overdue)) {
+            questions.failAskedBy(overdue, underWay, outage.reason());
+        }
         questions.repeatStale(now);
         chunks.expire(now);
         jobs.repeatRebuffed();
-        if (shardHeardAt <= overdue) {
+        if (shardHeardAt <= overdue && !underWay) {
             transfers.failBegunBy(overdue, outage.reason() + " The call was not accepted.");
         }
         announcement.sendExpected();
         withdrawals.send();
-        if (!jobs.isEmpty()) {
+        if (!jobs.isEmpty() || (underWay && (transfers.isBusy() || questions.isWaiting()))) {
             outage.notice(now);
         }
         if (outage.isSilentSince(overdue) && !jobs.isEmpty()) {
@@ -305,9 +370,12 @@ public final class RunEndpoint implements Endpoint {
         jobs.repeatAll();
         withdrawals.repeat();
         questions.repeatAll(loop.now());
+        announcement.repeatGoodbye();
     }
 
-    private KnotworkException cancelled() {
-        return new KnotworkException("Run " + id() + " was cancelled.");
+    private void cancelled() {
+        isCancelled = true;
+        patientStreams.clear();
+        arrivals.end(new KnotworkException("Run " + id() + " was cancelled."));
     }
 }

@@ -1,5 +1,6 @@
 package dev.knotwork.client;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.knotwork.KnotworkException;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A client's copy of the cluster's salts. It is asked for again once it is a second old, and {@code knotwork drop} waits
  * for longer than that before it returns. So a call that begins after the command has ended gets no dropped result.
+ * The same wait after {@code forget} brings {@link Session#retirements} up to date.
  */
 public final class SaltLease {
     static final String QUERY = "salts";
@@ -27,16 +29,32 @@ public final class SaltLease {
     private record Lease(CompletableFuture<Salts> answer, long askedAt) {}
 
     private final Supplier<String> query;
+    private final Supplier<String> patientQuery;
     private final LongSupplier clock;
     private final AtomicReference<@Nullable Lease> lease = new AtomicReference<>();
-    private @Nullable Salts latest;
+    private final AtomicReference<@Nullable Lease> patientLease = new AtomicReference<>();
+    private volatile @Nullable Salts latest;
+    private long latestAskedAt;
 
-    public SaltLease(Session session) {
-        this(() -> session.query(QUERY), System::nanoTime);
+    SaltLease(Session session) {
+        this(session, false);
+    }
+
+    /** @param patient it waits out any outage, once a patient stream has begun */
+    public SaltLease(Session session, boolean patient) {
+        this(
+                () -> patient ? session.queryPatiently(QUERY) : session.query(QUERY),
+                () -> session.queryPatiently(QUERY),
+                System::nanoTime);
     }
 
     SaltLease(Supplier<String> query, LongSupplier clock) {
+        this(query, query, clock);
+    }
+
+    private SaltLease(Supplier<String> query, Supplier<String> patientQuery, LongSupplier clock) {
         this.query = query;
+        this.patientQuery = patientQuery;
         this.clock = clock;
     }
 
@@ -45,12 +63,21 @@ public final class SaltLease {
      * one query, answered yet or not, since a hub turns queries down when a few hundred are waiting.
      */
     public Salts current() {
+        return current(lease, query);
+    }
+
+    /** The same for a caller that waits out an outage. It shares no query with those who do not. */
+    public Salts patiently() {
+        return current(patientLease, patientQuery);
+    }
+
+    private Salts current(AtomicReference<@Nullable Lease> lease, Supplier<String> query) {
         long now = clock.getAsLong();
         Lease known = lease.get();
         while (known == null || now - known.askedAt >= TERM_NANOS) {
             Lease next = new Lease(new CompletableFuture<>(), now);
             if (lease.compareAndSet(known, next)) {
-                var _ = next.answer.completeAsync(() -> intern(Salts.parse(query.get())), Runnable::run);
+                var _ = next.answer.completeAsync(() -> intern(Salts.parse(query.get()), now), Runnable::run);
                 known = next;
             } else {
                 known = lease.get();
@@ -64,10 +91,16 @@ public final class SaltLease {
         }
     }
 
-    private synchronized Salts intern(Salts answer) {
-        if (latest == null || !latest.equals(answer)) {
-            latest = answer;
+    /** The newest that {@link #current} has given to any thread. It never waits. */
+    public Salts latest() {
+        return requireNonNull(latest);
+    }
+
+    private synchronized Salts intern(Salts answer, long askedAt) {
+        if (latest == null || askedAt - latestAskedAt >= 0) {
+            latestAskedAt = askedAt;
+            latest = answer.equals(latest) ? latest : answer;
         }
-        return latest;
+        return latest();
     }
 }

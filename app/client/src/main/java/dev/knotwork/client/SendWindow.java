@@ -13,8 +13,7 @@ final class SendWindow {
     private static final int MOST_CALLS = 524_288;
 
     /** The most memory for calls in flight, and again for answers that wait for an earlier one. */
-    private static final long MOST_BYTES =
-            Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 8);
+    static final long MOST_BYTES = Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 8);
 
     private static final double REOPEN_AT = 7.0 / 8;
     private static final long MOMENT_NANOS = 20_000_000;

@@ -6,6 +6,7 @@ import dev.knotwork.net.SocketLoop;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.RunMessage;
+import dev.knotwork.protocol.RunMessage.Ending;
 import dev.knotwork.values.content.ChunkStore;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -23,8 +24,11 @@ public final class Session implements AutoCloseable {
     /** Writes a notice to standard error. */
     public static final Consumer<String> STANDARD_ERROR = line -> System.err.println("knotwork: " + line);
 
+    private static final long BRIEF_NANOS = 1_000_000_000;
+
     private final SocketLoop loop;
     private final RunEndpoint endpoint;
+    private volatile Ending ending = Ending.FAILED;
 
     private Session(List<Address> addresses, Credentials credentials, String name, Consumer<String> notices) {
         RunMessage.Open open =
@@ -86,8 +90,18 @@ public final class Session implements AutoCloseable {
         return endpoint.chunks();
     }
 
+    /** Says that the program ends before this session, so that content which it has read need not be kept. */
+    public void outlastProgram() {
+        endpoint.chunks().closesEarly = false;
+    }
+
+    long uploadsGivenUp() {
+        return endpoint.chunks().failures.get();
+    }
+
     /** Sends one call, which a busy cluster refuses. */
     void submit(Call call) {
+        call.endpoint = endpoint;
         endpoint.submit(call);
     }
 
@@ -123,7 +137,20 @@ public final class Session implements AutoCloseable {
 
     /** Asks the control leader, and returns its JSON. */
     public String query(String verb, String... arguments) {
-        return ask(reply -> endpoint.ask(verb, List.of(arguments), reply));
+        return ask(reply -> endpoint.ask(verb, List.of(arguments), false, reply));
+    }
+
+    /** The same, but once a patient stream has begun, it waits for as long as the cluster is out of reach. */
+    String queryPatiently(String verb) {
+        return ask(reply -> endpoint.ask(verb, List.of(), true, reply));
+    }
+
+    /**
+     * A number that changes whenever results that this session has received may have been forgotten. It is at least as
+     * new as the last reply to a query.
+     */
+    public long retirements() {
+        return endpoint.retirements();
     }
 
     private String ask(Consumer<CompletableFuture<String>> question) {
@@ -140,11 +167,43 @@ public final class Session implements AutoCloseable {
         ask(endpoint::cancel);
     }
 
-    /** Fails the calls that are still waiting. The cluster finishes those that it has accepted. */
+    /** Sets what its goodbye will say. A run that is closed without this has failed. */
+    public void endAs(Ending how) {
+        ending = how;
+    }
+
+    /** Sets that by a command's exit status, and returns the status. */
+    public int endWith(int status) {
+        endAs(status == 0 ? Ending.FINISHED : Ending.FAILED);
+        return status;
+    }
+
+    /**
+     * Fails the calls that are still waiting. The cluster finishes those that it has accepted. It returns when the cluster
+     * has recorded how the run ended, or has been unavailable for 12 seconds.
+     */
     @Override
     public void close() {
-        loop.execute(endpoint::leave);
+        leave(false, RunEndpoint.GIVE_UP_NANOS);
+    }
+
+    /** The same, but it waits for a second at most. */
+    public void disconnect() {
+        leave(false, BRIEF_NANOS);
+    }
+
+    /** Closes it and drops its unfinished calls, without marking the run as cancelled. */
+    public void closeAndDrop() {
+        if (!leave(true, RunEndpoint.GIVE_UP_NANOS)) {
+            throw new KnotworkException("The cluster has not confirmed that the run's unfinished calls are dropped.");
+        }
+    }
+
+    private boolean leave(boolean dropsCalls, long patienceNanos) {
+        loop.execute(() -> endpoint.leave(ending, dropsCalls, patienceNanos));
+        boolean heard = endpoint.parted().join();
         endpoint.left().join();
         loop.close();
+        return heard;
     }
 }

@@ -7,6 +7,7 @@ import dev.knotwork.values.content.ChunkStore;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,11 @@ final class Transfers implements ChunkStore {
     private final Set<Transfer> open = ConcurrentHashMap.newKeySet();
 
     private @Nullable String closed;
+
+    /** How many have been given up. */
+    final AtomicLong failures = new AtomicLong();
+
+    volatile boolean closesEarly = true;
 
     /** @param opening opens the run, before which {@code forget} could free what the cluster says it has */
     Transfers(Loop loop, ChunkStore chunks, Supplier<CompletableFuture<?>> opening) {
@@ -51,20 +57,30 @@ final class Transfers implements ChunkStore {
                 () -> opening.get().thenCompose(_ -> chunks.write(key, chunk)).thenApply(_ -> true));
     }
 
+    @Override
+    public boolean closesEarly() {
+        return closesEarly;
+    }
+
     private synchronized <T> CompletableFuture<T> start(long since, Supplier<CompletableFuture<T>> begin) {
         if (closed != null) {
-            return CompletableFuture.failedFuture(new KnotworkException(closed));
+            return Blocking.unlessHeld(CompletableFuture.failedFuture(new KnotworkException(closed)));
         }
         CompletableFuture<T> future = begin.get().copy();
         Transfer transfer = new Transfer(future, since);
         open.add(transfer);
         var _ = future.whenComplete((_, _) -> open.remove(transfer));
-        return future;
+        return Blocking.unlessHeld(future);
+    }
+
+    boolean isBusy() {
+        return !open.isEmpty();
     }
 
     void failBegunBy(long time, String why) {
         for (Transfer transfer : open) {
             if (transfer.since <= time) {
+                failures.incrementAndGet();
                 transfer.future.completeExceptionally(new KnotworkException(why));
             }
         }

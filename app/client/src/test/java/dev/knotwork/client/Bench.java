@@ -22,13 +22,21 @@ final class Bench implements Loop, Link {
     final List<String> notices = new ArrayList<>();
     final RunEndpoint endpoint;
 
+    /** The link throws when it is used, as one does that an error has ended. */
+    boolean broken;
+
+    int closes;
+
     private final List<Message> sent = new ArrayList<>();
     private final Signature signature;
     private long now;
 
     Bench() {
-        endpoint = new RunEndpoint(
-                this, List.of(new Address("hub", 1)), new RunMessage.Open(RUN, "test", "user"), notices::add);
+        this(List.of(new Address("hub", 1)));
+    }
+
+    Bench(List<Address> hubs) {
+        endpoint = new RunEndpoint(this, hubs, new RunMessage.Open(RUN, "test", "user"), notices::add);
         try {
             signature = Signature.of(
                     new Values(getClass().getClassLoader(), endpoint.chunks()),
@@ -128,6 +136,9 @@ final class Bench implements Loop, Link {
 
     @Override
     public void send(Message message, long patienceNanos) {
+        if (broken) {
+            throw new IllegalStateException("The link has not opened yet");
+        }
         sent.add(message);
     }
 
@@ -145,5 +156,7 @@ final class Bench implements Loop, Link {
     public void pace(long nanos) {}
 
     @Override
-    public void close() {}
+    public void close() {
+        closes++;
+    }
 }

@@ -173,7 +173,7 @@ class RunEndpointTest {
         CompletableFuture<?> write = bench.endpoint.chunks().write(Key.ofContent(chunk), chunk);
         CompletableFuture<byte[]> read = bench.endpoint.chunks().read(new Key(1, 2));
         CompletableFuture<String> reply = new CompletableFuture<>();
-        bench.endpoint.ask("status", List.of(), reply);
+        bench.endpoint.ask("status", List.of(), false, reply);
         bench.pass(13);
         assertThat(write).isCompletedExceptionally();
         assertThat(reply).isCompletedExceptionally();
@@ -194,10 +194,37 @@ class RunEndpointTest {
     void leavingFailsWhatWaitsWithoutCancellingIt() {
         Call call = bench.submit("a");
         bench.sent();
-        bench.endpoint.leave();
-        assertThat(bench.sent()).containsExactly(new RunMessage.Close(RUN));
+        bench.endpoint.leave(RunMessage.Ending.FINISHED, false, RunEndpoint.GIVE_UP_NANOS);
+        assertThat(bench.sent()).containsExactly(new RunMessage.Goodbye(RUN, RunMessage.Ending.FINISHED, false));
         assertThatThrownBy(call::result).hasMessageContaining("closed");
         assertThat(bench.endpoint.chunks().read(new Key(1, 2))).isCompletedExceptionally();
+    }
+
+    @Test
+    void aGoodbyeIsRepeatedUntilALeaderConfirmsIt() {
+        bench.submit("a");
+        RunMessage goodbye = new RunMessage.Goodbye(RUN, RunMessage.Ending.FAILED, true);
+        bench.endpoint.leave(RunMessage.Ending.FAILED, true, RunEndpoint.GIVE_UP_NANOS);
+        bench.dropLink();
+        bench.pass(5);
+        bench.sent();
+
+        bench.openLink();
+
+        assertThat(bench.sent()).containsExactly(new RunMessage.Open(RUN, "test", "user"), goodbye);
+        assertThat(bench.endpoint.parted()).isNotDone();
+        bench.receive(goodbye);
+        assertThat(bench.endpoint.parted()).isCompletedWithValue(true);
+    }
+
+    @Test
+    void aClientGivesUpAGoodbyeThatNobodyHears() {
+        bench.submit("a");
+        bench.endpoint.leave(RunMessage.Ending.FINISHED, false, RunEndpoint.GIVE_UP_NANOS);
+
+        bench.pass(13);
+
+        assertThat(bench.endpoint.parted()).isCompletedWithValue(false);
     }
 
     @Property(tries = 200, seed = "1")

@@ -25,7 +25,15 @@ public record Health(Level level, List<String> problems) {
         status.shards().stream()
                 .filter(shard -> shard.leader().isEmpty())
                 .forEach(shard -> problems.add("Shard " + shard.number() + " has no leader."));
-        Level ifAny = problems.isEmpty() ? Level.DEGRADED : Level.UNAVAILABLE;
+        List<Status.Hub> stranded =
+                status.hubs().stream().filter(Status.Hub::stranded).toList();
+        boolean serves = problems.isEmpty()
+                && (stranded.isEmpty() || stranded.size() < status.hubs().size());
+        Level ifAny = serves ? Level.DEGRADED : Level.UNAVAILABLE;
+        if (problems.isEmpty()) {
+            stranded.forEach(hub -> problems.add(hub.name() + " cannot reach the leader of some group."));
+        }
+        status.lostHubs().forEach(hub -> problems.add(hub + " is down, or reaches no coordinator."));
         for (Status.Coordinator node : status.coordinators()) {
             String who = (node.name().isEmpty() ? "The coordinator" : node.name()) + " at " + node.address();
             if (!node.up()) {
@@ -63,7 +71,7 @@ public record Health(Level level, List<String> problems) {
                 .gather(Gatherers.windowFixed(each))
                 .map(stripe -> stripe.stream()
                         .filter(node -> !node.up())
-                        .map(Status.Coordinator::address)
+                        .map(Status.Coordinator::label)
                         .toList())
                 .filter(down -> 2 * down.size() >= each)
                 .map(down -> "There is no majority. Down or out of reach: " + String.join(", ", down) + ".")

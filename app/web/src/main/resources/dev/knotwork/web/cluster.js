@@ -12,15 +12,16 @@ const STALLED_SECONDS = 3;
 
 let functions = new Map();
 
-export function showCoordinators({ coordinators, shards, controlLeader, diskForecast, retentionSeconds }) {
+/** An answer that is stale says nothing of who votes or leads now. */
+export function showCoordinators({ coordinators, shards, controlLeader, diskForecast, retentionSeconds }, stale) {
   const rows = coordinators.map(node => {
-    const [kind, state] = !node.up ? ['unavailable', 'down'] : node.catchingUp ? ['degraded', 'catching up'] : ['healthy', 'voting'];
-    const led = shards.filter(shard => node.name && shard.leader === node.name);
+    const [kind, state] = stale ? ['unknown', 'unknown'] : !node.up ? ['unavailable', 'down'] : node.catchingUp ? ['degraded', 'catching up'] : ['healthy', 'voting'];
+    const led = shards.filter(shard => !stale && node.name && shard.leader === node.name);
     const low = node.freeDiskBytes < LOW_DISK_SHARE * node.totalDiskBytes;
     return h('tr',
       h('td.wide', clipped('div', node.name || 'never heard from'), clipped('small.quiet', node.address)),
       h('td', h(`span.state.${kind}`, state)),
-      h('td.leads', node.name === controlLeader && h('span.tag', 'control'), led.map(shard =>
+      h('td.leads', !stale && node.name === controlLeader && h('span.tag', 'control'), led.map(shard =>
         h('span.tag', { title: `Shard ${shard.number}: ${count(shard.results)} results` }, `s${shard.number}`))),
       h(low ? 'td.disk.low' : 'td.disk', node.up && [
         bar(node.totalDiskBytes - node.freeDiskBytes, node.totalDiskBytes, 'Disk used'),

@@ -16,6 +16,7 @@ const history = new History();
 const main = document.querySelector('main');
 let runs = [];
 let answeredAt;
+let lastStatus;
 
 /** The run that the address names, or else the first in the list. */
 function chosenRun() {
@@ -35,17 +36,18 @@ async function refreshOverview() {
   const { health, status, millis } = overview;
   if (status) {
     answeredAt = millis;
+    lastStatus = status;
     history.add(status, millis);
     runs = inOrder(overview.runs);
     showFigures(status, history);
     showRuns(runs, chosenRun());
     showWorkers(history);
-    showCoordinators(status);
     showStalled(status);
     showHotKeys(status);
     main.hidden = false;
   }
   const stale = !status && !main.hidden;
+  if (lastStatus) showCoordinators(lastStatus, stale);
   main.classList.toggle('stale', stale);
   document.body.className = health.level.toLowerCase();
   document.title = health.level === 'HEALTHY' ? 'Knotwork' : `${LEVELS[health.level]} · Knotwork`;

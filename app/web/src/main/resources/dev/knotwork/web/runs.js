@@ -8,10 +8,10 @@ const ENDED_SHOWN = 20;
 export const isOpen = run => run.state === 'RUNNING' || run.state === 'DETACHED';
 export const nameOf = run => run.name || run.id;
 
-/** The open runs, oldest first, and then those that ended last. The cluster lists ended runs in the order of ending. */
+/** The open runs, oldest first, and then those that ended last. The cluster lists them in the order of opening and ending. */
 export function inOrder(runs) {
   const ended = runs.filter(run => !isOpen(run)).slice(-ENDED_SHOWN).reverse();
-  return [...runs.filter(isOpen).sort((a, b) => b.seconds - a.seconds), ...ended];
+  return [...runs.filter(isOpen), ...ended];
 }
 
 export function showRuns(runs, chosen) {
@@ -24,8 +24,9 @@ function row(run, chosen) {
   // A client that is still there, and has not said how many calls it will make, may make more.
   const openEnded = run.state === 'RUNNING' && run.expected < run.accepted;
   const size = run.state === 'DETACHED' ? run.accepted : Math.max(run.accepted, run.expected);
-  // Until a top-level call ends, only the calls beneath it show that the run is moving. A failed call is no progress.
-  const unknown = (isOpen(run) && run.finished === 0) || (run.state === 'FAILED' && run.finished >= size);
+  // Until a top-level call ends, only the calls beneath it show that the run is moving.
+  // And a run that has answered all its calls so far is not complete until its client says so.
+  const unknown = (isOpen(run) && run.finished === 0) || (run.state !== 'FINISHED' && run.finished >= size);
   return h(`tr.${run.state.toLowerCase()}`, { 'aria-current': chosen },
     h('td.wide', h('a.clipped', { href: `#${run.id}`, title: `${run.name} (${run.id})` }, nameOf(run))),
     h('td', clipped('div.user', run.user)),

@@ -4,6 +4,7 @@ import static dev.knotwork.web.MadeUpCluster.GB;
 import static dev.knotwork.web.MadeUpCluster.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class HealthTest {
@@ -40,7 +41,8 @@ class HealthTest {
         assertThat(verdict().lines())
                 .startsWith(
                         "unavailable",
-                        "There is no majority. Down or out of reach: 10.2.0.1:7400, 10.2.0.3:7400, 10.2.0.5:7400.");
+                        "There is no majority. Down or out of reach: coordinator-1 at 10.2.0.1:7400,"
+                                + " coordinator-3 at 10.2.0.3:7400, coordinator-5 at 10.2.0.5:7400.");
     }
 
     @Test
@@ -48,6 +50,21 @@ class HealthTest {
         cluster.leaders.set(2, "");
 
         assertThat(verdict().lines()).containsExactly("unavailable", "Shard 2 has no leader.");
+    }
+
+    @Test
+    void theHubsMustReachTheLeaders() {
+        cluster.strandedHubs = 1;
+        assertThat(verdict().lines()).containsExactly("degraded", "hub-1 cannot reach the leader of some group.");
+
+        cluster.strandedHubs = 10;
+        assertThat(verdict()).startsWith("unavailable");
+    }
+
+    @Test
+    void aLostHubIsNamed() {
+        cluster.lostHubs = List.of("hub-11");
+        assertThat(verdict().lines()).containsExactly("degraded", "hub-11 is down, or reaches no coordinator.");
     }
 
     @Test

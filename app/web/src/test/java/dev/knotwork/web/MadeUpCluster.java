@@ -34,6 +34,9 @@ final class MadeUpCluster implements Source {
 
     private final long started = System.nanoTime();
 
+    int strandedHubs;
+    List<String> lostHubs = List.of();
+
     MadeUpCluster(int size) {
         for (int n = 1; n <= 5; n++) {
             coordinators.add(coordinator(n, true, false, (1300 - 17 * n) * GB));
@@ -80,10 +83,12 @@ final class MadeUpCluster implements Source {
                         .toList(),
                 IntStream.rangeClosed(1, 10)
                         .mapToObj(n -> new Status.Hub(
-                                "hub-" + n, "", true, 80, 1, (long) (seconds * 160_000), (long) (seconds * 70_000)))
+                                "hub-" + n, "", true, n <= strandedHubs, 80, 1, (long) (seconds * 160_000), (long)
+                                        (seconds * 70_000)))
                         .toList(),
                 fleet,
                 List.copyOf(lost),
+                lostHubs,
                 open,
                 hot,
                 List.of(
@@ -133,7 +138,9 @@ final class MadeUpCluster implements Source {
                         STARTED,
                         9,
                         12),
-                new Status.Run("4", "root.jar", "ito", State.RUNNING, 1, 0, 0, 31_400, STARTED, 7, 0));
+                new Status.Run("4", "root.jar", "ito", State.RUNNING, 1, 0, 0, 31_400, STARTED, 7, 0),
+                new Status.Run("5", "steps.jar", "ito", State.CANCELLED, 4, 4, 0, 4, STARTED, 7, 0),
+                new Status.Run("6", "steps.jar", "ito", State.ABANDONED, 4, 4, 0, 4, STARTED, 7, 0));
     }
 
     @Override

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
+import org.openqa.selenium.NoSuchElementException;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -105,7 +106,9 @@ class PageTest {
     void runsShowHowFarTheyCameAndHowTheyEnded() {
         browser.get(dashboard.page().toString().replaceFirst("/$", ""));
 
-        awaitText("#runs tr.cancelled", "1%", "410 of 40,000", "cancelled");
+        awaitText("#runs tr:has(a[href='#1'])", "1%", "410 of 40,000", "cancelled");
+        assertThat(text("#runs tr:has(a[href='#5'])")).contains("cancelled").doesNotContain("100%");
+        assertThat(text("#runs tr.abandoned")).contains("abandoned").doesNotContain("100%");
         assertThat(text("#runs tr.failed")).contains("failed").doesNotContain("100%");
         assertThat(text("#runs tr:has(a[href='#4'])"))
                 .contains("31,400 calls run")
@@ -164,6 +167,7 @@ class PageTest {
         cluster.outage = "The cluster has no leader.";
         awaitText("#problems", cluster.outage, "out of date");
         assertThat(browser.getTitle()).startsWith("Unavailable");
+        assertThat(text("#coordinators")).contains("unknown").doesNotContain("voting", "control");
         keepPicture("no-majority");
 
         dashboard.close();
@@ -178,8 +182,10 @@ class PageTest {
         return find(selector).getDomProperty("textContent");
     }
 
+    /** The page counts as loaded before the server's first answer, so the element itself may be yet to come. */
     private static void awaitText(String selector, String... parts) {
         await().atMost(Duration.ofMinutes(1))
+                .ignoreException(NoSuchElementException.class)
                 .untilAsserted(() -> assertThat(text(selector)).contains(parts));
     }
 

@@ -14,11 +14,13 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
@@ -56,16 +58,34 @@ final class Dialer implements SocketEvents {
     }
 
     void start() {
+        var unused = CompletableFuture.completedFuture(address)
+                .thenApplyAsync(this::resolve, RESOLVERS)
+                .thenAcceptAsync(this::prepare, Sockets.CALLERS_HANDSHAKERS)
+                .exceptionally(failure -> {
+                    loop.execute(() -> failed(failure));
+                    return null;
+                });
+    }
+
+    private InetSocketAddress resolve(Address name) {
+        InetSocketAddress resolved = new InetSocketAddress(name.host(), name.port());
+        // The wait for a busy loop's next turn is no fault of the server's.
+        deadline = Long.MAX_VALUE;
+        return resolved;
+    }
+
+    /** Beginning a handshake makes a key, which is too slow for the loop. */
+    private void prepare(InetSocketAddress resolved) {
+        SslHandler handler = Sockets.tls(loop.tls(), true);
         try {
-            RESOLVERS.execute(() -> {
-                InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
-                // The wait for a busy loop's next turn is no fault of the server's.
-                deadline = Long.MAX_VALUE;
-                loop.execute(() -> connect(resolved));
-            });
-        } catch (RejectedExecutionException e) {
-            link.abort("cannot reach " + address + ": too many host names are being looked up");
+            handler.engine().beginHandshake();
+        } catch (SSLException e) {
+            throw new UncheckedIOException(e);
         }
+        loop.execute(() -> {
+            tls = handler;
+            connect(resolved);
+        });
     }
 
     /** Gives up if it is time to. Returns whether there is nothing left to do. */
@@ -112,7 +132,6 @@ final class Dialer implements SocketEvents {
         Sockets.configure(socket);
         handoff = new Handoff(loop, socket);
         handoff.passTo(this);
-        tls = Sockets.tls(loop.tls(), true);
         socket.pipeline().addLast(tls, handoff);
         deadline = loop.attentive() + FailureTimes.CONNECT_NANOS;
         link.dialled();
@@ -126,6 +145,7 @@ final class Dialer implements SocketEvents {
     @Override
     public void connected() {
         connected = true;
+        Objects.requireNonNull(channel).flush(); // The handshake's first message is waiting.
         link.reached();
         deadline = loop.attentive() + FIRST_WORD_NANOS;
     }

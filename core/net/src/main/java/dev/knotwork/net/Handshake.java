@@ -24,7 +24,8 @@ final class Handshake extends ChannelInboundHandlerAdapter {
 
     private static final byte HANDSHAKE_RECORD = 22;
     private static final String SPOKE_TOO_SOON = "it spoke before it was welcomed";
-    private static final long FIRST_BYTE_NANOS = 5_000_000_000L;
+
+    /** A busy caller may be slow even with its first byte. A full lobby drops the silent sooner. */
     private static final long HANDSHAKE_NANOS = 20_000_000_000L;
 
     private final PendingHandshakes lobby;
@@ -86,7 +87,7 @@ final class Handshake extends ChannelInboundHandlerAdapter {
     }
 
     void dropIfLate() {
-        if (loop.attentive() - arrived > (bytesRead == 0 ? FIRST_BYTE_NANOS : HANDSHAKE_NANOS)) {
+        if (loop.attentive() - arrived > HANDSHAKE_NANOS) {
             drop("its handshake took too long");
         }
     }

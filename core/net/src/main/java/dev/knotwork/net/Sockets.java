@@ -32,6 +32,9 @@ final class Sockets {
     /** Does a server's signing and verifying, so that its listener is quick to answer and strangers get two cores. */
     private static final Executor HANDSHAKERS = pool("knotwork-handshake", 2);
 
+    /** The same for callers, apart from strangers. A loop that did it for many dials would fall silent on its open links. */
+    static final Executor CALLERS_HANDSHAKERS = pool("knotwork-dial", 2);
+
     private Sockets() {}
 
     /** Daemon threads that come and go, for work that must not hold up a loop. It rejects what it has no room for. */
@@ -92,7 +95,7 @@ final class Sockets {
         parameters.setNamedGroups(new String[] {"x25519"});
         parameters.setNeedClientAuth(true);
         engine.setSSLParameters(parameters);
-        SslHandler handler = caller ? new SslHandler(engine) : new SslHandler(engine, HANDSHAKERS);
+        SslHandler handler = new SslHandler(engine, caller ? CALLERS_HANDSHAKERS : HANDSHAKERS);
         handler.setHandshakeTimeoutMillis(0);
         handler.setCumulator(Buffers::gatherOnHeap);
         // Closing a socket with unread bytes resets it, which could destroy our last frame on its way.

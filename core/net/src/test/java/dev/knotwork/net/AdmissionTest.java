@@ -204,6 +204,17 @@ class AdmissionTest {
     }
 
     @Test
+    void aCallerThatIsTooBusyToSpeakAtOnceIsAdmitted() throws Exception {
+        try (RawPeer busy = RawPeer.tls(node.address, node.credentials.sslContext())) {
+            Thread.sleep(6_000);
+            busy.write(RawPeer.frame(Node.WORKER));
+            assertThat(busy.readFrame()).isEmpty();
+            node.hub.next(Opened.class);
+        }
+        node.hub.next(Closed.class);
+    }
+
+    @Test
     void aCallerDoesNotBlameTheServerForItsOwnQueueOfTasks() throws Exception {
         SocketLoop loop = node.caller.loop;
         loop.execute(() -> {

@@ -29,6 +29,12 @@ public sealed interface ChildMessage extends Message {
     /** Down: nobody wants this attempt any more. */
     record Abandon(long attempt) implements ChildMessage {}
 
+    /** Down, and repeated while it lasts: plain Java would be in this attempt, so it must not wait for memory or a slot. */
+    record Proceed(long attempt) implements ChildMessage {}
+
+    /** Down: the results that were sent before this may have been forgotten, so cache them no longer. */
+    record DropResults() implements ChildMessage {}
+
     record Finished(long attempt, byte[] outcome) implements ChildMessage {}
 
     /**

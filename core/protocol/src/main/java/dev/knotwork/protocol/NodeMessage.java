@@ -82,8 +82,11 @@ public sealed interface NodeMessage extends Message {
         }
     }
 
-    /** From a hub to the control leader: the run's client has left for good, so no census need wait for it. */
-    record Departed(long run) implements NodeMessage {}
+    /**
+     * Down, from a shard's leader and on from a hub: results that were sent before this may have been retired, so cache
+     * them no longer. A new link or a new leader means the same.
+     */
+    record Retired() implements NodeMessage {}
 
     /** Down, from a hub, which then closes the link: you have missed a census, so the content that you know may be gone. */
     record Outdated() implements NodeMessage {}
@@ -91,11 +94,26 @@ public sealed interface NodeMessage extends Message {
     /** Up, from a hub to a leader that said Leading: that was all of my state. */
     record Repeated() implements NodeMessage {}
 
+    /** Up, from a hub to each control leader but its first: the cluster has not been restarted as a whole. */
+    record Survived() implements NodeMessage {}
+
+    /** Up, first on each link from a separate hub to a group's member. */
+    record Separate() implements NodeMessage {}
+
+    /**
+     * A separate hub reaches most of a group's members, but not all. Each second it tells those that it reaches, they tell
+     * the coordinators' hubs, and those tell every member.
+     */
+    record MemberMissed() implements NodeMessage {}
+
     /** Down, from a shard or the control group: I no longer lead, and have forgotten what you told me. */
     record Following() implements NodeMessage {}
 
     /** Down, from a hub to clients, each second while it hears the control leader but has long had no leader of some shard. */
     record NoShardLeader() implements NodeMessage {}
+
+    /** Down, from the control leader and on to clients, each second while the cluster has long had no worker. */
+    record NoWorker() implements NodeMessage {}
 
     /** Down, from a member of the control group, each second while it holds: why I cannot help to elect a leader. */
     record CannotVote(String why) implements NodeMessage {}
@@ -133,18 +151,25 @@ public sealed interface NodeMessage extends Message {
         public static final LongestCall NONE = new LongestCall("", 0, 0);
     }
 
-    /** One worker's totals for one function in one run. */
-    record Usage(long run, String function, long requests, long executions, long cpuNanos, long resultBytes) {}
+    /**
+     * One worker's totals for one function in one run.
+     *
+     * @param series changes when the totals start again from nothing, as they do if a run closes and reopens
+     */
+    record Usage(
+            long run, String function, long requests, long executions, long cpuNanos, long resultBytes, long series) {
+        public Usage(long run, String function, long requests, long executions, long cpuNanos, long resultBytes) {
+            this(run, function, requests, executions, cpuNanos, resultBytes, 0);
+        }
+    }
 
     /**
      * Up from a hub to the control leader, once a second, when workers come or go, and in answer to a Poll.
      *
      * @param incarnations those of its workers that have reported
      * @param slots the sum over those workers
-     * @param stranded it cannot reach some shard's leader, so it is no place for workers
      */
-    record HubReport(Status.Hub hub, List<Long> incarnations, int slots, boolean stranded, List<Heat> hot)
-            implements NodeMessage {}
+    record HubReport(Status.Hub hub, List<Long> incarnations, int slots, List<Heat> hot) implements NodeMessage {}
 
     /**
      * From each member of each shard to the control leader, in answer to a Poll.
@@ -153,8 +178,11 @@ public sealed interface NodeMessage extends Message {
      * @param withheld this member leads, but may not serve
      * @param epoch the last census that it has been fenced for, if it serves
      */
-    record ShardReport(Status.Coordinator coordinator, Status.Shard shard, boolean withheld, long epoch, List<Heat> hot)
+    record ShardReport(Host host, Status.Shard shard, boolean withheld, long epoch, List<Heat> hot)
             implements NodeMessage {}
+
+    /** @param laggards the coordinators that some group which it leads cannot count on */
+    record Host(Status.Coordinator coordinator, List<Address> laggards) {}
 
     /** How often a key was asked for lately at one hub or shard. */
     record Heat(Key key, long requests) {}
@@ -170,12 +198,15 @@ public sealed interface NodeMessage extends Message {
     /** The answer to a Query: JSON, or the reason that it failed. */
     record Reply(long id, boolean ok, String text) implements NodeMessage {}
 
+    /** A hub's answer to a Query when it has had no control leader for some seconds. Another hub may have one. */
+    record NoLeader(long query, String why) implements NodeMessage {}
+
     /** From a hub to every leader, and on from the control leader to every hub and worker: some node has been lost to silence. */
     record Alarm() implements NodeMessage {}
 
     /** Up, to the control leader: whether this hub misses some shard's leader. Down: whether every hub with workers does. */
     record Blocked(boolean now) implements NodeMessage {}
 
-    /** Up, a worker's last word: it was told to stop, so no call that it still holds is to blame. */
+    /** Up, a worker's or a hub's last word: it was told to stop, so it is not lost, and no call that it holds is to blame. */
     record Leaving() implements NodeMessage {}
 }

@@ -20,7 +20,7 @@ public sealed interface RunMessage extends Message {
      * Accepted or Refused, and then with a {@link WorkMessage.Answer} for each, perhaps more than once.
      *
      * @param accepted this repeats a job that was accepted, so it is never refused as busy. Whenever a job is
-     *     repeated, its finished calls are answered again.
+     *     repeated, its finished calls are answered again, but for those that are {@link Settled}.
      */
     record Submit(long run, long job, List<Task> tasks, boolean accepted) implements RunMessage {
         public static final int MAX_TASKS = 4096;
@@ -28,6 +28,12 @@ public sealed interface RunMessage extends Message {
         /** The most bytes of arguments in one job. */
         public static final int MAX_BYTES = 512 * 1024;
     }
+
+    /** Up, just before a job is repeated: the calls that need no answer again, as the bytes of a {@code BitSet}. */
+    record Settled(long run, long job, byte[] calls) implements RunMessage {}
+
+    /** Down among the answers, and straight back up: so many bytes of answers came before it. It paces the answers. */
+    record Checkpoint(long run, long bytes) implements RunMessage {}
 
     /** Down: the job is on a majority's disks, and will finish. */
     record Accepted(long run, long job) implements RunMessage {}
@@ -47,14 +53,36 @@ public sealed interface RunMessage extends Message {
     /** Up: how many top-level calls the run expects to make in all, for showing its progress. */
     record Expect(long run, long calls) implements RunMessage {}
 
+    /** Up, after Open is repeated: how long ago the run opened. */
+    record Age(long run, long nanos) implements RunMessage {}
+
     /** Up: these calls were sent ahead of their turn, which never came. Each is answered with a failure, and stopped. */
     record Withdraw(long run, List<Ticket> tickets) implements RunMessage {}
 
     /** Up, and repeated while it lasts: the program cannot go on without this call. */
     record Urge(long run, Ticket ticket) implements RunMessage {}
 
-    /** Up: the client is leaving. Its accepted jobs still finish. */
-    record Close(long run) implements RunMessage {}
+    /**
+     * Up, and down again once it is durable: the client is leaving for good. Nothing else says how a run has ended.
+     *
+     * @param dropsCalls its unfinished jobs are dropped. Otherwise they still finish.
+     */
+    record Goodbye(long run, Ending ending, boolean dropsCalls) implements RunMessage {}
+
+    /** How a run has ended. The control log keeps these names. */
+    enum Ending {
+        FINISHED,
+        FAILED,
+        CANCELLED,
+        ABANDONED
+    }
+
+    /**
+     * Up, from a hub: the client's link to it has closed.
+     *
+     * @param silent the client had fallen silent, so it may only be paused or cut off
+     */
+    record Unlinked(long run, boolean silent) implements RunMessage {}
 
     /** Up from any client, and then down to the run's own: drop the run's jobs, and refuse any more. */
     record Cancel(long run) implements RunMessage {}

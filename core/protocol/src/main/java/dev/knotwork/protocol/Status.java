@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param controlLeader the name of the coordinator that answered
  * @param coordinators their machines: those of the first stripe, then those of the second, and so on
- * @param lostWorkers those that went without draining in the last hour, under this leader, and are not back
+ * @param lostWorkers those that went without draining in the last hour, and are not back
+ * @param lostHubs the names of separate hubs that this leader lost in the last two minutes, without a goodbye
  * @param runs the open runs. The query {@code runs} gives an array of these, with the latest ended runs too.
  * @param hotKeys the keys most asked for in the last minute or two, hottest first
  * @param stalled some of the waits that have lasted over a second, longest first
@@ -24,6 +25,7 @@ public record Status(
         List<Hub> hubs,
         List<Worker> workers,
         List<LostWorker> lostWorkers,
+        List<String> lostHubs,
         List<Run> runs,
         List<HotKey> hotKeys,
         List<Stall> stalled,
@@ -33,7 +35,7 @@ public record Status(
     /**
      * The name is empty, and the sizes are 0, if it has not been heard from.
      *
-     * @param catchingUp some group cannot count on it yet, as after the loss of its disk
+     * @param catchingUp some group cannot count on it yet, as after the loss of its disk, or while a leader does not hear it
      * @param troubles whatever else it wants an operator to know, each as a sentence that lacks its subject
      */
     public record Coordinator(
@@ -45,6 +47,11 @@ public record Status(
             long totalDiskBytes,
             List<String> troubles) {
         private static final long MAX_RESERVE_BYTES = 4L << 30;
+
+        /** Its name and address, for a message. */
+        public String label() {
+            return name.isEmpty() ? address : name + " at " + address;
+        }
 
         public boolean lacksDisk() {
             return freeDiskBytes < reserveBytes();
@@ -74,11 +81,19 @@ public record Status(
 
     /**
      * @param separate it runs on its own, not inside a coordinator
+     * @param stranded it cannot reach some group's leader, so it is no place for workers
      * @param requests the claims and watches that it has received
      * @param forwarded how many claims and watches it has sent to shards
      */
     public record Hub(
-            String name, String address, boolean separate, int workers, int clients, long requests, long forwarded) {}
+            String name,
+            String address,
+            boolean separate,
+            boolean stranded,
+            int workers,
+            int clients,
+            long requests,
+            long forwarded) {}
 
     /**
      * Totals are since the worker started.
@@ -130,14 +145,19 @@ public record Status(
     public enum State {
         /** Its client is connected. */
         RUNNING,
-        /** Its client has gone, and what was accepted is still being finished. */
+        /** Its client has gone, but what was accepted is still being finished, or the client may soon be back. */
         DETACHED,
+        /** Its client said goodbye with no error. */
         FINISHED,
         CANCELLED,
         /** Its program ended with an error. */
         FAILED,
-        /** Its client vanished before it had made all the calls that it had announced. */
-        ABANDONED
+        /** Its client left early, or without a goodbye. In that case it goes on if the client comes back. */
+        ABANDONED;
+
+        public boolean isOpen() {
+            return this == RUNNING || this == DETACHED;
+        }
     }
 
     /**

@@ -1,6 +1,7 @@
 package dev.knotwork.protocol;
 
 import dev.knotwork.values.Key;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param routine the name of a function, or of a client's lambda, in the bundle
  * @param depth how many calls are above it
  * @param crashes from the workers that were lost with a top-level call. A client's lambda has no key to bear it.
- * @param lost it was with a worker or a hub that has gone, so it goes before all new work in every queue
+ * @param rank {@link #NEW}, unless it was with a worker or a hub that has gone. It then goes before all new work in every
+ *     queue, and before lost work of a higher rank. The rank is how many calls for each slot were ahead of it there, so
+ *     those that may have been running have rank 0.
  */
 public record Task(
         Key bundle,
@@ -22,14 +25,29 @@ public record Task(
         int depth,
         @Nullable Ticket ticket,
         CrashCount crashes,
-        boolean lost) {
+        int rank) {
+    public static final int NEW = Integer.MAX_VALUE;
+
+    /** The rank of a call that its worker had said that it was running. */
+    public static final int RUNNING = -1;
 
     public Task(Key bundle, String routine, byte[] arguments, int depth, @Nullable Ticket ticket) {
-        this(bundle, routine, arguments, depth, ticket, CrashCount.NONE, false);
+        this(bundle, routine, arguments, depth, ticket, CrashCount.NONE, NEW);
+    }
+
+    /** What tasks for one call have in common. */
+    public record Name(Key bundle, String routine, ByteBuffer arguments) {}
+
+    public Name name() {
+        return new Name(bundle, routine, ByteBuffer.wrap(arguments));
+    }
+
+    public boolean lost() {
+        return rank != NEW;
     }
 
     /** The same task after the loss of its worker. */
-    public Task after(Loss loss) {
-        return new Task(bundle, routine, arguments, depth, ticket, crashes.plus(loss), true);
+    public Task after(Loss loss, int rank) {
+        return new Task(bundle, routine, arguments, depth, ticket, crashes.plus(loss), rank);
     }
 }

@@ -16,7 +16,7 @@ final class TaskCodec {
     /** Comes before a ticket's tag, with the task's crash count, if it has any. */
     private static final int CRASHES = 3;
 
-    /** Comes first, for a task that was lost. */
+    /** Comes first, with its rank, for a task that was lost. */
     private static final int LOST = 4;
 
     private record Origin(Key bundle, String routine) {}
@@ -42,6 +42,7 @@ final class TaskCodec {
             out.number(task.depth());
             if (task.lost()) {
                 out.tag(LOST);
+                out.number(task.rank() - Task.RUNNING);
             }
             if (task.crashes() != CrashCount.NONE) {
                 out.tag(CRASHES);
@@ -91,8 +92,9 @@ final class TaskCodec {
             byte[] arguments = in.bytes();
             int depth = in.integer();
             int form = in.below(LOST + 1);
-            boolean lost = form == LOST;
-            if (lost) {
+            int rank = Task.NEW;
+            if (form == LOST) {
+                rank = in.below(Task.NEW) + Task.RUNNING;
                 form = in.below(LOST);
             }
             CrashCount crashes = CrashCount.NONE;
@@ -104,7 +106,7 @@ final class TaskCodec {
                 job = in.number();
             }
             Ticket ticket = form == NO_TICKET ? null : new Ticket(job, in.integer());
-            tasks.add(new Task(origin.bundle(), origin.routine(), arguments, depth, ticket, crashes, lost));
+            tasks.add(new Task(origin.bundle(), origin.routine(), arguments, depth, ticket, crashes, rank));
         }
         return tasks;
     }

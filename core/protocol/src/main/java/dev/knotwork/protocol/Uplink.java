@@ -20,6 +20,7 @@ public final class Uplink {
 
     private final Loop loop;
     private final Hello hello;
+    private final long number;
     private final Random random;
     private final List<Address> seeds;
     private final List<Address> untried = new ArrayList<>();
@@ -36,16 +37,22 @@ public final class Uplink {
     private long epoch;
     private boolean bound;
 
-    public Uplink(Loop loop, Hello hello, List<Address> seeds, long randomSeed) {
+    /** @param number a random one, which no other node has */
+    public Uplink(Loop loop, Hello hello, List<Address> seeds, long number) {
         this.loop = loop;
         this.hello = hello;
         this.seeds = seeds;
-        this.random = new Random(randomSeed);
+        this.number = number;
+        this.random = new Random(number);
         known.addAll(seeds);
     }
 
     String name() {
         return hello.name();
+    }
+
+    public long number() {
+        return number;
     }
 
     public boolean isOpen() {
@@ -110,6 +117,15 @@ public final class Uplink {
             case NodeMessage.Pace pace -> from.pace(pace.nanos());
             default -> {}
         }
+    }
+
+    /** Leaves this hub, if some other has not failed lately. Returns whether it has left. */
+    public boolean tryAnother() {
+        if (link == null || known.stream().allMatch(hub -> hub.equals(address) || isAvoided(hub))) {
+            return false;
+        }
+        link.close();
+        return true;
     }
 
     /** Connects if there is no link, or gives up a quiet one. Returns when to call it again. */

@@ -11,8 +11,11 @@ public sealed interface WorkMessage extends Message {
     /** Down, on a new link and on every change: the open runs. A worker drops all its work for any other run. */
     record Runs(List<OpenRun> runs) implements WorkMessage {}
 
-    /** @param backlog the control leader has top-level calls of it to deal, so there is no need to steal */
-    record OpenRun(long run, boolean backlog) {}
+    /**
+     * @param backlog the control leader has calls of it to deal, so there is no need to steal
+     * @param overdue some of those are lost calls that workers have offered, so the next free slot should ask for one
+     */
+    record OpenRun(long run, boolean backlog, boolean overdue) {}
 
     /**
      * Up: my position in a run's market. It stands until the next one, less the tasks sent to me since.
@@ -36,17 +39,53 @@ public sealed interface WorkMessage extends Message {
      */
     record Scatter(long run, List<Task> tasks) implements WorkMessage {}
 
+    /**
+     * Up to the control leader, and repeated while it lasts: lost calls that I hold and have found no slot for. Down, to
+     * all workers: these have been dealt to others, so give up their claims.
+     */
+    record Overdue(long run, List<Task> tasks) implements WorkMessage {
+        public static final long REPEAT_NANOS = 500_000_000;
+    }
+
+    /**
+     * Up to every member of the control group, and repeated while it lasts: the calls to start first if I am lost. Down, to
+     * all workers: that worker is lost, so these go first wherever they are.
+     *
+     * @param worker a number that is the process's own
+     * @param lost its hub has lost it
+     */
+    record Running(long run, long worker, boolean lost, List<Task> tasks) implements WorkMessage {
+        public static final long REPEAT_NANOS = 500_000_000;
+    }
+
     /** Up from a worker, and down from the control leader to the run's client: a top-level call's outcome. */
     record Answer(long run, Ticket ticket, byte[] outcome) implements WorkMessage {}
 
     /** Up: waits that have lasted a second. A worker repeats one every few seconds while it lasts. */
     record Stalled(List<Edge> edges) implements WorkMessage {}
 
-    /** A call that waits for another. The labels name their functions. */
-    record Edge(long run, Key parent, String parentLabel, Key child, String childLabel) {}
+    /**
+     * A call that waits for another. The labels name their functions.
+     *
+     * @param bundle stands for the code and the environment in which the parent runs
+     */
+    record Edge(long run, long bundle, Key parent, String parentLabel, Key child, String childLabel) {}
 
-    /** Down, to the workers of the hub that reported the edge: it closes a cycle, so fail it with this message. */
-    record Break(Key parent, Key child, String message) implements WorkMessage {}
+    /**
+     * Down, to the workers of the hub that reported the edge: it closes a cycle, so fail it with this message. With no
+     * message the cycle passes through several bundles and may be none in any of them, so run the child in the parent's.
+     */
+    record Break(long bundle, Key parent, Key child, String message) implements WorkMessage {}
+
+    /**
+     * Up, and repeated while it lasts: these calls are blocked by locks whose holders wait for other calls.
+     *
+     * @param awaited the end of any of them may free the blocked ones
+     */
+    record LockWait(List<Key> calls, List<Key> awaited) implements WorkMessage {}
+
+    /** Down, to the workers of the hub that reported a {@link LockWait}: each of these calls needs a blocked one. */
+    record Deadlocked(List<Key> awaited) implements WorkMessage {}
 
     /** Down, to all workers: a cycle of this run was just broken, so steal none of its calls for a while. */
     record Abstain(long run) implements WorkMessage {}

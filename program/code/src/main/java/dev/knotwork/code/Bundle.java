@@ -1,13 +1,18 @@
 package dev.knotwork.code;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.KnotworkException;
-import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.inputs.Environment;
 import dev.knotwork.code.inputs.EnvironmentProbe;
+import dev.knotwork.code.inputs.FileUsers;
 import dev.knotwork.code.inputs.UncheckedInputs;
 import dev.knotwork.code.library.ClassPath;
 import dev.knotwork.code.library.Classes;
+import dev.knotwork.code.library.ContextLoaders;
 import dev.knotwork.code.library.Library;
+import dev.knotwork.code.library.Rebuilds;
+import dev.knotwork.code.library.SearchPath;
 import dev.knotwork.code.library.Stored;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.statics.StaticChecks;
@@ -19,11 +24,11 @@ import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URISyntaxException;
 import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,16 +40,24 @@ import org.jspecify.annotations.Nullable;
  * changed is uploaded once and shared by every version that uses it.
  */
 public final class Bundle {
-    private static final int VERSION = 7;
+    private static final int VERSION = 8;
+
+    /** The form of a bundle whose search path is plain. A stored bundle must be written again to the same key. */
+    private static final int PLAIN_VERSION = 7;
 
     private static final Attributes.Name SPRING_BOOT_CLASSES = new Attributes.Name("Spring-Boot-Classes");
 
+    /** By bundle, while any copy of it is loaded. A worker replaces a spoiled copy, and must not analyse the code anew. */
+    private static final Cache<Key, Catalog> FETCHED =
+            Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
+
     private final String mainClass;
-    private final List<Library> libraries;
+    private final SearchPath searchPath;
 
     /** Where the user has each library, which is known only in the process that made the bundle. */
     private final Map<Library, URL> origins;
 
+    private final Catalog catalog;
     private final Classes classes;
     private final Salts salts;
     private final Environment environment;
@@ -52,38 +65,38 @@ public final class Bundle {
     /** Null except in the process that made the bundle. */
     private final @Nullable EnvironmentProbe probe;
 
+    /** Null except where a jar's {@code main} runs. */
+    private final @Nullable ContextLoaders contexts;
+
     private final Key key;
 
     private Bundle(
-            Classes classes,
+            SearchPath searchPath,
+            Catalog catalog,
             Map<Library, URL> origins,
             Salts salts,
             Environment environment,
-            @Nullable EnvironmentProbe probe) {
+            @Nullable EnvironmentProbe probe,
+            @Nullable ContextLoaders contexts) {
+        this.catalog = catalog;
+        this.classes = catalog.classes;
         this.mainClass = classes.mainClass();
-        this.libraries = classes.libraries();
-        this.classes = classes;
+        this.searchPath = searchPath;
         this.origins = origins;
         this.salts = salts;
         this.environment = environment;
         this.probe = probe;
+        this.contexts = contexts;
         this.key = Content.keyOf(open(), parts());
     }
 
-    private static Bundle of(String mainClass, ClassPath path) throws IOException {
-        List<Library> libraries = new ArrayList<>();
-        Map<Library, URL> origins = new HashMap<>();
-        for (ClassPath.Found found : path.read()) {
-            libraries.add(found.library());
-            if (found.origin() != null) {
-                origins.putIfAbsent(found.library(), found.origin().toUri().toURL());
-            }
-        }
-        Classes classes = new Classes(mainClass, libraries);
+    private static Bundle of(String mainClass, ClassPath.Found found, @Nullable ContextLoaders contexts) {
+        Classes classes = new Classes(mainClass, found.path().withPayload());
         EnvironmentProbe probe = new EnvironmentProbe(classes.authored().stream()
                 .map(name -> Objects.requireNonNull(classes.bytes(name)))
                 .toList());
-        return new Bundle(classes, origins, Salts.NONE, probe.read(), probe);
+        return new Bundle(
+                found.path(), new Catalog(classes), found.origins(), Salts.NONE, probe.read(), probe, contexts);
     }
 
     /** What {@code java -jar} would run: the jar, and the libraries that its manifest's Class-Path names. */
@@ -99,21 +112,26 @@ public final class Bundle {
             }
             ClassPath path = new ClassPath();
             path.add(jar);
-            return of(ClassPath.attribute(jar, Attributes.Name.MAIN_CLASS).replace('/', '.'), path);
+            ClassPath.Found found = path.read();
+            return of(
+                    ClassPath.attribute(jar, Attributes.Name.MAIN_CLASS).replace('/', '.'),
+                    found,
+                    path.contextsOver(found));
         } catch (IOException | IllegalArgumentException e) {
             throw ClassPath.unreadable(jar, e);
         }
     }
 
-    /** Everything that a loader of this process can see beyond the JDK. It reads every folder, so keep the result. */
+    /**
+     * Everything that a loader of this process can see beyond the JDK, with a note of what else this thread's context loader
+     * has. It reads every folder, so keep the result.
+     */
     public static Bundle ofClassPath(ClassLoader loader) {
         if (loader instanceof ProgramLoader program) {
             return program.bundle();
         }
         try {
-            ClassPath path = new ClassPath();
-            path.add(loader);
-            return of("", path);
+            return of("", ClassPath.of(loader, Thread.currentThread().getContextClassLoader()), null);
         } catch (IOException | IllegalArgumentException e) {
             throw ClassPath.unreadable("the class path", e);
         }
@@ -121,30 +139,56 @@ public final class Bundle {
 
     static Bundle fetch(Key key, ChunkStore chunks) {
         try (DataInputStream in = new DataInputStream(Content.read(chunks, key))) {
-            Library.checkVersion(in.readInt(), VERSION);
+            int version = in.readInt();
+            Library.checkVersion(version, version == PLAIN_VERSION ? PLAIN_VERSION : VERSION);
             String mainClass = in.readUTF();
-            List<Library> libraries = new ArrayList<>();
-            for (int left = in.readInt(); left > 0; left--) {
-                libraries.add(Library.fetch(in, chunks));
-            }
-            return new Bundle(new Classes(mainClass, libraries), Map.of(), Salts.read(in), Environment.read(in), null);
+            SearchPath path = SearchPath.fetch(in, version == PLAIN_VERSION, chunks);
+            Catalog catalog = FETCHED.get(key, _ -> new Catalog(new Classes(mainClass, path.withPayload())));
+            return new Bundle(path, catalog, Map.of(), Salts.read(in), Environment.read(in), null, null);
         } catch (IOException e) {
             throw ClassPath.unreadable("bundle " + key, e);
         }
     }
 
-    /** The same code in the present environment, with those of a cluster's salts that name any of its functions. */
-    public Bundle with(Salts all) {
-        Salts own = all.lines().isEmpty()
-                ? all
-                : all.of(classes.functions().stream().map(Symbol::of).toList());
-        Environment now = probe == null ? environment : probe.read();
-        return own.equals(salts) && now.equals(environment) ? this : new Bundle(classes, origins, own, now, probe);
+    /** Publishes a bundle that differs from a published one in some entries of its environment, and returns its key. */
+    public static Key publishWith(Key published, Map<String, String> entries, ChunkStore chunks) {
+        Bundle known = fetch(published, chunks);
+        return new Bundle(
+                        known.searchPath,
+                        known.catalog,
+                        Map.of(),
+                        known.salts,
+                        known.environment.with(entries),
+                        null,
+                        null)
+                .publish(chunks);
     }
 
-    /** Whether the process that made it still has the environment that it had then. */
+    /** The same code in the present environment, with those of a cluster's salts that name any of its functions. */
+    public Bundle with(Salts all) {
+        Salts own = all.lines().isEmpty() ? all : all.of(classes.functions());
+        Environment now = probe == null ? environment : probe.read();
+        SearchPath path = contexts == null ? searchPath : contexts.now();
+        return path == searchPath && own.equals(salts) && now.equals(environment)
+                ? this
+                : new Bundle(path, catalog, origins, own, now, probe, contexts);
+    }
+
+    /** Whether both are the same code in the same environment. */
+    public boolean isSameButForSalts(Bundle other) {
+        return key().equals(other.key())
+                || (searchPath.equals(other.searchPath) && environment.equals(other.environment));
+    }
+
+    /** Whether the process that made it still has the environment and the context loaders that it had then. */
     public boolean isCurrent() {
-        return probe == null || probe.read().equals(environment);
+        return (probe == null || probe.read().equals(environment))
+                && (contexts == null || contexts.now() == searchPath);
+    }
+
+    /** That of the process that made it, which is the same object until something in it changes. */
+    Environment environmentNow() {
+        return probe == null ? environment : probe.read();
     }
 
     Environment environment() {
@@ -164,7 +208,7 @@ public final class Bundle {
     public Key publish(ChunkStore chunks) {
         HeldNames.hold(key);
         try {
-            Library.publish(libraries, chunks);
+            Library.publish(searchPath.all(), chunks);
         } catch (IOException e) {
             throw ClassPath.unreadable("the cache", e);
         }
@@ -178,16 +222,47 @@ public final class Bundle {
 
     /** Looks at the static state of its classes, as a loader of this process has them. */
     public StaticChecks staticsIn(ClassLoader loader) {
-        return new StaticChecks(new Catalog(classes), loader);
+        return new StaticChecks(catalog, loader);
+    }
+
+    public FileUsers fileAskers() {
+        return FileUsers.asking(catalog);
     }
 
     public UncheckedInputs uncheckedInputs() {
-        return new UncheckedInputs(new Catalog(classes));
+        return new UncheckedInputs(catalog);
     }
 
-    /** In the order in which they are searched. */
+    /** Refuses a class of this process whose file has been rebuilt since the snapshot, so that workers have another. */
+    public void requireSame(Class<?> type) {
+        String file = type.getName().replace('.', '/') + Library.CLASS;
+        for (Library library : libraries()) {
+            byte[] sent = library.read(file);
+            if (sent != null) {
+                URL folder = type.getClassLoader() instanceof ProgramLoader ? null : ownFolder(library);
+                if (folder != null && !Arrays.equals(sent, contentOf(folder, file))) {
+                    throw Rebuilds.replaced(file);
+                }
+                return;
+            }
+        }
+    }
+
+    private static byte[] contentOf(URL folder, String file) {
+        try {
+            return Files.readAllBytes(Path.of(folder.toURI()).resolve(file));
+        } catch (IOException | URISyntaxException e) {
+            throw ClassPath.unreadable(folder, e);
+        }
+    }
+
+    SearchPath searchPath() {
+        return searchPath;
+    }
+
+    /** Those that have classes or resources, in the order in which they are searched. */
     List<Library> libraries() {
-        return libraries;
+        return classes.libraries();
     }
 
     /** What the classes of a library give as their code source: the user's own file, or else its copy. */
@@ -202,23 +277,26 @@ public final class Bundle {
         return library.id().isFolder() ? origins.get(library) : null;
     }
 
+    Catalog catalog() {
+        return catalog;
+    }
+
     Classes classes() {
         return classes;
     }
 
     /** Naming these keeps them stored for as long as an accepted call names the bundle. */
     private List<Key> parts() {
-        return libraries.stream().flatMap(library -> library.parts().stream()).toList();
+        return searchPath.all().stream()
+                .flatMap(library -> library.parts().stream())
+                .toList();
     }
 
     private InputStream open() {
         return new ByteArrayInputStream(Stored.bytes(out -> {
-            out.writeInt(VERSION);
+            out.writeInt(searchPath.isPlain() ? PLAIN_VERSION : VERSION);
             out.writeUTF(mainClass);
-            out.writeInt(libraries.size());
-            for (Library library : libraries) {
-                library.write(out);
-            }
+            searchPath.write(out);
             salts.write(out);
             environment.write(out);
         }));

@@ -1,15 +1,17 @@
 package dev.knotwork.code;
 
 import dev.knotwork.code.inputs.Machine;
+import dev.knotwork.code.inputs.NarrowContext;
 import dev.knotwork.code.library.ClassPath;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Library;
-import dev.knotwork.code.library.WorkingFolder;
 import dev.knotwork.guard.runtime.ProgramLoaders;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URISyntaxException;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.file.Path;
 import java.security.CodeSigner;
 import java.security.CodeSource;
 import java.util.ArrayList;
@@ -73,6 +75,7 @@ public abstract class BundleLoader extends URLClassLoader {
         for (Library library : bundle.libraries()) {
             byte[] bytes = library.read(internal + Library.CLASS);
             if (bytes != null) {
+                requireSent(internal + Library.CLASS, true);
                 // If it is no class, the JVM says what is wrong with it.
                 byte[] prepared = bundle.classes().isBundled(internal) ? prepare(name, bytes) : bytes;
                 definedBytes.addAndGet(prepared.length);
@@ -81,7 +84,21 @@ public abstract class BundleLoader extends URLClassLoader {
                 return defineClass(name, prepared, 0, prepared.length, new CodeSource(location, (CodeSigner[]) null));
             }
         }
-        return Classes.outside(name).loadClass(name);
+        try {
+            return Classes.outside(name).loadClass(name);
+        } catch (ClassNotFoundException absent) {
+            requireSent(internal + Library.CLASS, false);
+            throw absent;
+        }
+    }
+
+    /** @param settled whether a library has it, and the search ends there */
+    private void requireSent(String name, boolean settled) {
+        bundle.searchPath().refusal(name, settled).ifPresent(this::refuse);
+    }
+
+    private void refuse(String message) {
+        throw Machine.refuseIn(this, message);
     }
 
     /** Libraries read their own version from their package. */
@@ -104,28 +121,38 @@ public abstract class BundleLoader extends URLClassLoader {
 
     @Override
     public URL[] getURLs() {
-        return bundle.libraries().stream().map(this::locationOf).toArray(URL[]::new);
+        return bundle.searchPath().libraries().stream().map(this::locationOf).toArray(URL[]::new);
     }
 
     @Override
     public @Nullable URL findResource(String name) {
-        return bundle.libraries().stream()
+        URL found = bundle.searchPath().searchedFor(name).stream()
                 .map(library -> urlIn(library, name))
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
+        requireSent(name, found != null);
+        return found;
     }
 
     @Override
     public Enumeration<URL> findResources(String name) {
+        requireSent(name, false);
         List<URL> found = new ArrayList<>();
-        for (Library library : bundle.libraries()) {
+        for (Library library : bundle.searchPath().searchedFor(name)) {
             URL url = urlIn(library, name);
             if (url != null) {
                 found.add(url);
             }
         }
+        if (hasNarrowContext() && !found.isEmpty()) {
+            NarrowContext.found(this, name);
+        }
         return Collections.enumeration(found);
+    }
+
+    final boolean hasNarrowContext() {
+        return bundle.searchPath().hasNarrowContext();
     }
 
     /** A disk's fault must not look like an absent resource, which a library would go on without. */
@@ -136,9 +163,8 @@ public abstract class BundleLoader extends URLClassLoader {
             return ownFolders
                     .computeIfAbsent(library, _ -> new URLClassLoader(new URL[] {own}, null))
                     .findResource(name);
-        } else if (WorkingFolder.withholds(library, name)) {
-            throw Machine.refuseIn(this, WorkingFolder.refusal(name));
         }
+        library.refusal(name).ifPresent(this::refuse);
         try {
             return library.url(name);
         } catch (IOException e) {
@@ -151,8 +177,11 @@ public abstract class BundleLoader extends URLClassLoader {
     public @Nullable InputStream getResourceAsStream(String name) {
         URL url = getResource(name);
         try {
+            if (url != null && url.getProtocol().equals("file")) {
+                Library.recheck(Path.of(url.toURI()));
+            }
             return url == null ? null : url.openStream();
-        } catch (IOException e) {
+        } catch (IOException | URISyntaxException e) {
             throw ClassPath.unreadable(url, e);
         }
     }

@@ -89,7 +89,7 @@ public final class ByNameCheck {
             throw Scope.refuse("A library loads " + element.getName() + " by a name that the program does not contain,"
                     + " so an edit to that class would not make this function run again. Write "
                     + element.getSimpleName() + ".class in the function, or list the class's full name in any resource"
-                    + " of your jar.");
+                    + " of your jar, unless it has a main method.");
         }
         return type;
     }

@@ -11,6 +11,7 @@ import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.Part;
+import dev.knotwork.code.statics.Foresight;
 import dev.knotwork.guard.runtime.Scope;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
@@ -20,6 +21,7 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * Refuses a call as it enters a method that its function's identity does not cover, since its result would be served
  * again after an edit to that method. So a mistake in the search for a function's reach costs an error, and no answer.
  *
- * <p>Every method begins with this check, except in opaque libraries, which count by their digest.
+ * <p>Every method begins with this check, except in opaque libraries, which count by their digest. In a method that
+ * reads static state, it also tells {@link Foresight} when the method runs unforeseen.
  */
 public final class CodeCheck {
     private static final ClassDesc CHECK = ClassDesc.of(CodeCheck.class.getName());
@@ -82,21 +85,30 @@ public final class CodeCheck {
 
     private boolean begun;
 
+    /** The methods that have run unforeseen. */
+    private volatile Covered noted = new Covered(new boolean[0], false, false);
+
     CodeCheck(Catalog catalog, Dispatcher dispatcher) {
         this.catalog = catalog;
         this.dispatcher = dispatcher;
     }
 
-    synchronized Covered of(Coverage coverage) {
-        int[] reached = coverage.reach.methods.keySet().stream()
-                .mapToInt(this::numberOf)
-                .toArray();
-        boolean[] byNumber = new boolean[methods.size() + 1];
-        Arrays.stream(reached).forEach(number -> byNumber[number] = true);
+    Covered of(Coverage coverage) {
         return new Covered(
-                byNumber,
+                tableOf(coverage.reach.methods.keySet()),
                 coverage.parts.containsKey(Part.of(Part.Kind.LIBRARIES)),
                 coverage.reach.doubt().compareTo(IdentityScope.CODE) >= 0);
+    }
+
+    Covered foreseenFor(Symbol routine) {
+        return new Covered(tableOf(Foresight.methods(catalog, routine)), false, false);
+    }
+
+    private synchronized boolean[] tableOf(Collection<Symbol> some) {
+        int[] found = some.stream().mapToInt(this::numberOf).toArray();
+        boolean[] byNumber = new boolean[methods.size() + 1];
+        Arrays.stream(found).forEach(number -> byNumber[number] = true);
+        return byNumber;
     }
 
     /** A routine is about to run for the first time. */
@@ -126,7 +138,9 @@ public final class CodeCheck {
             if (element instanceof MethodModel method
                     && method.code().orElse(null) instanceof CodeAttribute body
                     && body.codeLength() <= MOST_CODE_BYTES
-                    && isOriginal(Symbol.of(method))) {
+                    && originalOf(Symbol.of(method)) != null) {
+                MethodModel original = Objects.requireNonNull(originalOf(Symbol.of(method)));
+                String hook = Foresight.needsNote(catalog, original) ? "reading" : "entering";
                 out.transformMethod(method, (changed, part) -> {
                     if (!(part instanceof CodeAttribute)) {
                         changed.with(part);
@@ -135,7 +149,7 @@ public final class CodeCheck {
                     changed.withCode(code -> {
                         code.ldc(model.thisClass())
                                 .loadConstant(sign * numberOf(Symbol.of(method)))
-                                .invokestatic(CHECK, "entering", ENTERING);
+                                .invokestatic(CHECK, hook, ENTERING);
                         body.forEach(code);
                         ByNameCheck.keepFrames(body, code);
                     });
@@ -146,8 +160,46 @@ public final class CodeCheck {
         });
     }
 
-    private boolean isOriginal(Symbol method) {
-        return catalog.classes.declared(method.owner(), method.name(), method.descriptor()) != null;
+    private @Nullable MethodModel originalOf(Symbol method) {
+        return catalog.classes.declared(method.owner(), method.name(), method.descriptor());
+    }
+
+    /** Whether one of the methods that are read is sure to have the check. The other weaving can make it much longer. */
+    public static boolean canCheck(Catalog catalog, MethodModel method) {
+        String owner = Symbol.of(method).owner();
+        return method.code().orElse(null) instanceof CodeAttribute body
+                && body.codeLength() <= MOST_CODE_BYTES / 8
+                && !ByNameCheck.isLogging(owner.replace('/', '.'))
+                && Objects.requireNonNull(catalog.classes.model(owner)).majorVersion() >= ClassFile.JAVA_5_VERSION;
+    }
+
+    /** Woven code calls this in place of {@link #entering}, in a method that {@link Foresight#needsNote}. */
+    public static void reading(Class<?> owner, int method) {
+        entering(owner, method);
+        ProgramLoader loader = (ProgramLoader) Objects.requireNonNull(owner.getClassLoader());
+        CodeCheck check = loader.codeCheck;
+        LoadedRoutine routine = (LoadedRoutine) check.dispatcher.running();
+        Covered foreseen = routine == null ? null : routine.foreseenIn(check);
+        if ((foreseen == null || !foreseen.has(method)) && !check.noted.has(method)) {
+            // An initializer counts wherever its class is used, whoever happened to run it.
+            Scope scope = Scope.current();
+            if (scope == null || scope.kind() != Scope.Kind.INITIALIZER) {
+                check.note(Objects.requireNonNull(loader.machine()), method);
+            }
+        }
+    }
+
+    private synchronized void note(Machine machine, int number) {
+        Symbol method = methods.get(Math.abs(number) - 1);
+        machine.stamps().note(Foresight.noteOf(method));
+        noted = noted.or(new Covered(tableOf(List.of(method)), false, false));
+    }
+
+    /** The program's values are about to copy the first object of this class. */
+    void copying(Machine machine, Class<?> type) {
+        if (catalog.isOpaque(type.getNestHost().getName().replace('.', '/'))) {
+            machine.stamps().note(Foresight.LIBRARY_OBJECT);
+        }
     }
 
     /** Woven code calls this. */

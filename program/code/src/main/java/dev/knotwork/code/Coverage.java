@@ -4,8 +4,11 @@ import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.code.classfile.IdentityScope;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
-import dev.knotwork.code.library.Library;
+import dev.knotwork.code.library.EarlierVersions;
+import dev.knotwork.code.library.SearchPath;
+import dev.knotwork.code.reach.CalledMethods;
 import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.reach.ListedCodecs;
 import dev.knotwork.code.reach.Part;
 import dev.knotwork.code.reach.Reach;
 import dev.knotwork.code.reach.Shapes;
@@ -16,12 +19,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Everything that one function's identity covers: what it reaches, and what counts beyond that where there is doubt. */
 final class Coverage {
     /** Changes with the rules, so that no result is trusted that weaker ones let through. */
-    private static final int VERSION = 12;
+    private static final int VERSION = 14;
 
     /**
      * A first answer cannot be computed again, so no release may give its function another identity. This never changes,
@@ -34,20 +39,47 @@ final class Coverage {
 
     private final Symbol function;
     private final int version;
+    private final Salts salts;
 
     Coverage(Bundle bundle, Catalog catalog, Symbol function) {
+        this(bundle, catalog, function, callee -> new Coverage(bundle, catalog, callee).identity());
+    }
+
+    /** @param firstAnswers gives the identity of a function that accepts its first answer */
+    Coverage(Bundle bundle, Catalog catalog, Symbol function, Function<Symbol, Key> firstAnswers) {
+        this(bundle, catalog, function, firstAnswers, List.of());
+    }
+
+    /** For a {@link #lastingIdentity}, as if the function also called some more methods. */
+    static Coverage ofLasting(Bundle bundle, Catalog catalog, Symbol firstAnswer, List<MethodModel> more) {
+        Catalog narrowed = ListedCodecs.ofValuesOf(
+                Objects.requireNonNull(catalog.classes.resolve(firstAnswer)), catalog.lasting());
+        return new Coverage(
+                bundle, narrowed, firstAnswer, callee -> new Coverage(bundle, narrowed, callee).identity(), more);
+    }
+
+    private Coverage(
+            Bundle bundle,
+            Catalog catalog,
+            Symbol function,
+            Function<Symbol, Key> firstAnswers,
+            List<MethodModel> more) {
         this.function = function;
         MethodModel method = Objects.requireNonNull(catalog.classes.resolve(function));
         version = Classes.acceptsFirstAnswer(method) ? FIRST_ANSWER_VERSION : VERSION;
-        reach = new Reach(catalog, List.of(method));
+        reach = new Reach(
+                catalog, Stream.concat(Stream.of(method), more.stream()).toList());
         parts = new TreeMap<>(reach.parts());
         add(Part.method(function), catalog.facts(method).digest + Shapes.genericType(method));
         IdentityScope doubt = reach.doubt();
         boolean allCode = doubt.compareTo(IdentityScope.CODE) >= 0;
-        Salts salts = allCode ? bundle.salts() : bundle.salts().of(reach.methods.keySet());
-        if (reach.isFrozen) {
-            salts = Salts.ofFirstAnswer(salts, () -> new Reach(catalog, List.of(method), false).methods.keySet());
-        }
+        Salts counted = (allCode ? bundle.salts() : bundle.salts().of(reach.methods.values())).inIdentity();
+        salts = reach.isFrozen
+                ? Salts.ofFirstAnswer(
+                        counted,
+                        () -> new Reach(catalog, List.of(method), false).methods.keySet(),
+                        () -> CalledMethods.by(method, catalog))
+                : counted;
         add(Part.of(Part.Kind.SETTINGS), List.of(salts, catalog.classes.listedIn(StaticChecks.VOUCHED)));
         if (allCode) {
             catalog.own()
@@ -64,14 +96,20 @@ final class Coverage {
         if (allCode || reach.countsLibraries()) {
             add(Part.of(Part.Kind.LIBRARIES), catalog.libraries.digest());
         }
-        if (doubt != IdentityScope.NONE || reach.callsLibraries()) {
-            add(
-                    Part.of(Part.Kind.RESOURCES),
-                    bundle.libraries().stream().map(Library::resources).toList());
+        SearchPath path = bundle.searchPath();
+        if (doubt != IdentityScope.NONE || reach.callsLibraries() || (!reach.isFrozen && path.mayShadowCode())) {
+            add(Part.of(Part.Kind.RESOURCES), reach.isFrozen ? path.firstAnswerResources() : path.resources());
         }
         if (!reach.isFrozen) {
             add(Part.of(Part.Kind.PROVIDERS), catalog.providersToJdk());
             addPromises(catalog.classes);
+            // A first answer is replaced by any change of its identity, even in code that this caller never has it run.
+            (allCode ? catalog.functions() : reach.methods.values())
+                    .stream()
+                            .filter(Classes::acceptsFirstAnswer)
+                            .map(Symbol::of)
+                            .forEach(callee -> add(
+                                    new Part(Part.Kind.FIRST_ANSWER, callee.toString()), firstAnswers.apply(callee)));
         }
     }
 
@@ -90,8 +128,35 @@ final class Coverage {
     }
 
     Key identity() {
+        return identityOf(parts);
+    }
+
+    /** A first answer's identity, and then the others that it has in the {@link EarlierVersions} of its program. */
+    List<Key> withEarlierIdentities(List<EarlierVersions.Version> versions) {
+        Stream<Key> earlier = versions.stream().map(version -> {
+            SortedMap<Part, String> then = new TreeMap<>(parts);
+            then.put(
+                    Part.of(Part.Kind.SETTINGS),
+                    List.of(salts, version.caches()).toString());
+            then.computeIfPresent(
+                    Part.of(Part.Kind.RESOURCES), (_, _) -> version.resources().toString());
+            return identityOf(then);
+        });
+        return Stream.concat(Stream.of(identity()), earlier).distinct().toList();
+    }
+
+    /** A first answer's identity without the list of caches, and without the files that only describe the program. */
+    Key lastingIdentity(Supplier<Key> resources) {
+        SortedMap<Part, String> kept = new TreeMap<>(parts);
+        kept.put(Part.of(Part.Kind.SETTINGS), "lasting " + salts);
+        kept.computeIfPresent(
+                Part.of(Part.Kind.RESOURCES), (_, _) -> resources.get().toString());
+        return identityOf(kept);
+    }
+
+    private Key identityOf(SortedMap<Part, String> covered) {
         Digest digest = new Digest().add(version, Runtime.version().feature(), function);
-        parts.forEach((part, value) -> digest.add(part.kind(), part.subject(), value));
+        covered.forEach((part, value) -> digest.add(part.kind(), part.subject(), value));
         return digest.finish();
     }
 }

@@ -19,7 +19,7 @@ public record Explanation(
         String function, @Nullable Key identity, String text, List<String> statics, List<String> unsupported) {
     /** Explains each function of a bundle, without running any of its code. */
     public static List<Explanation> of(Bundle bundle) {
-        Catalog catalog = new Catalog(bundle.classes());
+        Catalog catalog = bundle.catalog();
         Identities identities = new Identities(bundle, catalog, _ -> CodeCheck.Covered.EVERYTHING);
         TypeCheck types = new TypeCheck(bundle);
         return identities.functions().stream()

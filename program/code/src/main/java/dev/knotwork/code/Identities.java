@@ -1,10 +1,16 @@
 package dev.knotwork.code;
 
+import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
+import dev.knotwork.code.library.EarlierVersions;
+import dev.knotwork.code.reach.CalledMethods;
 import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.reach.PossibleCalls;
 import dev.knotwork.code.reach.Reach;
 import dev.knotwork.values.Key;
+import java.lang.classfile.MethodModel;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +24,11 @@ final class Identities {
     private final Function<Coverage, CodeCheck.Covered> methodsOf;
     private final Map<Symbol, Key> known = new ConcurrentHashMap<>();
     private final Map<Symbol, CodeCheck.Covered> covered = new ConcurrentHashMap<>();
+    private final Map<Symbol, Key> callees = new HashMap<>();
+    private final Map<Symbol, List<Key>> histories = new ConcurrentHashMap<>();
+    private final Map<Symbol, Key> lasting = new ConcurrentHashMap<>();
+    private final Map<Symbol, Salts> undecided = new ConcurrentHashMap<>();
+    private final EarlierVersions versions;
 
     /** Made again, and kept, only for a program whose libraries load an unexpected class by name. */
     private final Map<Symbol, Reach> reaches = new ConcurrentHashMap<>();
@@ -26,6 +37,7 @@ final class Identities {
         this.methodsOf = methodsOf;
         this.bundle = bundle;
         this.catalog = catalog;
+        this.versions = new EarlierVersions(bundle.searchPath());
     }
 
     /** A function's first calls arrive together, and must share one analysis. */
@@ -40,9 +52,59 @@ final class Identities {
     }
 
     private Key analyse(Symbol function) {
-        Coverage coverage = new Coverage(bundle, catalog, function);
+        Coverage coverage = new Coverage(bundle, catalog, function, this::ofCallee);
         covered.put(function, methodsOf.apply(coverage));
         return coverage.identity();
+    }
+
+    private Key ofCallee(Symbol firstAnswer) {
+        return callees.computeIfAbsent(firstAnswer, _ -> new Coverage(bundle, catalog, firstAnswer).identity());
+    }
+
+    /** What the callers of a first answer ask for. While a drop is undecided, nothing is saved under it. */
+    Key entry(Symbol firstAnswer) {
+        Digest digest = new Digest().add(of(firstAnswer), "entry");
+        undecidedDrops(firstAnswer).lines().forEach(digest::add);
+        return digest.finish();
+    }
+
+    /** See {@link Salts#undecidedFor}. */
+    Salts undecidedDrops(Symbol firstAnswer) {
+        Salts drops = undecided.get(firstAnswer);
+        if (drops != null) {
+            return drops;
+        }
+        synchronized (this) {
+            MethodModel method = Objects.requireNonNull(catalog.classes.resolve(firstAnswer));
+            return undecided.computeIfAbsent(
+                    firstAnswer,
+                    _ -> bundle.salts()
+                            .undecidedFor(
+                                    firstAnswer,
+                                    () -> CalledMethods.by(method, catalog),
+                                    () -> PossibleCalls.of(method, catalog)));
+        }
+    }
+
+    /** A first answer's identity, and then those that it may have had before, the latest first. */
+    List<Key> withEarlier(Symbol firstAnswer) {
+        List<Key> identities = histories.get(firstAnswer);
+        if (identities != null) {
+            return identities;
+        }
+        synchronized (this) {
+            return histories.computeIfAbsent(
+                    firstAnswer,
+                    _ -> new Coverage(bundle, catalog, firstAnswer).withEarlierIdentities(versions.list()));
+        }
+    }
+
+    /** See {@link Coverage#lastingIdentity}. */
+    synchronized Key lasting(Symbol firstAnswer) {
+        return lasting.computeIfAbsent(
+                firstAnswer,
+                _ -> Coverage.ofLasting(bundle, catalog, firstAnswer, List.of())
+                        .lastingIdentity(versions::lastingResources));
     }
 
     /** The methods that a function may run. */
@@ -69,16 +131,24 @@ final class Identities {
         return new Reach(catalog, List.of(Objects.requireNonNull(catalog.classes.resolve(function))));
     }
 
+    /** A first answer's lasting identity covers less than its others. */
+    private Reach leastReachOf(Symbol function) {
+        MethodModel method = Objects.requireNonNull(catalog.classes.resolve(function));
+        return new Reach(Classes.acceptsFirstAnswer(method) ? catalog.lasting() : catalog, List.of(method));
+    }
+
     /**
      * Whether the function that this thread works for covers a class that a library has loaded by name. The thread may
      * be a pool's, so every function that can reach the authors' methods on the stack must cover it.
      */
     boolean coversLoading(String className) {
-        if (!catalog.isOwn(className) || catalog.loadableByName().contains(className)) {
+        if (!catalog.isOwn(className)
+                || (catalog.loadableByName().contains(className)
+                        && catalog.lasting().loadableByName().contains(className))) {
             return true;
         }
         List<Reach> all = known.keySet().stream()
-                .map(function -> reaches.computeIfAbsent(function, this::reachOf))
+                .map(function -> reaches.computeIfAbsent(function, this::leastReachOf))
                 .filter(reach -> reach.callsLibraries() || reach.coversWhole(className))
                 .toList();
         if (all.stream().allMatch(reach -> reach.coversWhole(className))) {

@@ -45,6 +45,11 @@ final class LibraryWeaving {
         return new WovenCache(key.finish());
     }
 
+    /** As {@link #woven}, for the step that only the process which runs {@code main} takes. */
+    byte[] forMain(String className, Supplier<byte[]> weave) {
+        return cache == null || catalog.isOwn(className) ? weave.get() : cache.get(className + ";main", weave);
+    }
+
     byte[] woven(String className, Supplier<byte[]> weave) {
         return cache == null || catalog.isOwn(className) ? weave.get() : cache.get(className, weave);
     }

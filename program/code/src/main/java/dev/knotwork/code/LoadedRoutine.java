@@ -9,6 +9,8 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.hooks.Step;
+import dev.knotwork.code.statics.Doubts;
 import dev.knotwork.code.weave.Emit;
 import dev.knotwork.code.weave.Weaver;
 import dev.knotwork.values.Key;
@@ -26,10 +28,20 @@ import org.jspecify.annotations.Nullable;
 
 /** A routine of a {@link Program}. Making one loads nothing, so it is safe while the JVM links a call site. */
 final class LoadedRoutine implements Routine {
+    /** In a name, this comes before the {@link #age}, unless that is zero. */
+    static final String AGE = "@";
+
+    private static final int LASTING = -1;
+    private static final int COPYING = -2;
+
     private final Program program;
     private final Symbol method;
     private final boolean knot;
     private final boolean isStatic;
+
+    /** How many steps {@link #earlier} it is than the function that callers ask for, or else a negative constant. */
+    private final int age;
+
     private final String name;
     private final String label;
 
@@ -44,12 +56,15 @@ final class LoadedRoutine implements Routine {
     /** It is set before the body first runs. A plain field lets the JIT take the check of it out of a loop. */
     private CodeCheck.@Nullable Covered covered;
 
-    LoadedRoutine(Program program, Symbol method, boolean knot, boolean isStatic) {
+    private CodeCheck.@Nullable Covered foreseen;
+
+    LoadedRoutine(Program program, Symbol method, boolean knot, boolean isStatic, int age) {
         this.program = program;
         this.method = method;
         this.knot = knot;
         this.isStatic = isStatic;
-        this.name = method.toString();
+        this.age = age;
+        this.name = age == 0 ? method.toString() : method + AGE + age;
         this.label = method.label();
     }
 
@@ -77,9 +92,47 @@ final class LoadedRoutine implements Routine {
     public Key identity() {
         Key known = identity;
         if (known == null) {
-            identity = known = program.identities().of(method);
+            Identities all = program.identities();
+            identity = known = switch (step()) {
+                case ONLY -> all.of(method);
+                case ENTRY -> all.entry(method);
+                case RELEASED -> all.withEarlier(method).get(age - 1);
+                case LASTING, COPYING -> all.lasting(method);
+            };
         }
         return known;
+    }
+
+    @Override
+    public Step step() {
+        return switch (age) {
+            case 0 -> knot && acceptsFirstAnswer() ? Step.ENTRY : Step.ONLY;
+            case LASTING -> Step.LASTING;
+            case COPYING -> Step.COPYING;
+            default -> Step.RELEASED;
+        };
+    }
+
+    @Override
+    public @Nullable Routine earlier() {
+        return switch (step()) {
+            case ONLY, LASTING -> null;
+            case ENTRY -> {
+                program.identities().undecidedDrops(method).refuse(method);
+                yield aged(1);
+            }
+            case COPYING -> aged(1);
+            case RELEASED -> aged(age < program.identities().withEarlier(method).size() ? age + 1 : LASTING);
+        };
+    }
+
+    @Override
+    public Routine copying() {
+        return aged(COPYING);
+    }
+
+    private Routine aged(int other) {
+        return program.routine(other == 0 ? method.toString() : method + AGE + other);
     }
 
     @Override
@@ -90,6 +143,11 @@ final class LoadedRoutine implements Routine {
     @Override
     public String nameWithFingerprint() {
         return program.withFingerprint(name);
+    }
+
+    @Override
+    public @Nullable Doubts compareStatics(String sent) {
+        return program.compareStatics(sent);
     }
 
     @Override
@@ -115,7 +173,11 @@ final class LoadedRoutine implements Routine {
     public Signature signature() {
         Signature known = signature;
         if (known == null) {
-            signature = known = program.programLoader().asContext(() -> Signature.of(program.values(), reflect()));
+            signature = known = program.programLoader().asContext(() -> switch (step()) {
+                case ONLY, ENTRY -> Signature.of(program.values(), reflect());
+                case RELEASED, COPYING -> aged(0).signature();
+                case LASTING -> aged(0).signature().lasting();
+            });
         }
         return known;
     }
@@ -127,14 +189,22 @@ final class LoadedRoutine implements Routine {
             CodeCheck.Covered methods = knot ? program.identities().coveredBy(method) : CodeCheck.Covered.EVERYTHING;
             program.programLoader().codeCheck.beginning(methods);
             covered = methods;
+            foreseen = program.programLoader().codeCheck.foreseenFor(method);
             body = known = generateBody();
         }
-        return known.run(arguments);
+        Object result = known.run(arguments);
+        program.checkDigests(method, "returns and leaves input in");
+        return result;
     }
 
     /** The methods that it may run, or null if it has not begun or is another program's. */
     CodeCheck.@Nullable Covered coveredIn(CodeCheck check) {
         return program.programLoader().codeCheck == check ? covered : null;
+    }
+
+    /** The same for those that it is foreseen to run. */
+    CodeCheck.@Nullable Covered foreseenIn(CodeCheck check) {
+        return program.programLoader().codeCheck == check ? foreseen : null;
     }
 
     @Override

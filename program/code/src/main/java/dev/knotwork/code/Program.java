@@ -4,8 +4,11 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.inputs.FileUsers;
+import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.statics.Doubts;
 import dev.knotwork.code.statics.StaticChecks;
 import dev.knotwork.guard.runtime.StaticState;
 import dev.knotwork.values.Key;
@@ -14,9 +17,15 @@ import dev.knotwork.values.form.Immutability;
 import dev.knotwork.values.form.Values;
 import java.lang.classfile.MethodModel;
 import java.lang.reflect.AccessFlag;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +33,16 @@ import org.jspecify.annotations.Nullable;
  * is unloaded once nothing refers to it. Any thread may use it.
  */
 public final class Program {
+    private static final Pattern EARLIER = Pattern.compile("(.*)" + LoadedRoutine.AGE + "(-?\\d+)");
+
     private final Bundle bundle;
+    private final FileUsers fileAskers;
     private final Classes classes;
     private final ProgramLoader loader;
     private final Values values;
     private final Identities identities;
     private final StaticChecks statics;
+    private final Set<Symbol> called = ConcurrentHashMap.newKeySet();
     private final boolean runsMain;
     private final Map<String, Routine> routines = new ConcurrentHashMap<>();
     private volatile Bundle published;
@@ -39,7 +52,8 @@ public final class Program {
         this.bundle = bundle;
         this.published = bundle;
         this.classes = bundle.classes();
-        Catalog catalog = new Catalog(classes);
+        Catalog catalog = bundle.catalog();
+        this.fileAskers = bundle.fileAskers();
         CodeCheck codeCheck = new CodeCheck(catalog, dispatcher);
         this.identities = new Identities(bundle, catalog, codeCheck::of);
         this.loader = new ProgramLoader(
@@ -53,6 +67,7 @@ public final class Program {
         this.runsMain = !fetched;
         this.statics = new StaticChecks(catalog, loader);
         this.values = ProgramValues.of(bundle, loader, chunks);
+        loader.staticState().setDefaults(bundle::environmentNow);
         loader.immutables = object -> Immutability.isImmutable(object, values);
     }
 
@@ -99,9 +114,11 @@ public final class Program {
             return known;
         }
         if (StaticChecks.hasFingerprint(name)) {
-            return routine(runsMain ? StaticChecks.withoutFingerprint(name) : statics.verify(name));
+            return routine(StaticChecks.withoutFingerprint(name));
         }
-        Symbol named = Symbol.parse(name);
+        Matcher earlier = EARLIER.matcher(name);
+        int age = earlier.matches() ? Integer.parseInt(earlier.group(2)) : 0;
+        Symbol named = Symbol.parse(age == 0 ? name : earlier.group(1));
         MethodModel method = classes.isBundled(named.owner()) ? classes.resolve(named) : null;
         if (method == null
                 || method.code().isEmpty()
@@ -117,7 +134,8 @@ public final class Program {
                     declared.label() + " needs an object, so it cannot be sent to a cluster. Copy the"
                             + " fields that it uses into local variables, and use those in a lambda.");
         }
-        return routines.computeIfAbsent(declared.toString(), _ -> new LoadedRoutine(this, declared, knot, isStatic));
+        Routine routine = new LoadedRoutine(this, declared, knot, isStatic, age);
+        return routines.computeIfAbsent(routine.name(), _ -> routine);
     }
 
     /** The name of the jar's Main-Class. */
@@ -142,16 +160,54 @@ public final class Program {
     }
 
     String withFingerprint(String routine) {
-        return statics.withFingerprint(routine, () -> !bundle.isCurrent());
+        return statics.withFingerprint(
+                routine, () -> !bundle.isCurrent(), loader.staticState().changedFields());
+    }
+
+    /** It initializes the fields' classes. */
+    @Nullable
+    Doubts compareStatics(String sent) {
+        return StaticChecks.hasFingerprint(sent)
+                ? loader.asContext(() -> Optional.ofNullable(statics.compare(sent)))
+                        .orElse(null)
+                : null;
     }
 
     void checkStatics(Symbol function) {
         if (runsMain) {
+            if (!called.contains(function) && called.add(function)) {
+                loader.staticState()
+                        .setReadByCalls(field -> called.stream().anyMatch(each -> statics.reads(each, field)));
+            }
             statics.checkUnchanged(function, loader.staticState().changedFields());
         }
         if (loader.hasBound) {
             statics.checkUnbound(function);
         }
+        checkDigests(function, "is called while its caller has input in");
+    }
+
+    void checkDigests(Symbol function, String deed) {
+        for (String field : loader.staticState().digests.unfinished()) {
+            if (statics.reads(function, field)) {
+                throw Machine.refuseIn(
+                        loader,
+                        function.label() + " " + deed + " the MessageDigest of the thread-local " + field
+                                + ". Each call has a thread of its own, so that input would be lost. Call digest() or"
+                                + " reset() first, or use a new MessageDigest.");
+            }
+        }
+    }
+
+    /** Whether a call of a function, or of one that overrides it, may reach a first answer or ask about a file. */
+    public boolean dependsOnFiles(Method function) {
+        int modifiers = function.getModifiers();
+        if (!Modifier.isStatic(modifiers)
+                && !Modifier.isFinal(modifiers | function.getDeclaringClass().getModifiers())) {
+            return readsOutside() || fileAskers.hasAny();
+        }
+        String name = Routine.nameOf(function);
+        return routine(name).mayReadOutside() || fileAskers.include(name);
     }
 
     boolean readsOutside() {

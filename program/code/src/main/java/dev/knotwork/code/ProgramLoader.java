@@ -3,14 +3,19 @@ package dev.knotwork.code;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.ahead.ProgramCode;
 import dev.knotwork.code.branch.Branching;
+import dev.knotwork.code.branch.ClassInitializers;
 import dev.knotwork.code.branch.ProgramClasses;
 import dev.knotwork.code.classfile.CodeAnnotations;
+import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.deadlock.Suspects;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.hooks.TailCall;
 import dev.knotwork.code.inputs.CallSites;
+import dev.knotwork.code.inputs.FileUsers;
 import dev.knotwork.code.inputs.Machine;
+import dev.knotwork.code.inputs.NarrowContext;
 import dev.knotwork.code.inputs.UncheckedInputs;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Library;
@@ -23,8 +28,10 @@ import dev.knotwork.guard.runtime.StaticState;
 import dev.knotwork.guard.weave.WriteChecks;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.classfile.MethodModel;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.AccessFlag;
+import java.lang.reflect.Method;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -40,7 +47,9 @@ final class ProgramLoader extends BundleLoader
 
     private final Bundle bundle;
     private final Weaver weaver;
+    private final ClassInitializers initializers;
     private final UncheckedInputs unchecked;
+    private final FileUsers fileUsers;
     private final LibraryWeaving libraries;
     private final Branching branching;
     private final Dispatcher dispatcher;
@@ -71,8 +80,11 @@ final class ProgramLoader extends BundleLoader
             Function<String, Routine> routines) {
         super(bundle);
         this.bundle = bundle;
+        setDefaultAssertionStatus(bundle.environment().enablesAssertions());
         this.weaver = new Weaver(bundle.classes());
+        this.initializers = new ClassInitializers(bundle.classes(), this);
         this.unchecked = new UncheckedInputs(catalog);
+        this.fileUsers = new FileUsers(catalog);
         this.libraries = new LibraryWeaving(catalog);
         this.mayLoadByName = mayLoadByName;
         this.codeCheck = codeCheck;
@@ -83,7 +95,8 @@ final class ProgramLoader extends BundleLoader
         this.machine = place == StaticState.Place.WORKER ? new Machine(bundle.environment(), isOwn, dispatcher) : null;
         this.staticState = new StaticState(place, isOwn, Set.copyOf(classes.listedIn(StaticChecks.VOUCHED)));
         this.suspects = new Suspects(this, bundle.key(), staticState, place);
-        this.branching = new Branching(dispatcher, staticState);
+        this.branching = new Branching(
+                dispatcher, staticState, result -> result instanceof TailCall call && handlesFiles(call.function()));
         try (InputStream in = Objects.requireNonNull(Hooks.class.getResourceAsStream("Hooks.class"))) {
             byte[] hooks = in.readAllBytes();
             lookup = (MethodHandles.Lookup) defineClass(Hooks.class.getName(), hooks, 0, hooks.length)
@@ -108,6 +121,20 @@ final class ProgramLoader extends BundleLoader
     }
 
     @Override
+    public int compiledModifiers(Method method) {
+        String owner = method.getDeclaringClass().getName().replace('.', '/');
+        if (method.getDeclaringClass().isHidden() || !bundle.classes().isBundled(owner)) {
+            return method.getModifiers();
+        }
+        Symbol member = Symbol.of(method);
+        MethodModel compiled = bundle.classes().declared(owner, member.name(), member.descriptor());
+        if (compiled == null) {
+            return method.isSynthetic() ? ADDED : method.getModifiers();
+        }
+        return compiled.flags().flagsMask();
+    }
+
+    @Override
     public Suspects suspects() {
         return suspects;
     }
@@ -120,6 +147,11 @@ final class ProgramLoader extends BundleLoader
     @Override
     public Dispatcher dispatcher() {
         return dispatcher;
+    }
+
+    @Override
+    public boolean handlesFiles(Routine function) {
+        return fileUsers.include(function.name());
     }
 
     @Override
@@ -153,6 +185,11 @@ final class ProgramLoader extends BundleLoader
     }
 
     @Override
+    public ClassInitializers initializers() {
+        return initializers;
+    }
+
+    @Override
     public boolean isImmutable(Object object) {
         return immutables.test(object);
     }
@@ -175,15 +212,15 @@ final class ProgramLoader extends BundleLoader
         try {
             byte[] woven = libraries.woven(name.replace('.', '/'), () -> weave(name, bytes));
             // These steps depend on the environment and the process, and add no write.
-            return machine == null
-                    ? woven
-                    : codeCheck.weave(
-                            name, CallSites.adapt(machine, weaver.classFile(), woven, unchecked.readingsEscape()));
+            if (machine == null) {
+                return libraries.forMain(name.replace('.', '/'), () -> weaver.checkStarts(woven, initializers));
+            }
+            byte[] adapted = CallSites.adapt(machine, weaver.classFile(), woven, unchecked.readingsEscape());
+            return codeCheck.weave(
+                    name, hasNarrowContext() ? NarrowContext.adapt(weaver.classFile(), adapted) : adapted);
         } catch (IllegalArgumentException e) {
-            throw new KnotworkException(
-                    "Cannot prepare " + name + " to run on a cluster: " + e.getMessage()
-                            + ". If a method or initializer is close to the JVM's limit of 64 KB, split it.",
-                    e);
+            throw new KnotworkException("Cannot prepare " + name + " to run on a cluster: " + e.getMessage()
+                    + ". If a method or initializer is close to the JVM's limit of 64 KB, split it.");
         }
     }
 

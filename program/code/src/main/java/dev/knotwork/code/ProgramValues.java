@@ -1,10 +1,14 @@
 package dev.knotwork.code;
 
 import dev.knotwork.code.ahead.DirectFields;
+import dev.knotwork.code.library.EarlierVersions;
 import dev.knotwork.code.library.ValueClasses;
+import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.statics.StaticChecks;
+import dev.knotwork.code.statics.ValueStatics;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.form.Values;
+import java.util.function.Consumer;
 
 /** Tells the encoding of values about a bundle's classes, in the same way on workers, under {@code run} and in clients. */
 public final class ProgramValues {
@@ -12,11 +16,31 @@ public final class ProgramValues {
 
     /** @param loader has the bundle's classes, woven or as they were compiled */
     public static Values of(Bundle bundle, ClassLoader loader, ChunkStore chunks) {
-        return new Values(loader, chunks, loader instanceof ProgramLoader, classesOf(bundle));
+        Catalog catalog = bundle.catalog();
+        return new Values(
+                loader,
+                chunks,
+                loader instanceof ProgramLoader,
+                classesOf(bundle, type -> {
+                    if (loader instanceof ProgramLoader program && program.machine() != null) {
+                        program.codeCheck.copying(program.machine(), type);
+                    }
+                }),
+                new ValueStatics(
+                        catalog,
+                        loader,
+                        loader instanceof ProgramLoader woven && woven.machine() != null,
+                        method -> new Coverage(bundle, catalog, method).identity(),
+                        (firstAnswer, more) -> Coverage.ofLasting(bundle, catalog, firstAnswer, more)
+                                .lastingIdentity(new EarlierVersions(bundle.searchPath())::lastingResources)));
     }
 
     static ValueClasses classesOf(Bundle bundle) {
+        return classesOf(bundle, _ -> {});
+    }
+
+    private static ValueClasses classesOf(Bundle bundle, Consumer<Class<?>> copied) {
         return new ValueClasses(
-                bundle.classes(), bundle.classes().listedIn(StaticChecks.VOUCHED), DirectFields.ifAvailable());
+                bundle.classes(), bundle.classes().listedIn(StaticChecks.VOUCHED), DirectFields.ifAvailable(), copied);
     }
 }

@@ -39,8 +39,8 @@ public record Rerun(String function, List<String> causes) {
         Comparison(Bundle before, Bundle after) {
             this.before = before;
             this.after = after;
-            old = new Catalog(before.classes());
-            now = new Catalog(after.classes());
+            old = before.catalog();
+            now = after.catalog();
         }
 
         List<String> causes(Symbol function) {
@@ -60,7 +60,9 @@ public record Rerun(String function, List<String> causes) {
             Set<String> explained = new HashSet<>();
             for (Part part : edited.isEmpty() ? List.copyOf(differing) : edited) {
                 boolean known = !explained.add(part.subject().replaceFirst("\\..*", ""));
-                if (!known || part.kind() != Part.Kind.WHOLE) {
+                if (part.kind() == Part.Kind.FIRST_ANSWER
+                        ? causes.isEmpty()
+                        : !known || part.kind() != Part.Kind.WHOLE) {
                     String change = !from.parts.containsKey(part)
                             ? "now counts"
                             : to.parts.containsKey(part) ? "changed" : "no longer counts";
@@ -93,6 +95,8 @@ public record Rerun(String function, List<String> causes) {
                     "The annotations or constants of " + type + " " + change + ", which a library can read.";
                 case PROMISE -> "The annotation on " + type.replaceFirst("[;(].*", "") + " " + change + ".";
                 case PROVIDERS -> "The list of providers for the JDK's services " + change + ".";
+                case FIRST_ANSWER ->
+                    "The first answers of " + Symbol.parse(part.subject()).label() + " are replaced.";
                 case CODECS -> "A codec " + change + ".";
                 case SETTINGS -> "The list of fields that are vouched for as caches " + change + ".";
             };

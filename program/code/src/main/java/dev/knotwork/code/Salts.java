@@ -1,10 +1,14 @@
 package dev.knotwork.code;
 
+import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Stored;
+import dev.knotwork.values.content.Recomputable;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.lang.classfile.MethodModel;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
@@ -14,12 +18,14 @@ import java.util.function.Supplier;
  * that can call it, so all of those get new keys, and nothing else does.
  *
  * @param lines each is a name such as {@code Model.value} or {@code com.acme.Model.value}, a space, and a salt. It
- *     begins with {@code =} unless release 0.1.0 made it.
+ *     begins with {@code ==}, or with one or no such sign if an earlier build made it. One that begins with
+ *     {@link Recomputable#KEEP} drops nothing. They are in the order in which the operator gave them.
  */
 public record Salts(List<String> lines) {
     public static final Salts NONE = new Salts(List.of());
 
     private static final String MARK = "=";
+    private static final String NARROW = "==";
 
     /** Reads the cluster's answer to the query {@code salts}. */
     public static Salts parse(String text) {
@@ -35,25 +41,76 @@ public record Salts(List<String> lines) {
     }
 
     /** Those that apply to any of these functions. */
-    Salts of(Collection<Symbol> functions) {
-        return new Salts(lines.stream().filter(line -> applies(line, functions)).toList());
+    Salts of(Collection<MethodModel> functions) {
+        boolean anyFirstAnswer = functions.stream().anyMatch(Classes::acceptsFirstAnswer);
+        List<Symbol> names = functions.stream().map(Symbol::of).toList();
+        return new Salts(lines.stream()
+                .filter(line ->
+                        nameIn(line).equals(Recomputable.FROM_FIRST_ANSWERS) ? anyFirstAnswer : applies(line, names))
+                .toList());
+    }
+
+    /** The drops alone, in the order that identities have always had them in. */
+    Salts inIdentity() {
+        return new Salts(lines.stream()
+                .filter(line -> !line.startsWith(Recomputable.KEEP))
+                .sorted()
+                .toList());
+    }
+
+    /**
+     * The drops of functions that a first answer might call, unless it has been dropped or kept since.
+     *
+     * @param called the methods that it certainly calls
+     */
+    Salts undecidedFor(Symbol firstAnswer, Supplier<Collection<Symbol>> called, Supplier<Collection<Symbol>> possible) {
+        if (lines.stream().noneMatch(line -> line.startsWith(NARROW))) {
+            return NONE;
+        }
+        Collection<Symbol> certainly = called.get();
+        Collection<Symbol> possibly = possible.get();
+        return new Salts(lines.reversed().stream()
+                .takeWhile(line -> !(line.startsWith(Recomputable.KEEP) && names(nameIn(line), firstAnswer)))
+                .filter(line -> line.startsWith(NARROW))
+                .takeWhile(line -> !applies(line, certainly))
+                .filter(line -> applies(line, possibly))
+                .toList());
+    }
+
+    /** Throws if there is any, given that these are {@linkplain #undecidedFor undecided for} a first answer. */
+    void refuse(Symbol firstAnswer) {
+        if (!lines.isEmpty()) {
+            String name = dotted(firstAnswer.owner() + "." + firstAnswer.name()).substring(1);
+            throw new KnotworkException(firstAnswer.label() + " accepts its first answer, and might call "
+                    + String.join(" and ", lines.stream().map(Salts::nameIn).toList())
+                    + ", whose results were dropped. Its answers are still saved, and an operator must decide:"
+                    + " `knotwork drop --keep " + name + "` serves them again, and `knotwork drop " + name
+                    + "` discards them for good.");
+        }
     }
 
     /**
      * Those that apply to a first answer. It cannot be computed again, so it goes only with a function that its code
-     * calls, and not with all that reflection might. Release 0.1.0 counted more, and its keys must still be found.
+     * certainly calls. Earlier builds counted more, and their keys must still be found.
      *
      * @param counted what an ordinary function with the same reach would have
+     * @param reached the methods that it can reach without reflection
      */
-    static Salts ofFirstAnswer(Salts counted, Supplier<Collection<Symbol>> called) {
+    static Salts ofFirstAnswer(
+            Salts counted, Supplier<Collection<Symbol>> reached, Supplier<Collection<Symbol>> called) {
         return new Salts(counted.lines.stream()
-                .filter(line -> !line.startsWith(MARK) || applies(line, called.get()))
+                .filter(line ->
+                        !line.startsWith(MARK) || applies(line, (line.startsWith(NARROW) ? called : reached).get()))
                 .toList());
     }
 
     private static boolean applies(String line, Collection<Symbol> functions) {
-        String name = line.substring(line.startsWith(MARK) ? MARK.length() : 0, line.indexOf(' '));
+        String name = nameIn(line);
         return functions.stream().anyMatch(function -> names(name, function));
+    }
+
+    private static String nameIn(String line) {
+        return line.substring(line.lastIndexOf(MARK) + 1, line.indexOf(' '));
     }
 
     /** A name covers every overload, and may leave out packages and outer classes, as the table after a run does. */

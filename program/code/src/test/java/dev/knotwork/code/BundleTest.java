@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.knotwork.Knot;
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.library.Stored;
 import dev.knotwork.values.Key;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -36,14 +37,33 @@ class BundleTest {
     }
 
     @Test
-    void timestampsAndOrderDoNotCount() {
+    void timestampsAndOrderDoNotCount() throws Exception {
         String properties = "META-INF/maven/a/b/pom.properties";
         Sample sample = Sample.of("class Inner {} @Knot static Object f() { return Model.class.getMethods(); }")
                 .with(properties, "#Monday\nversion=1\n");
         Sample rebuilt =
                 new Sample(new LinkedHashMap<>(sample.files()).reversed()).with(properties, "#Tuesday\nversion=1\n");
-        assertThat(Explanation.of(Bundle.ofJar(rebuilt.writeJar(folder.resolve("b.jar"), 1L << 40))))
-                .isEqualTo(Explanation.of(sample.bundle()));
+        Bundle later = Bundle.ofJar(rebuilt.writeJar(folder.resolve("b.jar"), 1L << 40));
+        assertThat(Explanation.of(later)).isEqualTo(Explanation.of(sample.bundle()));
+        assertThat(identityOnAWorker(later)).isEqualTo(identityOnAWorker(sample.bundle()));
+        assertThat(identityOnAWorker(
+                        sample.with(properties, "#Monday\nversion=2\n").bundle()))
+                .isNotEqualTo(identityOnAWorker(later));
+    }
+
+    /** A jar is sent as the file that it is, so only the same bytes can be the same bundle. */
+    @Test
+    void aJarThatIsWrittenAgainIsTheSameBundle() {
+        Sample sample = Sample.of("");
+        Path jar = folder.resolve("app.jar");
+        Key first = Bundle.ofJar(sample.writeJar(jar, 0)).key();
+        assertThat(Bundle.ofJar(sample.writeJar(jar, 0)).key()).isEqualTo(first);
+    }
+
+    private static Key identityOnAWorker(Bundle bundle) throws ClassNotFoundException {
+        MemoryChunks chunks = new MemoryChunks();
+        Program program = Program.load(bundle.publish(chunks), chunks, new Recorder());
+        return Sample.f(program).identity();
     }
 
     @Test
@@ -65,10 +85,9 @@ class BundleTest {
         long once = chunks.bytes();
         Bundle edited = Bundle.ofJar(app(members.formatted(2), "the%20lib/lib.jar"));
         assertThat(edited.publish(chunks)).isEqualTo(edited.key());
-        // A bundle carries its process's environment, so the measure is the same jar with no library.
-        MemoryChunks alone = new MemoryChunks();
-        Bundle.ofJar(app(members.formatted(2), "the%20lib/not.jar")).publish(alone);
-        assertThat(chunks.bytes() - once).isLessThan(alone.bytes() + 200);
+        // The environment is the tester's own, and of any size.
+        int environment = Stored.bytes(edited.environment()::write).length;
+        assertThat(chunks.bytes() - once - environment).isLessThan(2000);
         assertThat(Sample.test(Program.load(first, chunks, new Recorder()).loader()))
                 .isEqualTo("current1");
         assertThat(Sample.test(

@@ -14,53 +14,64 @@ import java.util.Set;
 final class Foreseer extends Recorder {
     final Set<String> started = new HashSet<>();
     final Set<String> made = new HashSet<>();
+    private final Set<String> answered = new HashSet<>();
 
     /** The calls that a real caller would have waited for alone. */
     final List<String> unforeseen = new ArrayList<>();
 
-    private final Lookahead<String, TailCall> lookahead = new Lookahead<>(new Forecast(0), true) {
-        @Override
-        protected TailCall prepare(Routine function, Object[] arguments) {
-            byte[] encoded = function.signature().pass(arguments).bytes();
-            return new TailCall(function, function.signature().decodeArguments(encoded));
-        }
+    /** How many calls all its passes have found, with repeats. */
+    long found;
 
-        @Override
-        protected String keyOf(TailCall call) {
-            return nameOf(call.function(), call.arguments());
-        }
+    private final Lookahead<String, TailCall> lookahead;
 
-        @Override
-        protected boolean start(TailCall call) {
-            return started.add(keyOf(call));
-        }
+    Foreseer() {
+        this(new Forecast(0));
+    }
 
-        @Override
-        protected void withdraw(TailCall call) {}
+    Foreseer(Forecast forecast) {
+        lookahead = new Lookahead<>(forecast, true) {
+            @Override
+            protected TailCall prepare(Routine function, Object[] arguments) {
+                found++;
+                byte[] encoded = function.signature().pass(arguments).bytes();
+                return new TailCall(function, function.signature().decodeArguments(encoded));
+            }
 
-        @Override
-        protected long bytesOf(TailCall call) {
-            return 0;
-        }
+            @Override
+            protected String keyOf(TailCall call) {
+                return nameOf(call.function(), call.arguments());
+            }
 
-        /** A call is answered by the time of the pass after the one that started it. */
-        @Override
-        protected Object resultOf(TailCall call) throws Throwable {
-            return answered.contains(keyOf(call)) ? call.function().runBody(call.arguments()) : PENDING;
-        }
+            @Override
+            protected boolean start(TailCall call) {
+                return started.add(keyOf(call));
+            }
 
-        @Override
-        protected void flush() {
-            answered.addAll(started);
-        }
+            @Override
+            protected void withdraw(TailCall call) {}
 
-        @Override
-        protected void notice(String message) {
-            events.add(message);
-        }
-    };
+            @Override
+            protected long bytesOf(TailCall call) {
+                return 0;
+            }
 
-    private final Set<String> answered = new HashSet<>();
+            /** A call is answered by the time of the pass after the one that started it. */
+            @Override
+            protected Object resultOf(TailCall call) throws Throwable {
+                return answered.contains(keyOf(call)) ? call.function().runBody(call.arguments()) : PENDING;
+            }
+
+            @Override
+            protected void flush() {
+                answered.addAll(started);
+            }
+
+            @Override
+            protected void notice(String message) {
+                events.add(message);
+            }
+        };
+    }
 
     private static String nameOf(Routine function, Object[] arguments) {
         return function.label() + Arrays.deepToString(arguments);

@@ -1,13 +1,17 @@
 package dev.knotwork.code;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableList;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.values.Key;
 import java.util.List;
 import java.util.Map;
+import java.util.jar.JarFile;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.ClassUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +61,50 @@ class LibraryIdentityTest {
                     .as(name)
                     .isEqualTo(!functions.contains(name));
         }
+    }
+
+    private static final String FIRST_ANSWER = """
+            class Model { public static void main(String[] args) { Nightly.main(args); } }
+            class Nightly { public static void main(String[] args) { System.out.println("Nightly" + args[0]); String own = "Nightly"; } }
+            class Client {
+                interface Job extends Runnable, java.io.Serializable {}
+                static void send() { Job job = () -> {}; System.out.println("label"); }
+            }
+            class Rates {
+                @Knot(acceptFirstAnswer = true) static String load(String name) throws Exception {
+                    return org.apache.commons.lang3.ClassUtils.getClass(Rates.class.getClassLoader(), name).getName();
+                }
+            }""";
+
+    private static Routine firstAnswerIn(Program program) {
+        return program.routine("Rates.load(Ljava/lang/String;)Ljava/lang/String;");
+    }
+
+    private static Key lastingIdentity(Sample sample) {
+        return firstAnswerIn(sample.load(new Recorder())).copying().identity();
+    }
+
+    @Test
+    void aFirstAnswerOutlastsTheWayThatItsProgramIsStarted() {
+        Sample sample = compile(FIRST_ANSWER);
+        String manifest = new String(sample.files().get(JarFile.MANIFEST_NAME), UTF_8);
+
+        assertThat(Stream.of(
+                                sample.with(JarFile.MANIFEST_NAME, manifest.replace("Model", "Nightly")),
+                                sample.with("META-INF/LICENSE", "Terms"),
+                                compile(FIRST_ANSWER.replace("label", "title")),
+                                compile(FIRST_ANSWER.replace("args[0]", "args[1]")))
+                        .map(LibraryIdentityTest::lastingIdentity))
+                .containsOnly(lastingIdentity(sample));
+        assertThat(lastingIdentity(sample.with("META-INF/rates", "1"))).isNotEqualTo(lastingIdentity(sample));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Nightly", "Client"})
+    void aLibraryCannotLoadForAFirstAnswerWhatItOutlasts(String name) {
+        Routine load = firstAnswerIn(onWorker(compile(FIRST_ANSWER)));
+
+        assertThatThrownBy(() -> load.runBody(new Object[] {name})).hasMessageContaining("Write " + name + ".class");
     }
 
     @Test

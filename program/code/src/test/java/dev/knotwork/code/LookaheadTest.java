@@ -2,6 +2,7 @@ package dev.knotwork.code;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.knotwork.code.ahead.Forecast;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -108,6 +109,16 @@ class LookaheadTest {
                         run("int s = 0; for (int i = 0; i < 9; i++) { int c = f(i); for (int j = 0; j < 9; j++) s += g(c, j); } return s;")
                                 .unforeseen)
                 .hasSize(2);
+    }
+
+    @Test
+    void aLoopWithAnUnforeseeableCallDoesNotSearchItsWholeRestInEachTurn() throws Throwable {
+        Foreseer foreseer = new Foreseer(new Forecast());
+        Sample sample = Sample.of(MODEL
+                + "static Object test() { int s = 0; for (int i = 0; i < 20_000; i++) {"
+                + " s += f(i); if (i < 300) s += g(i, (int) (System.nanoTime() & 0)); } return s; }");
+        Sample.test(sample.load(foreseer).loader());
+        assertThat(foreseer.found).isLessThan(150 * 4000);
     }
 
     @Test

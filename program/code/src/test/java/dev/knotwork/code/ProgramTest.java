@@ -31,18 +31,20 @@ class ProgramTest {
     }
 
     @Test
-    void aProgramSeesItsServicesAndNotTheRuntimesLibrariesOrAssertions() throws Throwable {
+    void aProgramSeesItsServicesAndItsCallersAssertionsAndNotTheRuntimesLibraries() throws Throwable {
         Program program = Sample.of("""
                         public static class Plugin implements IntSupplier { public int getAsInt() { return 8; } }
                         static Object test() {
-                            assert false;
+                            boolean asserts = false;
+                            assert asserts = true;
                             ClassLoader mine = Model.class.getClassLoader();
                             return List.of(ServiceLoader.load(IntSupplier.class, mine).findFirst().get().getAsInt(),
-                                mine.getResource("org/junit/jupiter/api/Test.class") == null);
+                                mine.getResource("org/junit/jupiter/api/Test.class") == null, asserts);
                         }""")
                 .with("META-INF/services/java.util.function.IntSupplier", "Model$Plugin")
                 .load(new Recorder());
-        assertThat(Sample.test(program.loader())).isEqualTo(List.of(8, true));
+        assertThat(Sample.test(program.loader()))
+                .isEqualTo(List.of(8, true, getClass().desiredAssertionStatus()));
     }
 
     @Test

@@ -4,6 +4,7 @@ import static dev.knotwork.guard.runtime.StaticState.Place.MAIN;
 import static dev.knotwork.guard.runtime.StaticState.Place.WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.acme.Caches;
 import com.acme.Declared;
 import com.acme.Disguised;
 import com.acme.Loads;
@@ -66,6 +67,35 @@ class BarrierTest {
     }
 
     @Test
+    void aCallGetsFromASharedCacheOnlyWhatItWouldComputeItself() throws IOException {
+        assertThat(Probes.run(WORKER, Caches.class.getName()))
+                .containsExactlyInAnyOrderEntriesOf(Map.ofEntries(
+                        Map.entry("lossyKey", "[1, refused, 1, refused]"),
+                        Map.entry("valueThroughAList", "[1.0, refused]"),
+                        Map.entry("loaderReadsOnlyItsKey", "[3, 3]"),
+                        Map.entry("equalLoadersShareAnEntry", "[11, 11]"),
+                        Map.entry("checkThenPut", "[1, 1, refused, 1, refused]"),
+                        Map.entry("askingWhatIsThere", "[refused, 1 1, refused, refused]"),
+                        Map.entry("putBeforeAnothersLoad", "[put, refused]"),
+                        Map.entry("tableOfAnInitializer", "[2 null 2, refused, refused]"),
+                        Map.entry("bulkLoads", "[{a=1} {a=loaded a}, {a=1} {a=loaded a}, {all=1}]"),
+                        Map.entry("invalidation", "[2]"),
+                        Map.entry("failingLoader", "[ExecutionException, 1]"),
+                        Map.entry("futures", "[1, 1, 2]"),
+                        Map.entry("overrides", "[refused, refused, refused]"),
+                        Map.entry("ownThreads", "[0]"),
+                        Map.entry("helperThatDoesNotAlwaysStore", "[null, NumberFormatException, 1000]"),
+                        Map.entry("boundedView", "[1]"),
+                        Map.entry("weakKeys", "[true false, true false]"),
+                        Map.entry("valuesThatDiffer", "[ok, refused, ok, refused]"),
+                        Map.entry("valuesThatDifferOnlyInSeeds", "[ok, ok, ok, ok, refused]"),
+                        Map.entry("missBeforeInvalidation", "[refused]"),
+                        Map.entry("invalidationByAnotherCall", "[refused]"),
+                        Map.entry("loadIntoATable", "[5, refused]"),
+                        Map.entry("tallies", "[refused, refused, refused]")));
+    }
+
+    @Test
     void aLibrarysInitializerMayNotKeepAnInputForOtherFunctions() throws IOException {
         assertThat(Probes.run(WORKER, Declared.class.getName()))
                 .isEqualTo(Map.of("function", "true", "librarysInitializer", "false"));
@@ -87,6 +117,7 @@ class BarrierTest {
                         Map.entry("fillsOnAPoolsThread", "[com.acme.Mains.FACTORS]"),
                         Map.entry("fillsACache", "[]"),
                         Map.entry("preloadsACache", "[com.acme.Mains.PRELOADED]"),
+                        Map.entry("preloadsACacheByReference", "[com.acme.Mains.OVERRIDES]"),
                         Map.entry("registers", "[org.library.Tables.ENTRIES]"),
                         Map.entry("editsADocument", "[com.acme.Mains.LEDGER]"),
                         Map.entry("writesToItsThreadsCopy", "[com.acme.Mains.LOCAL]")));

@@ -13,10 +13,12 @@ import dev.knotwork.coordinator.member.MemberEndpoint;
 import dev.knotwork.coordinator.shard.Shard;
 import dev.knotwork.net.Listener;
 import dev.knotwork.net.SocketLoop;
+import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Endpoint;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.NodeMessage.Directory;
+import dev.knotwork.protocol.NodeMessage.Host;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Stripes;
 import dev.knotwork.replication.GroupStatus;
@@ -186,7 +188,8 @@ public final class Coordinator implements AutoCloseable {
 
     private void addControl() {
         addLoop(Hello.CONTROL, "control", loop -> {
-            Control control = new Control(loop, new ControlConfig(config.name(), stripes, heapBytes / 4));
+            Control control =
+                    new Control(loop, new ControlConfig(config.name(), stripes, heapBytes / 4, clock.forDating()));
             ControlMember member = new ControlMember(control, loop);
             growth.finishWith(member);
             control.explainWith(this::obstacle);
@@ -208,7 +211,7 @@ public final class Coordinator implements AutoCloseable {
 
     /** Every coordinator has a hub, so while a majority is up, a sound member has at least as many links. */
     private boolean isReached(MemberEndpoint<?> member) {
-        return member.linkedHubs() > stripes.coordinators() / 2;
+        return member.linkedHubs() > stripes.coordinators() / 2 && !member.isMissedBySeparateHubs();
     }
 
     private Leaders leaders() {
@@ -225,7 +228,7 @@ public final class Coordinator implements AutoCloseable {
                 .map(started -> started.group("control").status().obstacle());
     }
 
-    Status.Coordinator status() {
+    Host status() {
         String address = config.advertised().toString();
         Replication started = replication;
         List<GroupStatus> members = started == null
@@ -243,12 +246,19 @@ public final class Coordinator implements AutoCloseable {
                                         + ", which its peers cannot replace yet."))
                 .flatMap(Function.identity())
                 .toList();
+        List<Address> laggards = members.stream()
+                .flatMap(member -> member.laggards().stream())
+                .distinct()
+                .toList();
+        long free = 0;
+        long total = 0;
         try {
-            return new Status.Coordinator(
-                    config.name(), address, true, catchingUp, disk.getUsableSpace(), disk.getTotalSpace(), troubles);
+            free = disk.getUsableSpace();
+            total = disk.getTotalSpace();
         } catch (IOException e) {
             LOG.warn("Cannot tell how much disk is free: {}", e.toString());
-            return new Status.Coordinator(config.name(), address, true, catchingUp, 0, 0, troubles);
         }
+        return new Host(
+                new Status.Coordinator(config.name(), address, true, catchingUp, free, total, troubles), laggards);
     }
 }

@@ -13,6 +13,7 @@ import dev.knotwork.store.forget.Marks;
 import dev.knotwork.store.forget.Mending;
 import dev.knotwork.store.forget.ShardOrder;
 import dev.knotwork.store.log.Source;
+import dev.knotwork.store.slice.MovedKeys;
 import dev.knotwork.values.Key;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,6 +39,7 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
             Thread.ofPlatform().name("cold-read").daemon().factory());
 
     private final ResultStore store;
+    private final MovedKeys moved;
     private final Group group;
     private final Loop loop;
     private final Shard shard;
@@ -65,6 +67,7 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
         this.group = group;
         this.loop = loop;
         this.shard = shard;
+        this.moved = store.movedKeys(key -> shard.owns(key), READERS);
     }
 
     @Override
@@ -109,7 +112,12 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
 
     @Override
     public long count() {
-        return store.count();
+        return Math.max(0, store.count() - moved.count());
+    }
+
+    @Override
+    public boolean owns(Key key) {
+        return shard.owns(key);
     }
 
     @Override
@@ -124,12 +132,20 @@ final class ShardReplica implements Replica, Results, Forget.Leader {
 
     @Override
     public void apply(long index, ByteBuffer entry) throws IOException {
-        losses.addAndGet(store.apply(index, entry).size());
+        apply(index, entry, null);
     }
 
     @Override
     public void apply(long index, ByteBuffer entry, Path file, long offset) throws IOException {
-        losses.addAndGet(store.apply(index, entry, new Source(file, offset)).size());
+        apply(index, entry, new Source(file, offset));
+    }
+
+    private void apply(long index, ByteBuffer entry, @Nullable Source source) throws IOException {
+        Marks before = store.marks();
+        losses.addAndGet(store.apply(index, entry, source).size());
+        if (leading != null && store.marks().retiresMoreThan(before)) {
+            loop.execute(shard::announceRetirement);
+        }
     }
 
     @Override

@@ -17,7 +17,6 @@ import dev.knotwork.protocol.NodeMessage.Counted;
 import dev.knotwork.protocol.NodeMessage.Epoch;
 import dev.knotwork.protocol.NodeMessage.Outdated;
 import dev.knotwork.protocol.NodeMessage.Repeated;
-import dev.knotwork.protocol.RunMessage.Close;
 import dev.knotwork.protocol.RunMessage.Open;
 import dev.knotwork.protocol.RunMessage.Opened;
 import dev.knotwork.protocol.Status;
@@ -114,13 +113,13 @@ class CensusScenarioTest extends Scenario implements Forget.Leader {
     void noCensusSucceedsWhileAClientThatWasCutOffMayComeBack() throws IOException {
         give(new ShardOrder.Retire(TICKET, 1));
         Probe leaving = client(0, RUN + 1);
-        say(leaving, new Close(RUN + 1));
+        say(leaving, goodbye(RUN + 1));
         client(0, RUN).link.close();
         network.run(4_000);
         assertThat(census(0, TICKET).obstacle()).contains("abc has lost its client");
 
         network.run(2_000);
-        say(client(0, RUN + 2), new Close(RUN + 2));
+        say(client(0, RUN + 2), goodbye(RUN + 2));
         assertThat(census(0, TICKET).obstacle()).isNull();
     }
 
@@ -138,7 +137,7 @@ class CensusScenarioTest extends Scenario implements Forget.Leader {
 
     @Test
     void aNewLeaderCountsAJobWhoseClientSaidGoodbye() throws IOException {
-        say(client(0, RUN), job(RUN, 0, 1, false), new Close(RUN));
+        say(client(0, RUN), job(RUN, 0, 1, false), goodbye(RUN));
         give(new ShardOrder.Retire(TICKET, 1));
         elect(1);
         network.run(20_000);

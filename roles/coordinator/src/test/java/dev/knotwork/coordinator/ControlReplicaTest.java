@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.knotwork.protocol.RunMessage.Cancel;
-import dev.knotwork.protocol.RunMessage.Close;
 import dev.knotwork.protocol.RunMessage.Open;
 import dev.knotwork.protocol.Status;
 import java.io.IOException;
@@ -59,9 +58,10 @@ class ControlReplicaTest extends Scenario {
 
     @Test
     void oldRunsAreForgottenButNeverOneWithJobs() throws IOException {
-        Probe client = client(0);
         for (long run = 1; run <= 400; run++) {
-            say(client, new Open(run, "short", "bob"), new Cancel(run), new Close(run));
+            Probe client = client(0);
+            say(client, new Open(run, "short", "bob"), new Cancel(run));
+            client.link.close();
         }
         elect(1);
         network.run(600);
@@ -74,7 +74,7 @@ class ControlReplicaTest extends Scenario {
 
     private Path checkpoint() throws IOException {
         ControlReplica replica = open();
-        assertThat(entries).hasSize(9);
+        assertThat(entries).hasSize(11);
         for (byte[] entry : entries) {
             replica.apply(0, ByteBuffer.wrap(entry));
         }

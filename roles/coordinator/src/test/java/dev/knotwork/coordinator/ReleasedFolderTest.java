@@ -192,7 +192,7 @@ class ReleasedFolderTest {
                     .join();
             await().atMost(Duration.ofSeconds(60))
                     .until(() -> coordinators.stream()
-                            .noneMatch(each -> each.status().catchingUp()));
+                            .noneMatch(each -> each.status().coordinator().catchingUp()));
             for (int stripe = 1; stripe < count; stripe++) {
                 Path dir = root.resolve(Stripes.name(0, stripe));
                 int number = stripe;

@@ -7,6 +7,7 @@ import dev.knotwork.hub.Hub;
 import dev.knotwork.hub.HubConfig;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.NodeMessage.Move;
+import dev.knotwork.protocol.NodeMessage.NoLeader;
 import dev.knotwork.protocol.NodeMessage.Query;
 import dev.knotwork.protocol.NodeMessage.Reply;
 import dev.knotwork.protocol.NodeMessage.Report;
@@ -156,7 +157,7 @@ class RunScenarioTest extends Scenario {
         say(second, answer(1, 0), answer(1, 1));
         assertThat(query(RunSummary.class, "run", "abc").run())
                 .extracting(Status.Run::name, Status.Run::state, Status.Run::accepted, Status.Run::finished)
-                .containsExactly("model", Status.State.FINISHED, 3L, 3L);
+                .containsExactly("model", Status.State.ABANDONED, 3L, 3L);
         network.run(6000);
         assertThat(second.take(Runs.class).getLast().runs()).isEmpty();
     }
@@ -200,6 +201,7 @@ class RunScenarioTest extends Scenario {
         say(client, job(RUN, 0, 1, false));
         network.run(2000);
         say(first, answer(0, 0));
+        say(client, goodbye(RUN));
         client.link.close();
         network.run(500);
         Status.Run before = query(Status.Run[].class, "runs")[0];
@@ -216,7 +218,7 @@ class RunScenarioTest extends Scenario {
         say(first, answer(0, 0));
         Status.Run before = query(Status.Run.class, "cancel", "abc");
         assertThat(before.finished()).isOne();
-        assertThat(query(Boolean.class, "failed", "abc")).isTrue();
+        say(client, new RunMessage.Goodbye(RUN, RunMessage.Ending.FAILED, false));
         elect(1);
         network.run(600);
         assertThat(query(Status.Run[].class, "runs")).containsExactly(before);
@@ -304,7 +306,7 @@ class RunScenarioTest extends Scenario {
         say(client, new Query(1, "status", List.of()));
         network.run(2000);
         assertThat(client.take(RunMessage.class)).hasExactlyElementsOfTypes(Unavailable.class);
-        assertThat(client.take(Reply.class)).extracting(Reply::ok).containsExactly(false);
+        assertThat(client.take(NoLeader.class)).extracting(NoLeader::query).containsExactly(1L);
         elect(1);
         network.run(10);
         say(client, job(RUN, 0, 1, false));
@@ -322,8 +324,8 @@ class RunScenarioTest extends Scenario {
 
     @Test
     void aWaitThatGoesOnIsListedBeforeAnOlderOneThatHasEnded() throws IOException {
-        Stalled lasting = new Stalled(List.of(new Edge(RUN, key(3), "parent", key(4), "lasting")));
-        say(first, new Stalled(List.of(new Edge(RUN, key(1), "parent", key(2), "ended"))));
+        Stalled lasting = new Stalled(List.of(new Edge(RUN, 0, key(3), "parent", key(4), "lasting")));
+        say(first, new Stalled(List.of(new Edge(RUN, 0, key(1), "parent", key(2), "ended"))));
         network.run(500);
         say(first, lasting);
         network.run(4000);
@@ -337,9 +339,9 @@ class RunScenarioTest extends Scenario {
     @Test
     void aCrowdOfLikeWaitsLeavesRoomForTheirCause() throws IOException {
         List<Edge> crowd = IntStream.range(10, 60)
-                .mapToObj(i -> new Edge(RUN, key(0), "value", key(i), "price"))
+                .mapToObj(i -> new Edge(RUN, 0, key(0), "value", key(i), "price"))
                 .toList();
-        say(first, new Stalled(crowd), new Stalled(List.of(new Edge(RUN, key(10), "price", key(1), "curve"))));
+        say(first, new Stalled(crowd), new Stalled(List.of(new Edge(RUN, 0, key(10), "price", key(1), "curve"))));
         network.run(1000);
         assertThat(query(Status.class, "status").stalled())
                 .extracting(Status.Stall::child)
@@ -349,13 +351,13 @@ class RunScenarioTest extends Scenario {
     @Test
     void aLongCycleAcrossHubsIsBrokenOnceAndAChainIsNot() throws IOException {
         List<Edge> chain = IntStream.range(0, 20_000)
-                .mapToObj(i -> new Edge(RUN, key(i), "f" + i, key(i + 1), "f" + (i + 1)))
+                .mapToObj(i -> new Edge(RUN, 0, key(i), "f" + i, key(i + 1), "f" + (i + 1)))
                 .toList();
-        say(first, new Stalled(chain), new Stalled(List.of(new Edge(RUN, key(0), "f0", key(9), "f9"))));
+        say(first, new Stalled(chain), new Stalled(List.of(new Edge(RUN, 0, key(0), "f0", key(9), "f9"))));
         network.run(1000);
         assertThat(first.take(Break.class)).isEmpty();
         assertThat(query(Status.class, "status").stalled()).hasSize(20);
-        say(second, new Stalled(List.of(new Edge(RUN, key(20_000), "f20000", key(10), "f10"))));
+        say(second, new Stalled(List.of(new Edge(RUN, 0, key(20_000), "f20000", key(10), "f10"))));
         network.run(1000);
         assertThat(first.take(Break.class)).isEmpty();
         assertThat(second.take(Break.class)).singleElement().satisfies(order -> {
@@ -366,10 +368,10 @@ class RunScenarioTest extends Scenario {
 
     @Test
     void aCycleOnOneHubPausesItsRunsStealingOnAll() {
-        say(second, new Stalled(List.of(new Edge(RUN, key(0), "f", key(1), "f"))));
+        say(second, new Stalled(List.of(new Edge(RUN, 0, key(0), "f", key(1), "f"))));
         network.run(1000);
         assertThat(first.take(Abstain.class)).isEmpty();
-        say(second, new Stalled(List.of(new Edge(RUN, key(1), "f", key(0), "f"))));
+        say(second, new Stalled(List.of(new Edge(RUN, 0, key(1), "f", key(0), "f"))));
         network.run(1000);
         assertThat(first.take(Abstain.class)).containsExactly(new Abstain(RUN));
     }

@@ -14,8 +14,11 @@ import dev.knotwork.hub.HubConfig;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.Host;
 import dev.knotwork.protocol.NodeMessage.Query;
 import dev.knotwork.protocol.NodeMessage.Reply;
+import dev.knotwork.protocol.RunMessage.Ending;
+import dev.knotwork.protocol.RunMessage.Goodbye;
 import dev.knotwork.protocol.RunMessage.Open;
 import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.protocol.Status;
@@ -54,7 +57,7 @@ abstract class Scenario {
 
     final Network network = new Network();
     final List<Network.Node> hubs = new ArrayList<>();
-    final Ledger ledger = new Ledger();
+    Ledger ledger = new Ledger();
     final Log shardLog = new Log(this::applyToStore);
     final Log controlLog = new Log((index, entry) -> ledger.apply(entry));
     /** Unless it is null, every claimed key is read as an older one, by a task that waits here. */
@@ -129,7 +132,10 @@ abstract class Scenario {
                     address.host(), address.toString(), true, false, freeDisk, 100L << 30, List.of());
             ControlConfig config = new ControlConfig(address.host(), Stripes.single(COORDINATORS, 1), 256 << 20);
             shards.add(network.listen(
-                    address, 0, loop -> new Shard(loop, 0, 1, host, InstantSource.fixed(Instant.EPOCH))));
+                    address,
+                    0,
+                    loop -> new Shard(
+                            loop, 0, 1, () -> new Host(host.get(), List.of()), InstantSource.fixed(Instant.EPOCH))));
             controls.add(network.listen(address, Hello.CONTROL, loop -> new Control(loop, config)));
         }
         elect(0);
@@ -235,6 +241,10 @@ abstract class Scenario {
                 .mapToObj(i -> new Task(KEY, "f", new byte[] {(byte) i}, 0, new Ticket(job, i)))
                 .toList();
         return new Submit(run, job, tasks, accepted);
+    }
+
+    static Goodbye goodbye(long run) {
+        return new Goodbye(run, Ending.FINISHED, false);
     }
 
     private void applyToStore(long index, ByteBuffer entry) throws IOException {

@@ -12,6 +12,7 @@ import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.KeyMessage.Claim;
 import dev.knotwork.protocol.KeyMessage.Commit;
 import dev.knotwork.protocol.KeyMessage.Granted;
+import dev.knotwork.protocol.NodeMessage.Host;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Stripes;
 import dev.knotwork.values.Key;
@@ -44,7 +45,8 @@ class ShardCountTest extends Scenario {
     @Test
     void aShardHangsUpOnAKeyThatIsNotItsOwn() {
         Status.Coordinator host = new Status.Coordinator("stray", "stray:1", true, false, 1, 1, List.of());
-        network.listen(STRAY, 0, loop -> new Shard(loop, 0, 2, () -> host, InstantSource.system()));
+        network.listen(
+                STRAY, 0, loop -> new Shard(loop, 0, 2, () -> new Host(host, List.of()), InstantSource.system()));
         Probe hub = (Probe) network.start(loop -> new Probe(loop, STRAY, new Hello(Hello.Role.HUB, "h0", 0))).endpoint;
         network.run(2);
 

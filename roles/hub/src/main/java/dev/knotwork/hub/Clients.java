@@ -1,17 +1,23 @@
 package dev.knotwork.hub;
 
+import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.NodeMessage.NoLeader;
 import dev.knotwork.protocol.NodeMessage.Query;
 import dev.knotwork.protocol.NodeMessage.Reply;
 import dev.knotwork.protocol.RunMessage;
+import dev.knotwork.protocol.RunMessage.Age;
 import dev.knotwork.protocol.RunMessage.Cancel;
-import dev.knotwork.protocol.RunMessage.Close;
+import dev.knotwork.protocol.RunMessage.Checkpoint;
 import dev.knotwork.protocol.RunMessage.Expect;
+import dev.knotwork.protocol.RunMessage.Goodbye;
 import dev.knotwork.protocol.RunMessage.Open;
 import dev.knotwork.protocol.RunMessage.Resync;
+import dev.knotwork.protocol.RunMessage.Settled;
 import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.protocol.RunMessage.Unavailable;
+import dev.knotwork.protocol.RunMessage.Unlinked;
 import dev.knotwork.protocol.RunMessage.Urge;
 import dev.knotwork.protocol.RunMessage.Withdraw;
 import dev.knotwork.protocol.relay.Patience;
@@ -92,8 +98,7 @@ final class Clients {
             }
             case Submit submit when routes.containsKey(submit.run()) -> control.send(submit, Patience.upFrom(client));
             case Expect expect -> control.send(expect, Patience.LAZY);
-            case Cancel _, Withdraw _, Urge _ -> control.send(message, 0);
-            case Close close -> close(client, close.run());
+            case Cancel _, Withdraw _, Urge _, Settled _, Checkpoint _, Age _, Goodbye _ -> control.send(message, 0);
             default -> {
                 return false;
             }
@@ -104,7 +109,7 @@ final class Clients {
     void query(Link client, Query query) {
         Asked asked = new Asked(client, query.id(), new Query(++lastQuery, query.verb(), query.arguments()));
         if (unavailable) {
-            asked.reply(false, noLeader);
+            client.send(new NoLeader(query.id(), noLeader), 0);
         } else if (queries.size() >= MAX_QUERIES) {
             asked.reply(false, "Too many queries are waiting. Try again in a moment.");
         } else {
@@ -144,7 +149,7 @@ final class Clients {
             noLeader = why;
             unavailable = true;
             routes.forEach((run, route) -> route.client().send(new Unavailable(run, noLeader), 0));
-            queries.values().forEach(asked -> asked.reply(false, noLeader));
+            queries.values().forEach(asked -> asked.client().send(new NoLeader(asked.id(), noLeader), 0));
             queries.clear();
         }
     }
@@ -159,7 +164,7 @@ final class Clients {
         Route route = routes.get(run);
         if (route != null && route.client() == client) {
             routes.remove(run);
-            control.send(new Close(run), 0);
+            control.send(new Unlinked(run, FailureTimes.isQuiet(client)), 0);
         }
     }
 }

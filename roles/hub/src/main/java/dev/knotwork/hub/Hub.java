@@ -18,7 +18,6 @@ import dev.knotwork.protocol.NodeMessage.Blocked;
 import dev.knotwork.protocol.NodeMessage.CannotVote;
 import dev.knotwork.protocol.NodeMessage.Census;
 import dev.knotwork.protocol.NodeMessage.Counted;
-import dev.knotwork.protocol.NodeMessage.Departed;
 import dev.knotwork.protocol.NodeMessage.Directory;
 import dev.knotwork.protocol.NodeMessage.Epoch;
 import dev.knotwork.protocol.NodeMessage.Following;
@@ -26,8 +25,10 @@ import dev.knotwork.protocol.NodeMessage.Holding;
 import dev.knotwork.protocol.NodeMessage.HubReport;
 import dev.knotwork.protocol.NodeMessage.Leading;
 import dev.knotwork.protocol.NodeMessage.Leaving;
+import dev.knotwork.protocol.NodeMessage.MemberMissed;
 import dev.knotwork.protocol.NodeMessage.Move;
 import dev.knotwork.protocol.NodeMessage.NoShardLeader;
+import dev.knotwork.protocol.NodeMessage.NoWorker;
 import dev.knotwork.protocol.NodeMessage.Peers;
 import dev.knotwork.protocol.NodeMessage.Poll;
 import dev.knotwork.protocol.NodeMessage.Polled;
@@ -35,6 +36,8 @@ import dev.knotwork.protocol.NodeMessage.Query;
 import dev.knotwork.protocol.NodeMessage.Repeated;
 import dev.knotwork.protocol.NodeMessage.Reply;
 import dev.knotwork.protocol.NodeMessage.Report;
+import dev.knotwork.protocol.NodeMessage.Retired;
+import dev.knotwork.protocol.NodeMessage.Separate;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.RunMessage.Printed;
 import dev.knotwork.protocol.Status;
@@ -80,6 +83,7 @@ public final class Hub implements Endpoint {
     private final Polls polls = new Polls(workers::staying, POLL_NANOS);
     private final NoLeaderReason noLeaderReason = new NoLeaderReason();
     private final Clients clients;
+    private final WorkerNews news;
     private final Outages outages;
     private final Alarms alarms;
     private final ShardSilence shardSilence;
@@ -99,6 +103,7 @@ public final class Hub implements Endpoint {
         this.claims = new HubClaims(shards, workers::isLate, Math.max(memoryBytes, SPARE_BYTES / config.inProcess()));
         this.control = new Upstream(loop, hello(Hello.CONTROL), config.coordinators(), this::newControlLeader);
         this.clients = new Clients(control);
+        this.news = new WorkerNews(control);
         this.outages = new Outages(control);
         this.alarms = new Alarms(control, shards, workers);
         this.shardSilence = new ShardSilence(control, this::reconsider, this::handBack);
@@ -123,6 +128,9 @@ public final class Hub implements Endpoint {
         if (link.hello().service() != Hello.HUB) {
             outages.opened(link, loop.now());
             upstream(link.hello()).opened(link);
+            if (config.separate()) {
+                link.send(new Separate(), 0);
+            }
             return;
         }
         if (link.hello().role() == Role.READER) {
@@ -234,11 +242,21 @@ public final class Hub implements Endpoint {
                 clients.tellAll(new NoShardLeader());
             }
             outages.tick(now, outage == 0);
+            if (config.separate()) {
+                tellOfMissedMembers(now);
+            }
             report();
         }
         next = Math.min(next, Math.min(workers.tick(now), roster.tick(now, peers -> control.send(peers, 0))));
         next = Math.min(next, Math.min(claims.tick(now), relays.tick(now)));
         return Math.min(next, Math.min(polls.tick(now), nextReport));
+    }
+
+    private void tellOfMissedMembers(long now) {
+        control.tellOfMissedMember(now);
+        for (int shard = 0; shard < shards.count(); shard++) {
+            shards.get(shard).tellOfMissedMember(now);
+        }
     }
 
     private void handBack() {
@@ -265,7 +283,7 @@ public final class Hub implements Endpoint {
             case WorkMessage work -> relays.fromWorker(worker, work, loop.now());
             case Report report -> {
                 workers.reported(worker, report);
-                control.send(report, Patience.LAZY);
+                news.reported(report);
             }
             case Printed printed -> control.send(printed, Patience.LAZY);
             case Polled polled -> polls.polled(worker, polled.id());
@@ -289,9 +307,6 @@ public final class Hub implements Endpoint {
             }
             case Query query -> clients.query(client, query);
             case RunMessage run -> {
-                if (run instanceof RunMessage.Close) {
-                    control.send(new Departed(run.run()), 0);
-                }
                 return clients.received(client, run);
             }
             default -> {
@@ -308,6 +323,11 @@ public final class Hub implements Endpoint {
         }
         switch (message) {
             case Counted counted when link == upstream.leader() -> census.fromShard(upstream, counted);
+            case Retired _
+            when link == upstream.leader() -> {
+                claims.clearCache();
+                passOnRetirement();
+            }
             case Leading leading
             when upstream != control && gate.isStale(leading) -> {
                 upstream.following(link);
@@ -316,6 +336,7 @@ public final class Hub implements Endpoint {
             case Leading leading when upstream == control || gate.mayUse(leading) -> upstream.leading(link, leading);
             case Leading unused -> upstream.following(link);
             case Following unused -> upstream.following(link);
+            case MemberMissed word when !config.separate() -> upstream.sendToAll(word, 0);
             case CannotVote member -> noLeaderReason.heard(member.why(), loop.now());
             // Any coordinator can show a new hub the way. After that only the leader knows best.
             case Directory latest when directory == null || link == control.leader() -> learn(latest);
@@ -333,10 +354,18 @@ public final class Hub implements Endpoint {
             case WorkMessage work -> relays.fromControl(work);
             case RunMessage run -> clients.route(run.run(), run);
             case Alarm unused -> workers.noteLoss();
+            case NoWorker none -> clients.tellAll(none);
             case Peers all -> roster.tellMembers(all);
             case Blocked all -> shardSilence.heard(all, loop.now());
             case Census round -> census.begin(round, loop.now());
-            case Epoch settled -> endCensus(gate.settle(settled.number()));
+            case Epoch settled -> {
+                boolean missed = gate.settle(settled.number());
+                endCensus(missed);
+                if (missed) {
+                    // The leader takes back what it has dealt over this link, and lists the runs again on the next.
+                    leader.close();
+                }
+            }
             case Reply reply -> clients.reply(reply);
             case Move move -> {
                 workers.moveOne(move.hub(), loop.now());
@@ -369,12 +398,21 @@ public final class Hub implements Endpoint {
         alarms.newLeader(shards.get(shard));
         shards.get(shard).send(new Repeated(), 0);
         census.newShardLeader(shards.get(shard));
+        passOnRetirement();
+    }
+
+    private void passOnRetirement() {
+        workers.tellAll(new Retired());
+        clients.tellAll(new Retired());
     }
 
     private void newControlLeader() {
         endCensus(gate.newLeader(loop.now()));
         report();
         clients.newLeader();
+        if (news.newLeader()) {
+            polls.then(this::report); // Workers report only changes, and the old leader may have taken some with it.
+        }
         relays.newLeader();
         roster.repeat();
         shardSilence.newControlLeader(loop.now());
@@ -406,13 +444,14 @@ public final class Hub implements Endpoint {
                 config.name(),
                 config.address().toString(),
                 config.separate(),
+                stranded,
                 workers.count(),
                 clients.size(),
                 claims.requests(),
                 claims.forwarded());
         List<Long> incarnations = workers.reports().map(Report::incarnation).toList();
         int slots = workers.reports().mapToInt(Report::slots).sum();
-        control.send(new HubReport(hub, incarnations, slots, stranded, claims.hotKeys()), 0);
+        control.send(new HubReport(hub, incarnations, slots, claims.hotKeys()), 0);
     }
 
     private Upstream upstream(Hello hello) {

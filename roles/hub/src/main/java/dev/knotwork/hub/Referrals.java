@@ -7,6 +7,7 @@ import static dev.knotwork.protocol.FailureTimes.UNREACHABLE_NANOS;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.NodeMessage.Directory;
+import dev.knotwork.protocol.NodeMessage.Leaving;
 import dev.knotwork.protocol.NodeMessage.Move;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends those below a hub to other hubs, in turn, when this one cannot or should not serve them. */
 final class Referrals {
+
+    /** Other hubs send workers to a separate one until they learn that it is stranded, so it keeps those only this long. */
+    private static final long RETURN_NANOS = 300_000_000;
 
     private final HubConfig config;
     private final Upstream control;
@@ -39,6 +43,7 @@ final class Referrals {
 
     /** This hub is about to stop. */
     void leave(@Nullable Directory directory) {
+        control.send(new Leaving(), 0);
         List<Address> others = othersAmong(directory == null ? List.of() : directory.hubs());
         for (Link worker : workers.staying()) {
             workers.leaving(worker);
@@ -74,7 +79,8 @@ final class Referrals {
                 .toList();
         List<Address> targets = overdue < STRANDED_NANOS && !likeliest.isEmpty() ? likeliest : others;
         if (!targets.isEmpty()) {
-            workers.stayingSince(now - STRANDED_NANOS).forEach(worker -> workers.dismiss(worker, nextOf(targets)));
+            long stay = config.separate() ? RETURN_NANOS : STRANDED_NANOS;
+            workers.stayingSince(now - stay).forEach(worker -> workers.dismiss(worker, nextOf(targets)));
             for (Link client : clients.presentSince(now - STRANDED_NANOS)) {
                 client.send(new Move(nextOf(targets)), 0);
                 client.close();

@@ -6,10 +6,14 @@ import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.protocol.WorkMessage.Abstain;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Break;
+import dev.knotwork.protocol.WorkMessage.Deadlocked;
 import dev.knotwork.protocol.WorkMessage.Demand;
 import dev.knotwork.protocol.WorkMessage.Due;
 import dev.knotwork.protocol.WorkMessage.Give;
+import dev.knotwork.protocol.WorkMessage.LockWait;
 import dev.knotwork.protocol.WorkMessage.OpenRun;
+import dev.knotwork.protocol.WorkMessage.Overdue;
+import dev.knotwork.protocol.WorkMessage.Running;
 import dev.knotwork.protocol.WorkMessage.Runs;
 import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.protocol.WorkMessage.Stalled;
@@ -72,9 +76,10 @@ final class Relays {
                 with(demand.run(), relay -> relay.demand(worker, demand, now));
             }
             case Tasks tasks -> with(tasks.run(), relay -> relay.fromWorker(worker, tasks.tasks()));
-            case Scatter scatter -> control.send(scatter, 0);
+            case Running word -> with(word.run(), relay -> relay.running(worker, word));
+            case Scatter _, Overdue _ -> control.send(message, 0);
             case Unwanted _, Due _ -> control.send(message, 0);
-            case Stalled stalled -> control.send(stalled, Patience.LAZY);
+            case Stalled _, LockWait _ -> control.send(message, Patience.LAZY);
             default -> {}
         }
     }
@@ -85,7 +90,7 @@ final class Relays {
             case Give give -> with(give.run(), relay -> relay.give(give.count()));
             case Scatter scatter -> workers.scatter(scatter);
             case Runs open -> open(open);
-            case Break _, Abstain _, Unwanted _, Due _ -> workers.tellAll(message);
+            case Break _, Overdue _, Running _, Deadlocked _, Abstain _, Unwanted _, Due _ -> workers.tellAll(message);
             default -> {}
         }
     }
@@ -115,7 +120,7 @@ final class Relays {
 
     private RunRelay relayOf(long run) {
         RunRelay relay = relays.get(run);
-        return relay != null ? relay : new RunRelay(run, control, workers::takesWork, isLate);
+        return relay != null ? relay : new RunRelay(run, control, workers, isLate);
     }
 
     private void with(long run, Consumer<RunRelay> action) {

@@ -5,10 +5,13 @@ import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Demand;
+import dev.knotwork.protocol.WorkMessage.Running;
 import dev.knotwork.protocol.WorkMessage.Tasks;
 import dev.knotwork.protocol.relay.Market;
 import dev.knotwork.protocol.relay.Patience;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /** A hub's part in one run: it runs the market of its workers, and stands for them all in the control leader's. */
@@ -18,8 +21,12 @@ final class RunRelay {
 
     private final long run;
     private final Upstream control;
+
+    /** Whether a worker may be given more than it wants. */
     private final Predicate<Link> takesWork;
+
     private final Market market;
+    private final Map<Link, Running> running = new HashMap<>();
     private boolean backlog;
 
     /** This hub's position as the control leader has it. */
@@ -41,12 +48,11 @@ final class RunRelay {
         DEMAND
     }
 
-    /** @param takesWork whether a worker may be given more than it wants */
-    RunRelay(long run, Upstream control, Predicate<Link> takesWork, Predicate<Link> isLate) {
+    RunRelay(long run, Upstream control, Workers workers, Predicate<Link> isLate) {
         this.run = run;
         this.control = control;
-        this.takesWork = takesWork;
-        this.market = new Market(run, isLate);
+        this.takesWork = workers::takesWork;
+        this.market = new Market(run, isLate, workers::slotsOf);
         this.reported = new Demand(run, 0, 0, false, 0);
     }
 
@@ -107,7 +113,16 @@ final class RunRelay {
         due = 0;
     }
 
+    void running(Link worker, Running word) {
+        running.put(worker, word);
+        control.sendToAll(word, Patience.upFrom(worker));
+    }
+
     void closed(Link worker, Loss loss) {
+        Running last = running.remove(worker);
+        if (last != null && loss.isDeath()) {
+            control.sendToAll(new Running(run, last.worker(), true, last.tasks()), 0);
+        }
         sendUp(market.deal(market.closed(worker, loss), null));
         due = 0;
     }

@@ -7,11 +7,12 @@ import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Leading;
+import dev.knotwork.protocol.NodeMessage.MemberMissed;
 import dev.knotwork.protocol.relay.CoordinatorDialer;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,15 +21,22 @@ import org.jspecify.annotations.Nullable;
 
 /** A hub's links to the members of one Raft group, and which of them it takes for the leader. */
 final class Upstream {
+    /** Longer than it takes to link to a member that is there. */
+    private static final long MISSED_NANOS = 3_000_000_000L;
+
     final CoordinatorDialer dialer;
 
     private final Loop loop;
     private final Runnable onNewLeader;
     private final Map<Link, Leading> terms = new LinkedHashMap<>();
-    private final Set<Link> open = new HashSet<>();
+    private final Set<Link> open = new LinkedHashSet<>();
     private @Nullable Link leader;
     private long lostAt;
     private long heardAt;
+
+    /** When it last had no missed member to tell of. */
+    private long contentAt;
+
     private boolean unreachable;
 
     Upstream(Loop loop, Hello hello, List<Address> coordinators, Runnable onNewLeader) {
@@ -37,6 +45,7 @@ final class Upstream {
         this.onNewLeader = onNewLeader;
         this.lostAt = loop.now();
         this.heardAt = lostAt;
+        this.contentAt = lostAt;
     }
 
     @Nullable
@@ -63,6 +72,20 @@ final class Upstream {
     void send(Message message, long patience) {
         if (leader != null) {
             leader.send(message, patience);
+        }
+    }
+
+    /** Sends to every member that it reaches. */
+    void sendToAll(Message message, long patience) {
+        open.forEach(link -> link.send(message, patience));
+    }
+
+    /** Says so if it has long lacked a link to some member. Only among a majority is one sure to be able to lead instead. */
+    void tellOfMissedMember(long now) {
+        if (open.size() >= dialer.count() || open.size() <= dialer.count() / 2) {
+            contentAt = now;
+        } else if (now - contentAt >= MISSED_NANOS) {
+            sendToAll(new MemberMissed(), 0);
         }
     }
 

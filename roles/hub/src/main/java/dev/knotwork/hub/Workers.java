@@ -133,6 +133,12 @@ final class Workers {
         return member != null && member.takesWork();
     }
 
+    /** It is 0 until the worker has reported. */
+    int slotsOf(Link link) {
+        Member member = members.get(link);
+        return member == null || member.report == null ? 0 : member.report.slots();
+    }
+
     /** How many take work. */
     int count() {
         return (int) members.values().stream().filter(Member::takesWork).count();

@@ -13,6 +13,8 @@ import dev.knotwork.protocol.ChildMessage.Transferred;
 import dev.knotwork.protocol.NodeMessage.Usage;
 import dev.knotwork.protocol.RunMessage.Printed;
 import dev.knotwork.protocol.Wire;
+import dev.knotwork.values.Key;
+import dev.knotwork.worker.call.Deadlocks;
 import dev.knotwork.worker.call.Heap;
 import dev.knotwork.worker.call.Preloader;
 import dev.knotwork.worker.call.Printing;
@@ -133,30 +135,46 @@ public final class Child implements RunLane.Owner {
                 this::send,
                 run -> lanes.computeIfAbsent(run, _ -> new RunLane(run, this, slots, inbox, Child::refuse)),
                 count);
+        // Nobody here can tell whether a call that a lock's holder waits for will end, so it is taken not to.
+        List<Key> awaited = new ArrayList<>();
+        Deadlocks deadlocks = new Deadlocks(slots, scheduler, wait -> awaited.addAll(wait.awaited()));
         scheduler.execute(first);
         long choresAt = System.nanoTime();
+        GcLoad gcLoad = GcLoad.ofChild(choresAt, first.alone());
         while (true) {
             slots.beginTurn();
             for (ChildMessage order; (order = orders.poll()) != null; ) {
-                obey(order, scheduler);
+                obey(order, scheduler, slots);
             }
             inbox.tellAll(scheduler);
+            scheduler.resume(lanes.values().stream()
+                    .mapToInt(lane -> lane.load().ready())
+                    .sum());
             slots.watch();
             slots.wakeEnough();
             if (System.nanoTime() - choresAt >= 0) {
                 choresAt = System.nanoTime() + CHORES_NANOS;
                 unwanted.look();
+                scheduler.tidy();
+                deadlocks.look();
+                deadlocks.confirm(awaited);
+                awaited.clear();
                 sendFigures();
+                if (gcLoad.update(System.nanoTime(), Heap.collectionNanos(), heap.oldShare())) {
+                    throw new OutOfMemoryError("A child process spends most of its time collecting garbage.");
+                }
             }
             LockSupport.parkNanos(scheduler.isIdle() ? CHORES_NANOS : TURN_NANOS);
         }
     }
 
-    private static void obey(ChildMessage order, ChildScheduler scheduler) {
+    private void obey(ChildMessage order, ChildScheduler scheduler, Slots slots) {
         switch (order) {
             case Execute execute -> scheduler.execute(execute);
             case ExecuteNested nested -> scheduler.execute(nested);
             case Resolved resolved -> scheduler.resolve(resolved);
+            case ChildMessage.DropResults _ -> programs.dropResults();
+            case ChildMessage.Proceed proceed -> scheduler.proceed(proceed.attempt(), slots.isStuck());
             case Abandon abandon -> scheduler.abandon(abandon.attempt());
             default -> throw new IllegalArgumentException("A child has no use for " + order.getClass());
         }

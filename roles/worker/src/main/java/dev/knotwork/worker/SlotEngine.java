@@ -7,6 +7,8 @@ import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.peer.PeerChunks;
+import dev.knotwork.values.Key;
+import dev.knotwork.worker.call.Deadlocks;
 import dev.knotwork.worker.call.Heap;
 import dev.knotwork.worker.call.Programs;
 import dev.knotwork.worker.call.Stopped;
@@ -48,6 +50,7 @@ final class SlotEngine implements Engine, RunLane.Owner {
     private final Heap heap = new Heap();
     private final Slots slots;
     private final UnwantedCalls unwanted;
+    private final Deadlocks deadlocks;
     private final GcLoad gcLoad;
     private final IsolatedCalls isolation;
     private final IntSupplier maxCrashes;
@@ -80,6 +83,7 @@ final class SlotEngine implements Engine, RunLane.Owner {
         slots = new Slots(
                 config.slots(), Slots.RESERVES, new HeldMemory(heap::allowance), functions, this::wakeScheduler);
         unwanted = new UnwantedCalls(slots);
+        deadlocks = new Deadlocks(slots, scheduler, scheduler::report);
         gcLoad = new GcLoad(loop.now());
         StopCheck.onCheck(Stopped::ifUnwanted);
     }
@@ -104,6 +108,7 @@ final class SlotEngine implements Engine, RunLane.Owner {
             heap.look();
             programs.tidy(lanes, now);
             unwanted.look();
+            deadlocks.look();
             if (gcLoad.update(now, Heap.collectionNanos(), heap.oldShare())) {
                 Restart.after(new OutOfMemoryError("The worker spends most of its time collecting garbage."));
             }
@@ -159,6 +164,11 @@ final class SlotEngine implements Engine, RunLane.Owner {
     }
 
     @Override
+    public void holdSlots(boolean on) {
+        slots.hold(on);
+    }
+
+    @Override
     public long budget(long usedBytes) {
         return heap.budget(usedBytes);
     }
@@ -186,6 +196,17 @@ final class SlotEngine implements Engine, RunLane.Owner {
     @Override
     public boolean received(KeyMessage message) {
         return chunks.received(message);
+    }
+
+    @Override
+    public void deadlocked(List<Key> calls) {
+        deadlocks.confirm(calls);
+    }
+
+    @Override
+    public void dropResults() {
+        programs.dropResults();
+        isolation.dropResults();
     }
 
     @Override

@@ -39,8 +39,8 @@ record Manifest(
         List<SegmentInfo> segments,
         List<RunInfo> runs,
         long forgottenTo) {
-    /** Format 3 has another kind of filter in its runs, and lacks the two fields that opening it fills in. Format 4 has no shared files. */
-    static final byte VERSION = 5;
+    /** Format 3 has another kind of filter in its runs, and lacks the two fields that opening it fills in. Format 4 has no shared files, and format 5 no time of mending. */
+    static final byte VERSION = 6;
 
     static final Manifest EMPTY = new Manifest(-1, 0, 0, 0, 0, 0, 0, Marks.NONE, List.of(), List.of(), 0);
 
@@ -53,7 +53,7 @@ record Manifest(
     }
 
     byte[] encode() {
-        int longs = 12 + 6 * segments.size() + 5 * runs.size();
+        int longs = 13 + 6 * segments.size() + 5 * runs.size();
         ByteBuffer out = ByteBuffer.allocate(1 + longs * Long.BYTES + 3 * Integer.BYTES);
         out.put(VERSION)
                 .putLong(index)
@@ -64,7 +64,7 @@ record Manifest(
                 .putLong(retiredTo)
                 .putLong(traceTo);
         out.putLong(marks.ticket()).putLong(marks.retiredBefore());
-        out.putLong(marks.epoch()).putLong(marks.sweptBefore());
+        out.putLong(marks.epoch()).putLong(marks.sweptBefore()).putLong(marks.mendedAt());
         out.putInt(segments.size());
         for (SegmentInfo segment : segments) {
             out.putLong(segment.start()).putLong(segment.length());
@@ -91,7 +91,7 @@ record Manifest(
             throw new CorruptStoreException(file + " is damaged");
         }
         byte version = in.get();
-        if (version != 3 && version != 4) {
+        if (version < 3 || version > VERSION) {
             Format.requireVersion(version, VERSION, file);
         }
         return new Manifest(
@@ -102,7 +102,7 @@ record Manifest(
                 in.getLong(),
                 in.getLong(),
                 in.getLong(),
-                new Marks(in.getLong(), in.getLong(), in.getLong(), in.getLong()),
+                new Marks(in.getLong(), in.getLong(), in.getLong(), in.getLong(), version > 5 ? in.getLong() : 0),
                 Stream.generate(() -> new SegmentInfo(
                                 in.getLong(),
                                 in.getLong(),

@@ -20,6 +20,8 @@ import dev.knotwork.store.log.Log;
 import dev.knotwork.store.log.LogReader;
 import dev.knotwork.store.log.SegmentInfo;
 import dev.knotwork.store.log.Source;
+import dev.knotwork.store.slice.MovedKeys;
+import dev.knotwork.store.slice.Repeats;
 import dev.knotwork.store.slice.Slices;
 import dev.knotwork.values.Key;
 import java.io.Closeable;
@@ -30,6 +32,8 @@ import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +55,8 @@ public final class ResultStore implements Closeable {
     private final Log log;
     private final Index index;
     private final FirstWinsFilter sieve;
+    private final Repeats repeats;
+    private final FirstWinsFilter copySieve;
     private final Retirement retirement;
     private final Merger merger;
     private final Background merging;
@@ -75,6 +81,8 @@ public final class ResultStore implements Closeable {
                 manifest.retiredTo(),
                 manifest.traceTo());
         sieve = new FirstWinsFilter(index, retirement::beats);
+        repeats = new Repeats(log, index);
+        copySieve = new FirstWinsFilter(index, repeats::contains);
         merger = new Merger(folder, guard, log, index, manifest.nextRunId(), limits.filterBytes());
         merging = new Background("store-merge", this::merge, this::fail);
         syncing = new Background("store-sync", log::sync, this::fail);
@@ -199,14 +207,16 @@ public final class ResultStore implements Closeable {
             applied = entryIndex;
             return switch (frame.kind()) {
                 case RESULTS, NAMING_RESULTS -> save(frame, source);
-                case RETIRE, FENCE, KEEP, CUT -> follow(frame);
+                case COPY -> saveCopy(Frame.read(frame.body(), Frame.IN_ENTRY));
+                case RETIRE, FENCE, KEEP, CUT, MENDED, START_AFRESH, TRIM -> follow(frame);
             };
         });
     }
 
     private List<Key> follow(Frame directive) throws IOException {
+        long floor = log.floor();
         retirement.apply(directive);
-        if (directive.kind() == Frame.Kind.CUT) {
+        if (directive.kind() == Frame.Kind.CUT || log.floor() > floor) {
             forgotten = true;
             merging.request();
             syncing.request();
@@ -215,9 +225,18 @@ public final class ResultStore implements Closeable {
     }
 
     private List<Key> save(Frame batch, @Nullable Source source) throws IOException {
+        return save(batch, sieve, source);
+    }
+
+    private List<Key> saveCopy(Frame batch) throws IOException {
+        repeats.expect(batch.time());
+        return save(batch, copySieve, null);
+    }
+
+    private List<Key> save(Frame batch, FirstWinsFilter filter, @Nullable Source source) throws IOException {
         long position = log.end();
         makeRoom(batch, position);
-        FirstWinsFilter.Sifted sifted = sieve.sift(batch, position);
+        FirstWinsFilter.Sifted sifted = filter.sift(batch, position);
         if (sifted.winners().count() > 0) {
             log.append(sifted.winners(), sifted.lost().isEmpty() ? source : null);
         }
@@ -278,6 +297,10 @@ public final class ResultStore implements Closeable {
 
     public Slices slices() {
         return new Slices(log, retirement);
+    }
+
+    public MovedKeys movedKeys(Predicate<Key> isOwn, Executor reader) {
+        return new MovedKeys(log, isOwn, reader);
     }
 
     Log log() {

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.knotwork.Ref;
 import dev.knotwork.store.Trees.Tree;
+import dev.knotwork.store.base.Hashes;
 import dev.knotwork.store.base.Limits;
 import dev.knotwork.store.forget.Forget;
 import dev.knotwork.store.forget.Forgetting.FirstAnswers;
@@ -17,6 +18,7 @@ import dev.knotwork.store.forget.ShardOrder;
 import dev.knotwork.store.log.Log;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Content;
+import dev.knotwork.values.content.Signpost;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
@@ -60,6 +62,23 @@ class ForgetTest {
         assertThat(total.freedContentBytes()).isGreaterThan(600_000);
         assertThat(shards.records()).isZero();
         assertThat(shards.store(0).wantsCheckpoint()).isTrue();
+    }
+
+    @Test
+    void aForgottenResultLeavesItsStubForAsLongAsItsNewestSignpost() throws IOException {
+        Key beside = Signpost.beside(OLD);
+        byte[] signpost = Signpost.of(OLD, new byte[] {7}, null, false);
+        shards.save(beside, signpost);
+        shards.now += 1_000;
+        shards.save(beside, signpost);
+        assertThat(shards.get(OLD)).isEqualTo(old);
+
+        shards.forget(500);
+
+        assertThat(shards.save(OLD, marked(value(1)))).isEqualTo(Signpost.stubOf(signpost));
+        assertThat(Hashes.of(beside)).as("what the filters are asked").isEqualTo(Hashes.of(OLD));
+        shards.forget(0);
+        assertThat(shards.get(OLD)).isNull();
     }
 
     @Test

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.knotwork.Ref;
 import dev.knotwork.store.Trees.Tree;
+import dev.knotwork.store.forget.Forgetting;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
@@ -32,6 +33,22 @@ class MendingTest {
         Trees trees = new Trees(shards);
         return shards.save(
                 key(number), number % 5 == 0 ? trees.firstAnswer(nested(number)) : trees.encode(nested(number)));
+    }
+
+    @Test
+    void whatCameOfFirstAnswersIsDroppedBeforeAnyIsFreedAndAgainOnceAllAre() throws IOException {
+        try (Shards shards = new Shards()) {
+            compute(shards, 0);
+            shards.afterEntry = shard -> {
+                if (shards.store(shard).marks().retiredBefore() > 0) {
+                    assertThat(shards.drops).isPositive();
+                }
+            };
+
+            shards.forget(0, Forgetting.FirstAnswers.FREE);
+
+            assertThat(shards.drops).isEqualTo(2);
+        }
     }
 
     /** The copies of the shards are from any moments, those in the middle of a forgetting included. */

@@ -45,6 +45,7 @@ final class Shards implements Forgetting.Cluster, Mending.Cluster, ChunkStore, A
     List<Key> held = List.of();
     int retries;
     int steps;
+    int drops;
     long now = 1;
 
     /** Small enough for many steps, and for a page to end at each name. */
@@ -218,6 +219,11 @@ final class Shards implements Forgetting.Cluster, Mending.Cluster, ChunkStore, A
     @Override
     public Forgetting.Epochs epochs() {
         return new Forgetting.Epochs(epoch, epoch);
+    }
+
+    @Override
+    public void dropWhatCameOfFirstAnswers() {
+        drops++;
     }
 
     @Override

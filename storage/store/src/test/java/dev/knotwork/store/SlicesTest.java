@@ -3,7 +3,9 @@ package dev.knotwork.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.knotwork.store.forget.Forgetting.FirstAnswers;
 import dev.knotwork.store.forget.Mending;
+import dev.knotwork.store.forget.ShardOrder;
 import dev.knotwork.store.slice.Slices;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Recomputable;
@@ -28,6 +30,7 @@ class SlicesTest {
 
     private long applied;
     private long position;
+    private boolean isDown;
 
     static IntStream seeds() {
         return IntStream.range(0, 30);
@@ -36,6 +39,16 @@ class SlicesTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void theCopyAgreesWithItsSource(int seed, @TempDir Path dir) throws IOException {
+        copyAndCompare(seed, dir, false);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void theCopyKeepsNothingThatItsSourceHasLost(int seed, @TempDir Path dir) throws IOException {
+        copyAndCompare(seed, dir, true);
+    }
+
+    private void copyAndCompare(int seed, Path dir, boolean losses) throws IOException {
         Random random = new Random(seed);
         List<Key> keys = Stream.generate(() -> new Key(random.nextLong(), random.nextLong()))
                 .limit(120)
@@ -45,14 +58,19 @@ class SlicesTest {
             source.quiet = random::nextBoolean;
             // A page may fall between any two entries of a forgetting.
             source.afterEntry = _ -> {
-                if (random.nextInt(8) == 0) {
+                isDown ^= random.nextInt(60) == 0;
+                if (!isDown && random.nextInt(8) == 0) {
                     var _ = copyPage(source.store(0), copy, random);
                 }
             };
             for (int step = 0; step < 1500; step++) {
-                if (random.nextInt(250) == 0) {
-                    source.forget(random.nextInt(200));
-                } else if (random.nextInt(40) == 0) {
+                if (losses && random.nextInt(400) == 0) {
+                    source.restore(0, random.nextBoolean() ? 0 : random.nextInt(source.entries(0) + 1));
+                    position = 0;
+                    source.mend();
+                } else if (random.nextInt(250) == 0) {
+                    source.forget(random.nextInt(200), random.nextInt(3) == 0 ? FirstAnswers.FREE : FirstAnswers.KEEP);
+                } else if (!isDown && random.nextInt(40) == 0) {
                     var _ = copyPage(source.store(0), copy, random);
                 } else {
                     source.now -= random.nextInt(2);
@@ -71,6 +89,60 @@ class SlicesTest {
                     .isEqualTo(keys.stream()
                             .filter(key -> key.shard(SLICES) == SLICE && source.get(key) != null)
                             .count());
+        }
+    }
+
+    @Test
+    void aCopyThatMissedTheFreeingOfAFirstAnswerTakesItsSuccessor(@TempDir Path dir) throws IOException {
+        Random random = new Random(1);
+        Key key = Stream.generate(() -> new Key(random.nextLong(), random.nextLong()))
+                .filter(any -> any.shard(SLICES) == SLICE)
+                .findFirst()
+                .orElseThrow();
+        try (Shards source = new Shards();
+                ResultStore copy = ResultStore.open(dir, Samples.TINY)) {
+            source.save(key, Samples.value(1));
+            while (copyPage(source.store(0), copy, random) > 0) {}
+            source.forget(0, FirstAnswers.FREE);
+            source.save(key, Samples.value(2));
+
+            source.afterEntry = _ -> {
+                if (source.store(0).marks().retiredBefore() == source.now) {
+                    while (copyPage(source.store(0), copy, random) > 0) {}
+                    assertThat(copy.get(key)).isEqualTo(Samples.value(2));
+                }
+            };
+            source.forget(0);
+
+            assertThat(copy.marks()).isEqualTo(source.store(0).marks());
+        }
+    }
+
+    @Test
+    void aCopyHasBothRecordsOfWhatItsSourceHasKeptAndNotYetCut(@TempDir Path dir) throws IOException {
+        Random random = new Random(1);
+        byte[] chunk = IntStream.iterate(0, i -> i + 1)
+                .mapToObj(Samples::value)
+                .filter(value -> Key.ofContent(value).shard(SLICES) == SLICE)
+                .findFirst()
+                .orElseThrow();
+        try (Shards source = new Shards();
+                ResultStore copy = ResultStore.open(dir, Samples.TINY)) {
+            source.save(Key.ofContent(chunk), chunk);
+            source.held = List.of(Key.ofContent(chunk));
+            source.beforeEntry = _ -> {
+                if (source.store(0).count() == 2) {
+                    throw new IOException("killed");
+                }
+            };
+            assertThatThrownBy(() -> source.forget(0)).hasMessage("killed");
+            source.beforeEntry = _ -> {};
+            source.give(0, new ShardOrder.Retire(source.store(0).marks().ticket() + 1, ++source.now));
+
+            while (copyPage(source.store(0), copy, random) > 0) {}
+
+            // A later cut may free the older record without asking who names it.
+            assertThat(copy.count()).isEqualTo(2);
         }
     }
 

@@ -70,10 +70,19 @@ final class Puppet implements Endpoint {
         return replies;
     }
 
+    /** Ends a process's link, and returns all that it sends from then on. */
+    List<Message> hangUp(String process) {
+        List<Message> later = tell(process);
+        links.get(process).close();
+        loops.forEach(loop -> loop.execute(() -> {}));
+        later.clear();
+        return later;
+    }
+
     @Override
     public void opened(Link link) {
         links.put(link.hello().name(), link);
-        link.send(new WorkMessage.Runs(List.of(new WorkMessage.OpenRun(RUN, false))), 0);
+        link.send(new WorkMessage.Runs(List.of(new WorkMessage.OpenRun(RUN, false, false))), 0);
     }
 
     @Override

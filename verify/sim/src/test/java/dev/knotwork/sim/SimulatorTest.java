@@ -7,6 +7,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The quick set. A failure's message has the command that replays it. */
 class SimulatorTest {
@@ -33,17 +34,17 @@ class SimulatorTest {
 
     @Test
     void promisesHoldWithoutFaults() {
-        assertThat(total(Scenario.CALM, FULL ? 500 : 20, "calls")).isGreaterThan(1000);
+        assertThat(total(Scenario.CALM, FULL ? 500 : 60, "calls")).isGreaterThan(1000);
     }
 
     @Test
     void promisesHoldUnderFaults() {
-        assertThat(total(Scenario.CHAOS, FULL ? 2000 : 60, "faults")).isGreaterThan(200);
+        assertThat(total(Scenario.CHAOS, FULL ? 2000 : 300, "faults")).isGreaterThan(200);
     }
 
     @Test
     void promisesHoldUnderFaultsWithSeveralStripes() {
-        assertThat(total(Scenario.STRIPES, FULL ? 500 : 15, "faults")).isGreaterThan(50);
+        assertThat(total(Scenario.STRIPES, FULL ? 500 : 30, "faults")).isGreaterThan(50);
     }
 
     @Test
@@ -63,6 +64,17 @@ class SimulatorTest {
     @Test
     void fiftyThousandCallersOutliveTheirWorkerItsHubAndTheShardsLeader() {
         assertThat(play(Scenario.LOST_PATH, 1, FULL ? 0 : 160).figures).containsEntry("calls", 50_002);
+    }
+
+    @Test
+    void callsThatWereRunningBeginAgainBeforeWorkThatWaited() {
+        assertThat(total(Scenario.RESTARTS, FULL ? 40 : 8, "calls")).isGreaterThan(10_000);
+    }
+
+    @Test
+    void aLostCallTakesTheFirstSlotThatComesFreeAnywhere() {
+        assertThat(total(Scenario.AMID_LONG_CALLS, FULL ? 100 : 20, "lost calls"))
+                .isGreaterThan(20);
     }
 
     @Test
@@ -93,6 +105,14 @@ class SimulatorTest {
     @EnumSource(names = {"WAVEFRONT", "LOPSIDED", "GATE"})
     void oneCallIsSharedEvenly(Scenario scenario) {
         Number off = play(scenario, 1, 8).figures.get("percent by which a worker's executions are off the mean");
+        assertThat(off.intValue()).isLessThanOrEqualTo(15);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {2, 3, 4})
+    void aLopsidedTreeIsSharedEvenlyWhateverTheSeed(long seed) {
+        Number off =
+                play(Scenario.LOPSIDED, seed, 8).figures.get("percent by which a worker's executions are off the mean");
         assertThat(off.intValue()).isLessThanOrEqualTo(15);
     }
 

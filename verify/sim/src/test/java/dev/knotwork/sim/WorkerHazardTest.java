@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage;
@@ -54,6 +55,38 @@ class WorkerHazardTest {
     }
 
     @Test
+    void aCallThatCameAsNewWorkGoesFirstOnceItIsKnownToHaveBeenRunning() {
+        Puppet hub = new Puppet(id -> Script.of(new Script.Work(id < 100 ? 1000 * MILLIS : MILLIS / 100)));
+        for (long quick = 100; quick < 200; quick++) { // These widen its window.
+            hub.tell(WORKER, Puppet.task(quick));
+            hub.tell(WORKER, granted(quick, false));
+        }
+        assertThat(hub.tell(WORKER, Puppet.task(0, 1, 2))).contains(new KeyMessage.Claim(Program.keyOf(2)));
+        hub.tell(WORKER, granted(0, false), granted(1, false), granted(2, false));
+        Task last = given(List.of(Puppet.task(2))).getFirst().after(Loss.NO_DEATH, Task.RUNNING);
+
+        hub.tell(WORKER, new WorkMessage.Running(Puppet.RUN, 99, true, List.of(last)));
+        hub.world.clock.pass(1000 * MILLIS);
+
+        assertThat(hub.world.liveWorkers().iterator().next().computing).containsExactly(2L);
+    }
+
+    @Test
+    void aNewHubIsToldAtOnceWhichCallsAreRunning() {
+        Puppet hub = new Puppet(_ -> Script.of(new Script.Work(60_000 * MILLIS)));
+        hub.tell(WORKER, Puppet.task(0));
+        hub.tell(WORKER, granted(0, false));
+        hub.world.clock.pass(150 * MILLIS);
+
+        List<Message> heard = hub.hangUp(WORKER);
+        hub.world.await(
+                5000 * MILLIS, "It did not come back", () -> heard.contains(new KeyMessage.Hold(Program.keyOf(0))));
+        hub.world.clock.pass(20 * MILLIS);
+
+        assertThat(heard).hasAtLeastOneElementOfType(WorkMessage.Running.class);
+    }
+
+    @Test
     void aFailureIsAnsweredWithReleaseInCaseAClaimHasCrossedIt() {
         Puppet hub = new Puppet(Programs.chain(0, MILLIS));
         hub.tell(WORKER, Puppet.task(0));
@@ -69,7 +102,9 @@ class WorkerHazardTest {
         hub.tell(WORKER, granted(0, false));
         hub.tell(WORKER, granted(1, false));
 
-        assertThat(hub.tell(WORKER, new WorkMessage.Break(Program.keyOf(0), Program.keyOf(1), "a cycle")))
+        assertThat(hub.tell(
+                        WORKER,
+                        new WorkMessage.Break(Program.FUNCTION.low(), Program.keyOf(0), Program.keyOf(1), "a cycle")))
                 .hasAtLeastOneElementOfType(KeyMessage.Fail.class);
     }
 

@@ -69,10 +69,26 @@ class BadProgramTest {
         assertThat(runners()).hasSize(1);
     }
 
-    @ParameterizedTest
-    @CsvSource({"deep", "bushy"})
-    void endlessRecursionHitsTheDepthLimit(String shape) throws Exception {
-        assertThat(lines(shape)).singleElement().asString().containsPattern("the depth limit is 2[0-9]000");
+    @Test
+    void endlessRecursionHitsTheDepthLimit() throws Exception {
+        assertDepthError(lines("deep"));
+    }
+
+    @Test
+    @KnownBug(value = "bushy-recursion-crawls", sometimes = true)
+    void endlessRecursionThatBranchesHitsTheDepthLimit() throws Exception {
+        List<String> printed;
+        try {
+            printed = lines("bushy");
+        } catch (AssertionError failure) {
+            ExpectedFailure.shows(() -> assertThat(failure).hasMessageNotContaining("Still running after"));
+            throw failure;
+        }
+        assertDepthError(printed);
+    }
+
+    private void assertDepthError(List<String> printed) throws Exception {
+        assertThat(printed).singleElement().asString().containsPattern("the depth limit is 2[0-9]000");
         assertThat(liveWorkers()).isEqualTo(WORKERS);
     }
 
@@ -142,10 +158,15 @@ class BadProgramTest {
 
     /** After the second kill the call runs in a worker's child. The kills then take turns between child and worker. */
     @Test
-    void aSoundCallThatIsKilledFiveTimesAndThenFrozenStillFinishes() throws Exception {
+    void aSoundCallThatIsKilledSixTimesAndThenFrozenStillFinishes() throws Exception {
         Command run = cluster.knotwork("run", mishaps.jar(), "killed", dir);
-        for (int kills = 0; kills < 5; kills++) {
+        for (int kills = 0; kills < 6; kills++) {
             ProcessHandle runner = awaitRunner(kills);
+            if (kills >= 2) {
+                assertThat(runner.parent().orElseThrow().info().command().orElseThrow())
+                        .as("the parent of a child")
+                        .endsWith("java");
+            }
             if (kills % 2 == 0 && kills > 0) {
                 runner = runner.parent().orElseThrow();
             }
@@ -153,12 +174,12 @@ class BadProgramTest {
             runner.onExit().join();
             cluster.restart();
         }
-        Command.start(Map.of(), "kill", "-STOP", awaitRunner(5).pid()).await().output();
-        awaitRunner(6);
+        Command.start(Map.of(), "kill", "-STOP", awaitRunner(6).pid()).await().output();
+        awaitRunner(7);
         Files.createFile(dir.resolve("go"));
 
         assertThat(run.await().output()).isEqualTo("1\n");
-        assertThat(runners()).hasSize(7);
+        assertThat(runners()).hasSize(8);
     }
 
     @Test

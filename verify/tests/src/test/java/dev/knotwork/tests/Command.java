@@ -31,6 +31,7 @@ public final class Command implements AutoCloseable {
     private final Process process;
     private final CompletableFuture<String> out;
     private final CompletableFuture<String> err;
+    private final ByteArrayOutputStream outSoFar = new ByteArrayOutputStream();
     private final ByteArrayOutputStream errSoFar = new ByteArrayOutputStream();
 
     /** How a command ended. */
@@ -49,7 +50,7 @@ public final class Command implements AutoCloseable {
 
     private Command(Process process) {
         this.process = process;
-        out = readAll(process.getInputStream(), new ByteArrayOutputStream());
+        out = readAll(process.getInputStream(), outSoFar);
         err = readAll(process.getErrorStream(), errSoFar);
     }
 
@@ -76,6 +77,10 @@ public final class Command implements AutoCloseable {
 
     public Process process() {
         return process;
+    }
+
+    public String outSoFar() {
+        return outSoFar.toString(StandardCharsets.UTF_8);
     }
 
     public String errSoFar() {

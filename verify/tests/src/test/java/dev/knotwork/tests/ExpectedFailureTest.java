@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.opentest4j.TestAbortedException;
@@ -33,7 +34,19 @@ class ExpectedFailureTest {
                         .flatMap(method -> method.tryGetAnnotationOfType(KnownBug.class).stream())
                         .map(KnownBug::value);
 
-        assertThat(listed).containsExactlyInAnyOrderElementsOf(marked.distinct().toList());
+        // Other modules lack the annotation, and name the bug as they abort.
+        Stream<String> elsewhere = Pattern.compile("Known bug ([\\w.-]+):")
+                .matcher(Files.readString(Path.of("../sim/src/test/java/dev/knotwork/sim/KnownSimulatedBugsTest.java"))
+                        + Files.readString(
+                                Path.of(
+                                        "../../roles/coordinator/src/test/java/dev/knotwork/coordinator/KnownScenarioBugsTest.java"))
+                        + Files.readString(Path.of("../faults/src/test/java/dev/knotwork/faults/FaultsTest.java")))
+                .results()
+                .map(match -> match.group(1));
+
+        assertThat(listed)
+                .containsExactlyInAnyOrderElementsOf(
+                        Stream.concat(marked, elsewhere).distinct().toList());
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.knotwork.tests;
 
+import static dev.knotwork.tests.ExpectedFailure.shows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -26,7 +27,7 @@ class FirstAnswersTest {
         try (TestCluster cluster =
                 TestCluster.start("--coordinators", "1", "--shards", "1", "--workers", "1", "--slots", "2")) {
             cluster.killAll();
-            List<String> released = restoreFixture(cluster);
+            List<String> released = restore(FIXTURE, cluster);
             cluster.restart();
 
             assertOnlyTheOrdinaryResultDiffers(released, printed(cluster, program, 1));
@@ -44,6 +45,57 @@ class FirstAnswersTest {
         }
     }
 
+    /** Its fixture was made in the same way, by {@code SortedMemo}. */
+    @Test
+    void oneIsFoundAfterAnUpgradeAlthoughItsArgumentsCacheIsFilled() throws Exception {
+        Printed printed = aroundUpgrade("SortedMemo", "sorted-memo-0.1.0.zip");
+
+        assertThat(printed.after).isEqualTo(printed.before);
+    }
+
+    @Test
+    void oneIsFoundAfterAnUpgradeAlthoughItsLargeArgumentCameThroughAnotherFunction() throws Exception {
+        Printed printed = aroundUpgrade("Relayed", "relayed-0.1.0.zip");
+
+        assertThat(printed.after.subList(0, 3)).isEqualTo(printed.before.subList(0, 3));
+    }
+
+    @Test
+    @KnownBug("upgrade-relayed-copies")
+    void soIsOneWhereTheReleaseMadeCopiesOfAnObjectOnTheWay() throws Exception {
+        Printed printed = aroundUpgrade("Relayed", "relayed-0.1.0.zip");
+
+        shows(() -> assertThat(printed.after.getLast()).isEqualTo(printed.before.getLast()));
+    }
+
+    @Test
+    void oneIsFoundAfterAnUpgradeAlthoughTheReleaseCopiedAConstantThatItCannotRead() throws Exception {
+        Printed printed = aroundUpgrade("Marker", "marker-0.1.0.zip");
+
+        assertThat(printed.after).isEqualTo(printed.before);
+    }
+
+    @Test
+    @KnownBug("upgrade-copied-constant")
+    void soIsOneWhereTheReleaseCopiedAConstantThatItCanRead() throws Exception {
+        Printed printed = aroundUpgrade("ReadMarker", "read-marker-0.1.0.zip");
+
+        assertThat(printed.after.getFirst()).isEqualTo(printed.before.getFirst());
+        shows(() -> assertThat(printed.after.getLast()).isEqualTo(printed.before.getLast()));
+    }
+
+    private record Printed(List<String> before, List<String> after) {}
+
+    private static Printed aroundUpgrade(String program, String fixture) throws Exception {
+        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--shards=1", "--workers=1", "--slots=2")) {
+            cluster.killAll();
+            List<String> released = restore(FIXTURE.resolveSibling(fixture), cluster);
+            cluster.restart();
+            return new Printed(
+                    released, cluster.run(UserProgram.named(program)).lines().toList());
+        }
+    }
+
     private static void assertOnlyTheOrdinaryResultDiffers(List<String> before, List<String> after) {
         assertThat(after.getFirst()).isNotEqualTo(before.getFirst());
         assertThat(after.subList(1, after.size())).isEqualTo(before.subList(1, before.size()));
@@ -58,10 +110,10 @@ class FirstAnswersTest {
     }
 
     /** Returns what the release printed. */
-    private static List<String> restoreFixture(TestCluster cluster) throws IOException, InterruptedException {
+    private static List<String> restore(Path fixture, TestCluster cluster) throws IOException, InterruptedException {
         cluster.wipe("coordinator-1");
         Path folder = Path.of(cluster.node("coordinator-1").dir());
-        try (FileSystem zip = FileSystems.newFileSystem(FIXTURE);
+        try (FileSystem zip = FileSystems.newFileSystem(fixture);
                 Stream<Path> files = Files.walk(zip.getPath("/"))) {
             Path printed = zip.getPath("/printed.txt");
             for (Path file : files.filter(each -> !each.equals(printed)).toList()) {

@@ -10,6 +10,7 @@ import dev.knotwork.Ref;
 import dev.knotwork.cli.local.LocalNode;
 import dev.knotwork.client.Session;
 import dev.knotwork.protocol.Address;
+import dev.knotwork.protocol.Status;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -91,6 +92,26 @@ class GainStripesTest {
                     .contains("Kept 0 B");
             assertThat(cluster.status().shards()).allMatch(shard -> shard.results() == 0);
         }
+    }
+
+    @Test
+    void keysThatHaveMovedAreCountedOnce() throws Exception {
+        try (TestCluster cluster = start(1)) {
+            try (Cluster client = connect(cluster)) {
+                save(client, 0, 200);
+            }
+            long saved = results(cluster.status());
+
+            cluster.restart("--stripes=2");
+
+            cluster.awaitStatus(status -> results(status) == saved);
+            assertThat(cluster.knotwork("forget", "--older-than=0s").await().output())
+                    .contains("Forgot 200 results");
+        }
+    }
+
+    private static long results(Status status) {
+        return status.shards().stream().mapToLong(Status.Shard::results).sum();
     }
 
     @Test

@@ -29,11 +29,31 @@ class HogTest {
 
     /** All the parents together would need several heaps. The count shows that none ran out of memory and ran again. */
     @ParameterizedTest
-    @CsvSource({"parents, 420", "root, 421", "nested, 603", "lambdas, 21"})
+    @CsvSource({"root, 421", "nested, 603", "lambdas, 21"})
     void parentsOfFourMegabytesEachRunOnce(String shape, long calls) throws Exception {
         long before = worker().executions();
 
         assertThat(cluster.run(hogs, shape)).isEqualTo(hogs.plainOutput(shape));
+        assertThat(worker().executions() - before).isEqualTo(calls);
+    }
+
+    /** These wait for slow calls, so all 400 are in flight at once. Plain Java would sleep for each of them. */
+    @ParameterizedTest
+    @CsvSource({
+        "parents, 79800.0, 401",
+        "late, 79800.0, 402",
+        "gradual, 79800.0, 417",
+        "forks, 79800.0, 403",
+        "sleepers, 79800.0, 401",
+        "results, 4950.0, 4001",
+        "content, 79800.0, 402",
+        "loader, 79800.0, 401",
+        "chain, 820.0, 41"
+    })
+    void parentsOfSlowCallsRunOnceWheneverTheyGrow(String shape, String sum, long calls) throws Exception {
+        long before = worker().executions();
+
+        assertThat(cluster.run(hogs, shape).strip()).isEqualTo(sum);
         assertThat(worker().executions() - before).isEqualTo(calls);
     }
 

@@ -77,6 +77,23 @@ class InitializerDeadlockTest {
         assertThat(cluster.run(program)).isEqualTo(program.plainOutput());
     }
 
+    /** An item cannot be stopped while its result is decoded, so this is how two of them still meet. */
+    @Test
+    void resultsThatDeadlockInMainEndTheRunWithAdviceThatWorks() throws Exception {
+        UserProgram program = programOf("""
+                record A(int i) { static final int S = meet(), V = B.S + 1; }
+                record B(int i) { static final int S = meet(), V = A.S + 2; }
+                @Knot static int both() { return A.V; }
+                @Knot static Object make(int i) { return i == 0 ? new A(i) : new B(i); }
+                static int use(int i) { return EDITION.length(); }
+                """, "both() + \"\" + Knotwork.map(List.of(0, 1), i -> make(i).toString())");
+
+        Command.Result first = cluster.knotwork("run", program.jar()).await();
+
+        assertThat(first.err()).contains("Main$A, Main$B are deadlocked in the lambdas of main. Run the program again");
+        assertThat(cluster.run(program)).isEqualTo(program.plainOutput());
+    }
+
     /**
      * Each thread waits in {@code meet} for the other, which makes the deadlock certain. One that is alone goes on after a
      * while. The program is new each time, since the machine's cache remembers its classes.

@@ -111,13 +111,13 @@ class InputsTest {
     }
 
     @Test
-    void everyRunSaysThatAFunctionAsksWhetherAFileExists() throws Exception {
+    void everyRunSaysThatAFunctionDecidesByTheClock() throws Exception {
         Path jar = UserProgram.ofSource("Flag", """
                 public class Flag {
-                    @dev.knotwork.Knot static boolean isSet(String file) { return new java.io.File(file).exists(); }
+                    @dev.knotwork.Knot static boolean isSet(String file) { return System.currentTimeMillis() > file.length(); }
                     public static void main(String[] args) { System.out.println(isSet(args[0])); }
                 }""").jar();
-        String notice = "Flag.isSet(String) asks whether a file exists, at Flag.java:2.";
+        String notice = "Flag.isSet(String) decides something by System.currentTimeMillis(), at Flag.java:2.";
 
         for (int run = 0; run < 2; run++) {
             Command.Result result = cluster.knotwork("run", jar, dir).await();

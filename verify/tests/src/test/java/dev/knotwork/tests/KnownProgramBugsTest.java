@@ -4,30 +4,37 @@ import static dev.knotwork.tests.ExpectedFailure.shows;
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.knotwork.guard.jdk.ClassLocation;
 import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs in which a program prints something else than in plain Java. */
 class KnownProgramBugsTest extends OnSharedCluster {
     @Test
-    @KnownBug("4.9")
-    void reflectionListsOnlyAClasssOwnMethods() throws Exception {
-        showsADifference(program("""
-                static final class Measures {
-                    @Knot static double delta(double x) { return 2 * x; }
+    @KnownBug(value = "3.6", sometimes = true)
+    void anEndlessRecursionAfterAnItemThatThrowsIsNeverReached() throws Exception {
+        UserProgram program = program("""
+                @Knot static int walk(int n) {
+                    if (n < 0) {
+                        work(20_000);
+                        throw new IllegalArgumentException();
+                    }
+                    return n == 0 ? sum(Knotwork.map(List.of(-1, 1), next -> walk(next))) : walk(n + 1);
                 }
 
-                @Knot static int columns() { return Measures.class.getDeclaredMethods().length; }
-
-                public static void main(String[] args) { System.out.print(columns()); }
-                """));
+                public static void main(String[] args) {
+                    try {
+                        walk(0);
+                    } catch (RuntimeException e) {
+                        System.out.print(e.getClass());
+                    }
+                }
+                """);
+        showsADifference(program);
     }
 
     @Test
     @KnownBug(value = "3.3", sometimes = true)
-    void aFirstAnswerIsNotTakenPastAnItemThatThrows() throws Exception {
+    void aCalleeTakesNoFirstAnswerPastAnItemThatThrows() throws Exception {
         showsADifference(program("""
                 @Knot(acceptFirstAnswer = true) static int read(String dir, int i) {
                     if (i == 0) {
@@ -38,91 +45,14 @@ class KnownProgramBugsTest extends OnSharedCluster {
                     return i;
                 }
 
+                @Knot static int twice(String dir, int i) { return 2 * read(dir, i); }
+
                 public static void main(String[] args) {
                     try {
-                        Knotwork.map(upTo(2), i -> read(args[0], i));
+                        Knotwork.map(upTo(2), i -> twice(args[0], i));
                     } catch (IllegalArgumentException e) {
                         System.out.print(new File(args[0], "read").exists());
                     }
-                }
-                """));
-    }
-
-    @Test
-    @KnownBug("4.3")
-    void mainFindsWhatItsCallPutInALibrarysCache() throws Exception {
-        showsADifference(program(new UserProgram(ClassLocation.of(Caffeine.class), ""), """
-                static final com.github.benmanes.caffeine.cache.Cache<String, Integer> CURVES =
-                        com.github.benmanes.caffeine.cache.Caffeine.newBuilder().build();
-
-                @Knot static int load(String currency) { return CURVES.get(currency, String::length); }
-
-                public static void main(String[] args) { System.out.print(load("USD") + " " + CURVES.getIfPresent("USD")); }
-                """));
-    }
-
-    @Test
-    @KnownBug("4.4")
-    void mainSeesWhatAFunctionsChannelPutInAStaticBuffer() throws Exception {
-        showsADifference(program("""
-                static final java.nio.ByteBuffer RATES = java.nio.ByteBuffer.allocateDirect(1);
-
-                @Knot(acceptFirstAnswer = true) static int load(String dir) throws IOException {
-                    try (var channel = Files.newByteChannel(Path.of(dir, "rates"))) {
-                        return channel.read(RATES.duplicate());
-                    }
-                }
-
-                public static void main(String[] args) throws IOException {
-                    mark(args[0], "rates");
-                    System.out.print(load(args[0]) + " " + RATES.get(0));
-                }
-                """));
-    }
-
-    @Test
-    @KnownBug("4.5")
-    void aCalleeSeesWhatItsCallerFedToAThreadLocalDigest() throws Exception {
-        showsADifference(program("""
-                static final ThreadLocal<java.security.MessageDigest> DIGEST = ThreadLocal.withInitial(() -> {
-                    try {
-                        return java.security.MessageDigest.getInstance("SHA-256");
-                    } catch (java.security.NoSuchAlgorithmException e) {
-                        throw new IllegalStateException(e);
-                    }
-                });
-
-                @Knot static byte[] digest() { return DIGEST.get().digest(); }
-
-                public static void main(String[] args) {
-                    DIGEST.get().update((byte) 1);
-                    System.out.print(Arrays.toString(digest()));
-                }
-                """));
-    }
-
-    @Test
-    @KnownBug("4.8")
-    void aFunctionSeesASecurityPropertyThatMainSet() throws Exception {
-        showsADifference(program("""
-                @Knot static String storeType() { return java.security.KeyStore.getDefaultType(); }
-
-                public static void main(String[] args) {
-                    java.security.Security.setProperty("keystore.type", "jks");
-                    System.out.print(storeType());
-                }
-                """));
-    }
-
-    @Test
-    @KnownBug("4.7")
-    void aFunctionSeesThatAFileHasComeToExist() throws Exception {
-        showsADifference(program("""
-                @Knot static boolean isHoliday(String dir) { return Files.exists(Path.of(dir, "holiday")); }
-
-                public static void main(String[] args) {
-                    if (!isHoliday(args[0])) mark(args[0], "holiday");
-                    System.out.print(isHoliday(args[0]));
                 }
                 """));
     }
@@ -152,59 +82,40 @@ class KnownProgramBugsTest extends OnSharedCluster {
     }
 
     @Test
-    @KnownBug("5.4")
-    void aFirstAnswersFunctionGetsAStaticArrayItself() throws Exception {
-        showsADifference(program("""
-                static final double[] FLAT = {1, 1};
-
-                @Knot(acceptFirstAnswer = true) static boolean isFlat(double[] curve) { return curve == FLAT; }
-
-                public static void main(String[] args) { System.out.print(isFlat(FLAT)); }
-                """));
-    }
-
-    @Test
     @KnownBug("5.5")
-    void aHashCodeThatAConstructorWasGivenFitsTheCopy() throws Exception {
+    void aNumberMadeFromAHashCodeThatAConstructorWasGivenFitsTheCopy() throws Exception {
         showsADifference(program(
                 UserProgram.ofSource("table.Entry", "package table; public record Entry(Object key, int hash) {}"),
                 """
                 static final class Trade {}
 
-                @Knot static boolean fits(table.Entry entry) { return entry.hash() == entry.key().hashCode(); }
+                @Knot static boolean fits(table.Entry entry) { return entry.hash() == entry.key().hashCode() >>> 1; }
 
                 public static void main(String[] args) {
                     Trade trade = new Trade();
-                    System.out.print(fits(new table.Entry(trade, trade.hashCode())));
+                    System.out.print(fits(new table.Entry(trade, trade.hashCode() >>> 1)));
                 }
                 """));
     }
 
     @Test
     @KnownBug("5.7")
-    void reflectionReadsEveryFieldOfAnException() throws Exception {
+    void anArrayInTwoRefsIsOneArray() throws Exception {
         showsADifference(program("""
-                static final class BadInput extends RuntimeException {
-                    final java.util.regex.Pattern expected = java.util.regex.Pattern.compile("[0-9]+");
-                }
+                @Knot static boolean holds(Ref<List<double[]>> all, Ref<double[]> one) { return all.get().contains(one.get()); }
 
-                @Knot static int parse(String text) { throw new BadInput(); }
-
-                public static void main(String[] args) throws Exception {
-                    try {
-                        parse("x");
-                    } catch (BadInput bad) {
-                        System.out.print(BadInput.class.getDeclaredField("expected").get(bad));
-                    }
+                public static void main(String[] args) {
+                    double[] prices = {1};
+                    System.out.print(holds(Ref.of(List.of(prices)), Ref.of(prices)));
                 }
                 """));
     }
 
     @Test
     @KnownBug(value = "5.8", sometimes = true)
-    void aParallelStreamOverASortedSetIsCutAsItsOriginalIs() throws Exception {
+    void aFirstAnswersParallelStreamOverASortedSetIsCutAsItsOriginalIs() throws Exception {
         showsADifference(program("""
-                @Knot static String parts(Set<Integer> ids) {
+                @Knot(acceptFirstAnswer = true) static String parts(Set<Integer> ids) {
                     return ids.parallelStream().map(String::valueOf).reduce((a, b) -> "(" + a + " " + b + ")").orElseThrow();
                 }
 
@@ -217,89 +128,111 @@ class KnownProgramBugsTest extends OnSharedCluster {
     }
 
     @Test
-    @KnownBug(value = "3.2", sometimes = true)
-    void aLibrarysClassIsInitializedInItsItemsTurn() throws Exception {
-        UserProgram library = UserProgram.ofSource(
-                "feed.Feed",
-                "package feed; public class Feed { public static final String DESK = System.getProperty(\"desk\"); }");
-        showsADifference(program(library, """
-                @Knot static String slow(String text) { work(2000); return text; }
+    @KnownBug("ref-twins-unseen")
+    void aRowIsFoundInTheSecondOfTwoLikeRefs() throws Exception {
+        showsADifference(program("""
+                @Knot static int place(Ref<double[][]> base, Ref<double[][]> shocked, double[] row) {
+                    return Arrays.asList(shocked.get()).indexOf(row);
+                }
 
                 public static void main(String[] args) {
-                    System.out.print(Knotwork.map(upTo(2), i -> i == 0
-                            ? System.setProperty("desk", slow("rates"))
-                            : slow("at " + feed.Feed.DESK) + "."));
+                    double[][] shocked = {{1}, {2}};
+                    System.out.print(place(Ref.of(new double[][] {{1}, {2}}), Ref.of(shocked), shocked[1]));
+                }
+                """));
+    }
+
+    @Test
+    @KnownBug("ref-twins-unseen")
+    void anObjectInTheRefsOfTwoLargeRecordsIsOne() throws Exception {
+        showsADifference(program("""
+                static final class Position { final int size; Position(int size) { this.size = size; } }
+
+                record Book(List<String> notes, Ref<List<Position>> positions) {}
+
+                @Knot static int distinct(Book a, Book b) {
+                    Set<Position> all = new HashSet<>(a.positions.get());
+                    all.addAll(b.positions.get());
+                    return all.size();
+                }
+
+                static Book book(String name, Position... all) {
+                    return new Book(upTo(12_000).stream().map(i -> name + " note " + i).toList(), Ref.of(List.of(all)));
+                }
+
+                public static void main(String[] args) {
+                    Position both = new Position(1);
+                    System.out.print(distinct(book("a", both, new Position(2)), book("b", both, new Position(3))));
+                }
+                """));
+    }
+
+    @Test
+    @KnownBug("ref-twins-unseen")
+    void anObjectInARefAndBesideItIsOneForAFirstAnswer() throws Exception {
+        showsADifference(program("""
+                static final class Lot {
+                    int size;
+                    void resize(int to) { size = to; }
+                    @Override public boolean equals(Object other) { return other instanceof Lot lot && lot.size == size; }
+                    @Override public int hashCode() { return size; }
+                }
+
+                @Knot(acceptFirstAnswer = true) static boolean isFirst(Ref<List<Lot>> all, Lot one) { return all.get().getFirst() == one; }
+
+                public static void main(String[] args) {
+                    Lot lot = new Lot();
+                    System.out.print(isFirst(Ref.of(List.of(lot)), lot));
+                }
+                """));
+    }
+
+    @Test
+    @KnownBug("returned-ref-not-equal")
+    void theCallersOwnRefComesBackEqualToItself() throws Exception {
+        showsADifference(program("""
+                record Curve(double[] points) {}
+
+                @Knot static Ref<Curve> last(List<Ref<Curve>> all) { return all.getLast(); }
+
+                public static void main(String[] args) {
+                    var curves = List.of(Ref.of(new Curve(new double[] {1})), Ref.of(new Curve(new double[] {2})));
+                    System.out.print(curves.indexOf(last(curves)));
                 }
                 """));
     }
 
     @Test
     @KnownBug("5.9")
-    void anEditToTheAnnotationOfAClassInAViewIsSeen() throws Exception {
+    void anEditToTheAnnotationOfASiblingThatALibraryFindsIsSeen() throws Exception {
         UserProgram library = UserProgram.ofSource("mapper.Mapper", """
                 package mapper;
 
                 public class Mapper {
-                    public static String edition(java.util.List<Class<?>> types) {
-                        return types.getFirst().getAnnotation(Deprecated.class).since();
+                    public static String edition(Class<?> given) {
+                        for (Class<?> sibling : given.getEnclosingClass().getDeclaredClasses()) {
+                            if (sibling.isAnnotationPresent(Deprecated.class)) {
+                                return sibling.getAnnotation(Deprecated.class).since();
+                            }
+                        }
+                        return "none";
                     }
                 }
                 """);
         String members = """
                 @Deprecated(since = "2026") static class Trade {}
 
-                @Knot static String edition(List<Class<?>> types) { return mapper.Mapper.edition(types); }
+                static class Book {}
+
+                @Knot static String edition() { return mapper.Mapper.edition(Book.class); }
 
                 public static void main(String[] args) {
-                    System.out.print(edition(Collections.unmodifiableList(new ArrayList<>(List.of(Trade.class)))));
+                    System.out.print(edition());
                 }
                 """;
         assertThat(cluster.run(program(library, members))).isEqualTo("2026");
 
         showsADifference(program(library, members.replace("2026", "2027")));
-    }
-
-    @Test
-    @KnownBug(value = "helper-makes-forks-serial", sometimes = true)
-    void forksInMainAreParallelWhateverTheirArgumentsCost() throws Exception {
-        UserProgram program = program("""
-                @Knot static int slow(int i) { work(300); return i; }
-
-                static double series(int i) {
-                    double sum = 0;
-                    for (int j = 1; j < 400_000; j++) sum += 1.0 / (j + i);
-                    return sum;
-                }
-
-                public static void main(String[] args) {
-                    List<Fork<Integer>> forks = new ArrayList<>();
-                    for (int i : upTo(12)) forks.add(Knotwork.fork(() -> slow(100 * i + (int) series(i)) + 1));
-                    for (Fork<Integer> fork : forks) System.out.print(fork.join());
-                }
-                """);
-
-        Command.Result result = cluster.knotwork("run", program.jar()).await();
-
-        assertThat(result.output()).isEqualTo(program.plainOutput());
-        shows(() -> assertThat(result.err()).doesNotContain("one at a time"));
-    }
-
-    @Test
-    @KnownBug(value = "trial-writes-behind-jdk-holder", sometimes = true)
-    void itemsChangeAnObjectBehindAClockInOrder() throws Exception {
-        showsADifference(program("""
-                static class Ticking implements java.time.InstantSource {
-                    long ticks;
-                    public java.time.Instant instant() { return java.time.Instant.ofEpochSecond(ticks++); }
-                }
-
-                @Knot static int price(int i) { work(2000 - 600 * i); return i; }
-
-                public static void main(String[] args) {
-                    java.time.Clock clock = new Ticking().withZone(java.time.ZoneOffset.UTC);
-                    System.out.print(Knotwork.map(upTo(3), i -> price(i) + "@" + clock.instant().getEpochSecond()));
-                }
-                """));
     }
 
     private void showsADifference(UserProgram program) throws Exception {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Eight workers share calls, and share out work. */
@@ -65,6 +66,34 @@ class ManyWorkersTest {
         assertThat(after - before).isBetween(1L, (long) cluster.status().hubs().size());
     }
 
+    /**
+     * Each worker asks once, unless the call is lent before it begins: then lender and thief ask again. Only such a request
+     * may add one at the shard.
+     */
+    @EnabledIfSystemProperty(named = "knotwork.full", matches = "true")
+    @Test
+    void twentyThousandCallersThatRaceForANewKeyCauseOneRequestForEachHubAndLoan(@TempDir Path dir) throws Exception {
+        Command run = cluster.knotwork("run", UserProgram.named("HotKey").jar(), dir, CALLERS);
+        long before = shardRequestsWhenAllWait(dir.resolve("start-callers"));
+        long askedBefore = hubRequests();
+        assertThat(dir.resolve("hot-executions")).doesNotExist();
+
+        Files.createFile(dir.resolve("start"));
+        long after = shardRequestsWhenAllWait(dir.resolve("hot-callers"));
+        long askedAgain = hubRequests() - askedBefore - WORKERS;
+        Files.createFile(dir.resolve("hot"));
+
+        assertThat(run.await().output()).isEqualTo(CALLERS + " callers got 1 value\n");
+        assertThat(dir.resolve("hot-callers").toFile().list()).hasSize(WORKERS);
+        assertThat(dir.resolve("hot-executions")).hasSize(1);
+        long hubs = cluster.status().hubs().stream()
+                .filter(hub -> hub.workers() > 0)
+                .count();
+        // A loan costs its lender a watch and a later claim, and its thief a claim.
+        assertThat(askedAgain).isBetween(0L, 3L * WORKERS);
+        assertThat(after - before).isBetween(1L, hubs + askedAgain);
+    }
+
     @Tag("heavy") // On 4 cores or fewer, only bin/test --full runs it.
     @Test
     void oneCallOverALopsidedTreeGivesEveryWorkerAnEvenShare() throws Exception {
@@ -107,6 +136,10 @@ class ManyWorkersTest {
         return cluster.status().shards().stream()
                 .mapToLong(Status.Shard::requests)
                 .sum();
+    }
+
+    private static long hubRequests() throws IOException {
+        return cluster.status().hubs().stream().mapToLong(Status.Hub::requests).sum();
     }
 
     private static List<Long> executions() throws IOException {

@@ -1,6 +1,7 @@
 package dev.knotwork.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import dev.knotwork.Cluster;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -145,5 +147,29 @@ class ProgramCodeTest {
             assertThat(client.call(Functions::dropped)).isNotEqualTo(dropped);
             assertThat(client.call(Functions::kept)).isEqualTo(kept);
         }
+    }
+
+    @Test
+    void aMapThatIsUnderWayHonoursADrop() throws Exception {
+        try (Cluster client = cluster.connect()) {
+            long before = client.call(Functions::dropped);
+            List<Long> results = new ArrayList<>();
+            Iterable<Integer> items =
+                    () -> Stream.of(0, 1).map(ProgramCodeTest::dropBeforeSecond).iterator();
+
+            client.map(items, _ -> Functions.dropped(), (_, result) -> results.add(result));
+
+            assertThat(results.getLast()).isNotEqualTo(before).isEqualTo(client.call(Functions::dropped));
+        }
+    }
+
+    private static int dropBeforeSecond(int item) {
+        if (item == 1) {
+            assertThatCode(() -> cluster.knotwork("drop", "ProgramCodeTest.Functions.dropped")
+                            .await()
+                            .output())
+                    .doesNotThrowAnyException();
+        }
+        return item;
     }
 }

@@ -45,6 +45,16 @@ class RestoreTest {
         static long draw(int call) {
             return ThreadLocalRandom.current().nextLong();
         }
+
+        @Knot(acceptFirstAnswer = true)
+        static long fixing(int day) {
+            return ThreadLocalRandom.current().nextLong();
+        }
+
+        @Knot
+        static long negated(int day) {
+            return -fixing(day);
+        }
     }
 
     private TestCluster cluster;
@@ -97,14 +107,36 @@ class RestoreTest {
             forgetAll();
         }
         useContent(0);
-        cluster.killAll();
 
+        loseAShard();
+
+        useContent(1);
+    }
+
+    @Test
+    void aResultDoesNotOutlastAFirstAnswerThatItUsed() throws Exception {
+        List<Long> before = fixingsThatAgreeWithTheirCallers();
+
+        loseAShard();
+
+        assertThat(fixingsThatAgreeWithTheirCallers()).isNotEqualTo(before).containsAnyElementsOf(before);
+    }
+
+    private List<Long> fixingsThatAgreeWithTheirCallers() {
+        List<Integer> days = IntStream.range(0, 64).boxed().toList();
+        try (Cluster client = cluster.connect()) {
+            List<Long> fixings = client.map(days, day -> Functions.fixing(day));
+            assertThat(client.map(days, day -> -Functions.negated(day))).isEqualTo(fixings);
+            return fixings;
+        }
+    }
+
+    private void loseAShard() throws Exception {
+        cluster.killAll();
         for (String name : COORDINATORS) {
             shell("rm", "-r", folder(name).resolve("shard-1"));
         }
         cluster.restart();
-
-        useContent(1);
     }
 
     private void useContent(int call) {

@@ -95,9 +95,9 @@ class RunningAheadTest {
     /** The first call of each shape ends only once the last has begun. */
     @Test
     void theCommonShapesStayParallel(@TempDir Path dir) throws Exception {
-        assertThat(cluster.run(UserProgram.named("Abreast"), dir).lines())
-                .hasSize(14)
-                .allMatch(line -> line.endsWith(" parallel"));
+        UserProgram program = UserProgram.using(Snippets.signals(), "Abreast", UserProgram.sourceOf("Abreast"));
+
+        assertThat(cluster.run(program, dir).lines()).hasSize(14).allMatch(line -> line.endsWith(" parallel"));
     }
 
     private static List<String> compose(Random random) throws IOException {
@@ -149,6 +149,7 @@ class RunningAheadTest {
                     static int get(Callable<Integer> act) {
                         try { return act.call(); } catch (RuntimeException e) { throw e; } catch (Exception e) { throw new AssertionError(e); }
                     }
+                    static int orElse(IntSupplier value) { try { return value.getAsInt(); } catch (Throwable any) { return -1; } }
                     static int check(boolean bad) { if (bad) throw new IllegalStateException("bad item"); return 0; }
                     /** Later items tend to finish first. */
                     @Knot static int f(int id, int n, boolean bad) { LockSupport.parkNanos(n %% 3 == 0 ? 5_000_000 : 0); return 3 * n + check(bad); }

@@ -2,10 +2,13 @@ package dev.knotwork.tests;
 
 import static org.awaitility.Awaitility.await;
 
+import dev.knotwork.cli.local.Jvm;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Programs of a few lines, given as the members of a class {@code Main}. They tell a test how far they are by marks. */
 final class Snippets {
@@ -36,6 +39,19 @@ final class Snippets {
                 static int sum(List<Integer> numbers) { return numbers.stream().mapToInt(n -> n).sum(); }
             """;
 
+    /** The start of a library's class by which calls can meet. Looking ahead starts no call whose own code handles files. */
+    static final String SIGNALS = """
+            package signals;
+            import java.io.*;
+
+            public class Signals {
+                public static void give(String file) {
+                    try { new File(file).createNewFile(); } catch (IOException e) { throw new UncheckedIOException(e); }
+                }
+
+                public static boolean isGiven(String file) { return new File(file).exists(); }
+            """;
+
     private Snippets() {}
 
     static UserProgram program(String members) throws IOException {
@@ -44,6 +60,10 @@ final class Snippets {
 
     static UserProgram program(UserProgram library, String members) throws IOException {
         return UserProgram.using(library, "Main", FRAME + members + "}");
+    }
+
+    static UserProgram signals() throws IOException {
+        return UserProgram.ofSource("signals.Signals", SIGNALS + "}");
     }
 
     /** The folder from which the program's jar was made. */
@@ -55,6 +75,20 @@ final class Snippets {
     static Command client(TestCluster cluster, UserProgram program, String... flags) throws IOException {
         String classPath = classes(program) + File.pathSeparator + System.getProperty("java.class.path");
         return Command.java(cluster.environment(), List.of(flags), "-cp", classPath, "Main");
+    }
+
+    /** What some lines of Python print, in which the program is {@code model}. */
+    static String python(TestCluster cluster, UserProgram program, String lines) throws Exception {
+        Map<String, String> environment = new HashMap<>(cluster.environment());
+        environment.put("PYTHONPATH", "../../python");
+        String script = """
+                import knotwork, sys
+                with knotwork.Program(sys.argv[1], command=sys.argv[2:]) as model:
+                """ + lines.indent(4);
+        return Command.start(environment, "python3", "-B", "-c", script, program.jar(), Jvm.command())
+                .await()
+                .output()
+                .strip();
     }
 
     /** Lets a program go on that waits in {@code System.in.read()}. */

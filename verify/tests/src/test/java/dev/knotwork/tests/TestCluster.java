@@ -1,5 +1,6 @@
 package dev.knotwork.tests;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.knotwork.Cluster;
@@ -97,6 +98,14 @@ public final class TestCluster implements AutoCloseable {
                 .filter(node -> node.name().equals(name))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    /** Waits for a command to end, and fails as soon as a worker has replaced its JVM or turned to a child process. */
+    void assertEndsOnOneJvm(Command command, String worker) throws IOException {
+        Path log = Path.of(node(worker).log());
+        Predicate<String> isCrash = line -> line.contains("another is starting") || line.contains("child process");
+        await().atMost(Command.LIMIT).until(() -> !command.process().isAlive() || isCrash.test(Files.readString(log)));
+        assertThat(Files.readAllLines(log)).noneMatch(isCrash);
     }
 
     /** Kills the nodes together and without warning, and returns when they have gone. */

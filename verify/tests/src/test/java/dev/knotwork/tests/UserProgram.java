@@ -20,7 +20,11 @@ public record UserProgram(Path jar, String mainClass) {
 
     /** Compiles {@code src/test/resources/programs/NAME.java}. */
     public static UserProgram named(String name) throws IOException {
-        return ofSource(name, Files.readString(Path.of("src/test/resources/programs", name + ".java")));
+        return ofSource(name, sourceOf(name));
+    }
+
+    static String sourceOf(String name) throws IOException {
+        return Files.readString(Path.of("src/test/resources/programs", name + ".java"));
     }
 
     /** Compiles the text of one source file. */
@@ -37,12 +41,17 @@ public record UserProgram(Path jar, String mainClass) {
     public static UserProgram using(UserProgram library, String mainClass, String source) throws IOException {
         UserProgram program = compile(mainClass, source, API + File.pathSeparator + library.jar);
         Files.copy(library.jar, program.jar.resolveSibling("library.jar"));
-        Path manifest = Files.writeString(program.jar.resolveSibling("manifest"), "Class-Path: library.jar\n");
-        run("jar", "--update", "--file", program.jar.toString(), "--manifest", manifest.toString());
-        return program;
+        return program.withClassPath("library.jar");
     }
 
-    private static UserProgram compile(String mainClass, String source, String classPath) throws IOException {
+    /** Names its libraries in its manifest, by URLs with spaces between them. */
+    UserProgram withClassPath(String urls) throws IOException {
+        Path manifest = Files.writeString(jar.resolveSibling("manifest"), "Class-Path: " + urls + "\n");
+        run("jar", "--update", "--file", jar.toString(), "--manifest", manifest.toString());
+        return this;
+    }
+
+    static UserProgram compile(String mainClass, String source, String classPath) throws IOException {
         Path dir = Files.createTempDirectory(Files.createDirectories(Path.of("target/programs")), mainClass)
                 .toAbsolutePath();
         Path file = dir.resolve(mainClass.substring(mainClass.lastIndexOf('.') + 1) + ".java");

@@ -32,20 +32,9 @@ class WrongClockTest {
     @ParameterizedTest
     @ValueSource(strings = {"+30d", "-30d"})
     void resultsAreForgottenByTheirTrueAge(String error) throws Exception {
-        Optional<Path> library = fakeTime();
-        assumeTrue(library.isPresent(), "libfaketime is not installed");
+        Map<String, String> wrongClock = clockOffBy(error);
         try (TestCluster cluster = TestCluster.start("--coordinators", "3", "--shards", "1", "--workers", "1")) {
-            cluster.restartWith(
-                    WRONG,
-                    Map.of(
-                            "LD_PRELOAD",
-                            library.get().toString(),
-                            "FAKETIME",
-                            error,
-                            "FAKETIME_DONT_FAKE_MONOTONIC",
-                            "1",
-                            "FAKETIME_FORCE_MONOTONIC_FIX",
-                            "0"));
+            cluster.restartWith(WRONG, wrongClock);
             cluster.awaitStatus(status -> status.shards().getFirst().leader().equals(WRONG));
             try (Cluster client = cluster.connect()) {
                 assertThat(client.call(() -> Functions.twice(21))).isEqualTo(42);
@@ -60,6 +49,21 @@ class WrongClockTest {
             assertThat(Health.of(status).problems())
                     .anyMatch(problem -> problem.startsWith(WRONG) && problem.contains("has a clock"));
         }
+    }
+
+    /** The variables that give a process such a clock. The test is skipped if that cannot be done. */
+    static Map<String, String> clockOffBy(String error) throws IOException {
+        Optional<Path> library = fakeTime();
+        assumeTrue(library.isPresent(), "libfaketime is not installed");
+        return Map.of(
+                "LD_PRELOAD",
+                library.get().toString(),
+                "FAKETIME",
+                error,
+                "FAKETIME_DONT_FAKE_MONOTONIC",
+                "1",
+                "FAKETIME_FORCE_MONOTONIC_FIX",
+                "0");
     }
 
     private static String forget(TestCluster cluster, String age) throws Exception {

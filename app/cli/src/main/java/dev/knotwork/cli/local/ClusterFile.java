@@ -65,6 +65,9 @@ record ClusterFile(
         try {
             ClusterFile file = JSON.readValue(Files.readAllBytes(path), ClusterFile.class);
             if (file != null && file.version == VERSION && file.nodes != null && file.shards > 0) {
+                for (LocalNode node : file.nodes) {
+                    file = file.with(node.listedIn(dir));
+                }
                 return file;
             }
         } catch (JsonProcessingException e) {

@@ -137,7 +137,7 @@ public final class LocalCluster implements AutoCloseable {
         return file().nodes();
     }
 
-    /** Each node is written down as it starts, so that {@code down} finds it even if this process is killed. */
+    /** Each node is written down before it runs, so that {@code down} finds it even if this process is killed. */
     private void start(ClusterFile planned, List<LocalNode> down) throws IOException {
         planned.write(dir);
         makePrivate(Files.createDirectories(dir.resolve("logs")));
@@ -163,6 +163,7 @@ public final class LocalCluster implements AutoCloseable {
             makePrivate(Files.createDirectories(Path.of(node.dir())));
             file = file.with(launcher.start(node, file));
             file.write(dir);
+            launcher.release(node);
         }
         return file;
     }

@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +67,22 @@ public record LocalNode(
     /** A flag on the node's command line, by which to know its process from a later one with the same id. */
     String mark() {
         return "-Dknotwork.node=" + dir;
+    }
+
+    /**
+     * This node as it is listed in a folder. A copy of the list names the processes of another folder, and so loses them.
+     * They stay with a folder that has been renamed, since it is their working folder.
+     */
+    LocalNode listedIn(Path folder) throws IOException {
+        Stream<Path> homes = Stream.concat(
+                Stream.of(Path.of(dir).getParent()),
+                Stream.of(pid, supervisor).filter(Objects::nonNull).map(id -> Path.of("/proc/" + id, "cwd")));
+        for (Path home : homes.toList()) {
+            if (Files.exists(home) && Files.isSameFile(home, folder)) {
+                return this;
+            }
+        }
+        return new LocalNode(name, role, null, null, dir, log, address);
     }
 
     boolean isSameNode(LocalNode other) {

@@ -1,11 +1,13 @@
 package dev.knotwork.cli.local;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.net.Credentials;
 import java.io.File;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +23,9 @@ final class NodeLauncher {
     private static final Duration TO_DRAIN = Duration.ofSeconds(10);
     private static final Duration TO_STOP = TO_DRAIN.plusSeconds(5);
 
+    /** Runs its arguments once it has read a line. If the launcher dies first, the input ends, and so does this. */
+    private static final List<String> GATE = List.of("bash", "--norc", "-c", "read -r && exec \"$@\"", "knotwork-node");
+
     private final Machine machine;
     private final boolean temporary;
     private final Map<String, Process> children = new HashMap<>();
@@ -31,10 +36,11 @@ final class NodeLauncher {
         this.temporary = temporary;
     }
 
-    /** Returns the node with its new process id. */
+    /** Returns the node with its new process id. The process does nothing until {@link #release}. */
     LocalNode start(LocalNode node, ClusterFile cluster) throws IOException {
         // In a session of its own, a node is spared the signals meant for the terminal or script that started it.
         List<String> command = new ArrayList<>(List.of("setsid"));
+        command.addAll(GATE);
         if (node.role() == Role.WORKER) {
             command.addAll(Jvm.supervisor());
             // The listed process leads its own group, so that one signal can reach its children too.
@@ -44,7 +50,6 @@ final class NodeLauncher {
         command.addAll(arguments(node, cluster));
         ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(new File(node.dir()).getParentFile())
-                .redirectInput(temporary ? Redirect.PIPE : Redirect.from(new File("/dev/null")))
                 .redirectOutput(Redirect.appendTo(new File(node.log())))
                 .redirectErrorStream(true);
         Credentials all = Credentials.load(Path.of(cluster.credentials()));
@@ -53,6 +58,16 @@ final class NodeLauncher {
         Process process = builder.start();
         children.put(node.name(), process);
         return node.withPid(process.pid()).withSupervisor(node.role() == Role.WORKER ? process.pid() : null);
+    }
+
+    /** Lets a node that has been started run. A temporary one goes on watching its input. */
+    void release(LocalNode node) throws IOException {
+        OutputStream input = requireNonNull(children.get(node.name())).getOutputStream();
+        input.write('\n');
+        input.flush();
+        if (!temporary) {
+            input.close();
+        }
     }
 
     /** A child counts from its first moment, when its command line may not yet show what it is. */

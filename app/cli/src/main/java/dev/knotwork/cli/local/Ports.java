@@ -3,11 +3,14 @@ package dev.knotwork.cli.local;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.protocol.Address;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.SocketException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -24,15 +27,29 @@ public final class Ports {
     private static final int TRIES = 100;
     private static final Duration RELEASE = Duration.ofSeconds(3);
 
+    private static final List<DatagramSocket> LEASES = new CopyOnWriteArrayList<>();
+
     private Ports() {}
 
-    /** The first of so many consecutive free ports. */
+    /** The first of so many consecutive free ports, which no other process of Knotwork chooses while this one lives. */
     public static int findFree(int count) {
-        return ThreadLocalRandom.current()
-                .ints(TRIES, LOWEST, HIGHEST - count)
-                .filter(first -> IntStream.range(first, first + count).allMatch(Ports::isFree))
+        return findFree(count, ThreadLocalRandom.current().ints(TRIES, LOWEST, HIGHEST - count));
+    }
+
+    static int findFree(int count, IntStream candidates) {
+        return candidates
+                .filter(first -> IntStream.range(first, first + count).allMatch(port -> isFree(port) && lease(port)))
                 .findFirst()
                 .orElseThrow(() -> new KnotworkException("Found no " + count + " free ports. Give --base-port."));
+    }
+
+    /** A node binds its port seconds after it is chosen. Until then, the UDP port of that number stands for it. */
+    private static boolean lease(int port) {
+        try {
+            return LEASES.add(new DatagramSocket(port, InetAddress.ofLiteral(HOST)));
+        } catch (SocketException e) {
+            return false;
+        }
     }
 
     /** Allows a moment for a node that has just been killed to let go of its ports. */

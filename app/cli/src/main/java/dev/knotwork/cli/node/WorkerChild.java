@@ -8,9 +8,21 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The main class of a worker's {@link Child}. */
 final class WorkerChild {
+    /** Management and agents listen on ports, which are the worker's. */
+    private static final Predicate<String> WORKERS_OWN = Pattern.compile(
+                    "-(Dcom\\.sun\\.management\\.|agentlib:|agentpath:|javaagent:|Xrun).*")
+            .asMatchPredicate();
+
+    /** The JVM reads more flags from these. */
+    private static final List<String> VARIABLES = List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS");
+
     private WorkerChild() {}
 
     /** Starts a child of this worker, with the heap and the cores that {@code up} may have given it. */
@@ -19,7 +31,20 @@ final class WorkerChild {
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .filter(flag -> flag.startsWith("-Xmx") || flag.startsWith("-XX:ActiveProcessorCount"))
                 .forEach(flags::add);
-        List<String> command = new ArrayList<>(Jvm.command(Role.WORKER, flags, WorkerChild.class.getName()));
+        List<String> command = new ArrayList<>(List.of("env"));
+        for (String variable : VARIABLES) {
+            String value = System.getenv(variable);
+            if (value != null) {
+                command.add(Stream.of(value.split(" ", -1))
+                        .filter(WORKERS_OWN.negate())
+                        .collect(Collectors.joining(" ", variable + "=", "")));
+            }
+        }
+        if (command.size() == 1) {
+            command.clear();
+        }
+        command.addAll(Jvm.command(Role.WORKER, flags, WorkerChild.class.getName()));
+        command.removeIf(WORKERS_OWN);
         command.add("--name=" + worker);
         return command;
     }

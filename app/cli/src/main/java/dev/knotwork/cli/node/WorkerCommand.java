@@ -90,7 +90,10 @@ public final class WorkerCommand extends NodeCommand {
         if (folder != null && Restart.isReplacement()) {
             Thread.ofPlatform().name("relist").daemon().start(() -> relist(folder));
         }
+        OwnTrouble.awaitRoom();
         CompletableFuture<Worker> worker = new CompletableFuture<>();
+        CompletableFuture<SocketLoop> running = new CompletableFuture<>();
+        new OwnTrouble(then -> running.join().execute(() -> worker.join().drain(Duration.ZERO, then))).watch();
         SocketLoop loop = keep(SocketLoop.start(
                 "worker",
                 credentials,
@@ -104,6 +107,7 @@ public final class WorkerCommand extends NodeCommand {
         // ends the JVM itself has no drain: that is a crash, and must leave it suspect.
         StopSignals.beforeShutdown(() -> stopAfter(() -> drain(worker.join(), loop)));
         Restart.allow();
+        running.complete(loop);
         EdenToucher.startIfWanted();
         LOG.info("{} has {} slots, and works for {}", config.name(), config.slots(), config.cluster());
     }

@@ -8,7 +8,9 @@ import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.RunSummary;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.web.Source;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,9 @@ final class ClusterSource implements Source, AutoCloseable {
     private final Credentials credentials;
     private @Nullable Session session;
 
+    /** As the last status had them. The addresses that were given may be only some of theirs, or hubs'. */
+    private volatile List<Status.Coordinator> coordinators = List.of();
+
     ClusterSource(List<Address> addresses, Credentials credentials) {
         this.addresses = addresses;
         this.credentials = credentials;
@@ -25,7 +30,9 @@ final class ClusterSource implements Source, AutoCloseable {
 
     @Override
     public Status status() {
-        return ask(Status.class, "status");
+        Status status = ask(Status.class, "status");
+        coordinators = status.coordinators();
+        return status;
     }
 
     @Override
@@ -51,10 +58,15 @@ final class ClusterSource implements Source, AutoCloseable {
         try {
             return Replies.ask(connected, type, verb);
         } catch (KnotworkException e) {
-            List<String> down = addresses.stream()
+            Map<Address, String> labels = new LinkedHashMap<>();
+            coordinators.forEach(node -> labels.put(Address.parse(node.address()), node.label()));
+            if (labels.isEmpty()) {
+                addresses.forEach(address -> labels.put(address, address.toString()));
+            }
+            List<String> down = labels.entrySet().stream()
                     .gather(Gatherers.mapConcurrent(
-                            addresses.size(), address -> answers(address) ? "" : address.toString()))
-                    .filter(address -> !address.isEmpty())
+                            labels.size(), node -> answers(node.getKey()) ? "" : node.getValue()))
+                    .filter(label -> !label.isEmpty())
                     .toList();
             throw down.isEmpty()
                     ? e

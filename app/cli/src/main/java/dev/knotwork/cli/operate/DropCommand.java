@@ -3,6 +3,7 @@ package dev.knotwork.cli.operate;
 import dev.knotwork.cli.common.ClusterOptions;
 import dev.knotwork.cli.text.Table;
 import dev.knotwork.client.SaltLease;
+import dev.knotwork.values.content.Recomputable;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -10,6 +11,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -17,7 +19,7 @@ import picocli.CommandLine.Spec;
         name = "drop",
         header = "Drops the saved results of one function, and of every function that can call it.",
         description = "They run again when they are next called, in every version of every program. Other results"
-                + " stay. A `run` that has begun keeps the old ones, and `forget` frees their disk. It needs a"
+                + " stay. Open runs get the new ones too, and `forget` frees the old ones' disk. It needs a"
                 + " node's credentials.")
 @SuppressWarnings("NullAway.Init")
 public final class DropCommand implements Callable<Integer> {
@@ -27,6 +29,12 @@ public final class DropCommand implements Callable<Integer> {
     @Mixin
     private ClusterOptions cluster;
 
+    @Option(
+            names = "--keep",
+            description = "Drops nothing, and serves this function's first answers again after the drop of one that it"
+                    + " might call.")
+    private boolean keep;
+
     @Parameters(
             paramLabel = "FUNCTION",
             description = "Such as com.acme.Model.value, or Model.value for any package. It covers every overload.")
@@ -35,12 +43,17 @@ public final class DropCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         String name = function.replaceFirst("\\(.*\\)$", "");
-        ForgetCommand.leaders(cluster, Duration.ZERO, _ -> {}).drop(name, new SecureRandom().nextLong());
+        ForgetCommand.leaders(cluster, Duration.ZERO, _ -> {})
+                .drop(keep ? Recomputable.KEEP + name : name, new SecureRandom().nextLong());
         Thread.sleep(SaltLease.LAPSES_WITHIN);
         spec.commandLine()
                 .getOut()
-                .println("Dropped the results of every function named " + Table.printable(name)
-                        + ", and of their callers.");
+                .println(
+                        keep
+                                ? "Kept the first answers that every function named " + Table.printable(name)
+                                        + " still has."
+                                : "Dropped the results of every function named " + Table.printable(name)
+                                        + ", and of their callers. A first answer that only might call one is refused until you drop or keep it.");
         return 0;
     }
 }

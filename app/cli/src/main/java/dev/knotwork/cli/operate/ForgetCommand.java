@@ -6,6 +6,7 @@ import dev.knotwork.cli.common.Replies;
 import dev.knotwork.cli.common.Span;
 import dev.knotwork.cli.node.NodeCommand;
 import dev.knotwork.cli.text.Units;
+import dev.knotwork.client.SaltLease;
 import dev.knotwork.client.Session;
 import dev.knotwork.coordinator.forget.Leaders;
 import dev.knotwork.net.Credentials;
@@ -68,7 +69,7 @@ public final class ForgetCommand implements Callable<Integer> {
     private boolean firstAnswers;
 
     @Override
-    public Integer call() {
+    public Integer call() throws InterruptedException {
         PrintWriter out = spec.commandLine().getOut();
         Leaders leaders = leaders(cluster, wait, line -> {
             out.println(line);
@@ -82,6 +83,7 @@ public final class ForgetCommand implements Callable<Integer> {
             throw new KnotworkException(
                     e.getMessage() + ". Nothing is harmed. Check `knotwork status`, and run this again.", e);
         }
+        Thread.sleep(SaltLease.LAPSES_WITHIN);
         Step total = outcome.total();
         out.println("Forgot " + Units.count(total.results()) + " results (" + Units.bytes(total.resultBytes())
                 + ") saved before " + Instant.ofEpochMilli(outcome.before()) + ".");

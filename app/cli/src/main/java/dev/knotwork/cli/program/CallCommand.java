@@ -43,6 +43,11 @@ public final class CallCommand implements Callable<Integer> {
     @Option(names = "--stream", description = "Answers lines of JSON on standard input, in place of one FUNCTION.")
     private boolean stream;
 
+    @Option(
+            names = "--await-goodbye",
+            description = "With --stream, takes the run for abandoned if the input ends without a goodbye.")
+    private boolean awaitsGoodbye;
+
     @Parameters(index = "0", paramLabel = "JAR", description = "The program.")
     private Path jar;
 
@@ -71,18 +76,26 @@ public final class CallCommand implements Callable<Integer> {
         try (Target target = Target.open(cluster, ClusterShape.of());
                 Session session = target.session(JarRun.nameOf(jar) + " " + (stream ? "--stream" : function));
                 var _ = OnInterrupt.cancelling(session.id(), session::cancel)) {
-            JarRun run = new JarRun(bundle, session, !noWait, null, JarRun::refuseExit);
+            // Each request is a first call, which does not wait out an outage.
+            JarRun run = new JarRun(
+                    bundle,
+                    session,
+                    false,
+                    publish -> new MainDispatcher(session, !noWait, null, publish, JarRun::refuseExit));
             if (function == null) {
-                new CallServer(run, out).serve(System.in);
+                session.endAs(new CallServer(run, out, awaitsGoodbye).serve(System.in));
                 return 0;
             }
             Thread.currentThread().setContextClassLoader(run.program().loader());
             ValueJson values = new ValueJson(run.program());
             Invocation invocation = Invocation.parse(values, function, Invocation.withFiles(json));
             Routine routine = invocation.routineIn(run.program());
-            Object result;
+            String result;
             try {
-                result = run.dispatcher().call(routine, invocation.arguments());
+                result = invocation.answer(
+                        values,
+                        JsonWriter.Numbers.STANDARD,
+                        each -> run.dispatcher().call(routine, each.arguments()));
             } catch (KnotworkException e) {
                 throw e;
             } catch (Throwable thrown) {
@@ -90,9 +103,8 @@ public final class CallCommand implements Callable<Integer> {
                 thrown.printStackTrace(spec.commandLine().getErr());
                 return 1;
             }
-            out.println(
-                    values.write(result, invocation.function().getGenericReturnType(), JsonWriter.Numbers.STANDARD));
-            return 0;
+            out.println(result);
+            return session.endWith(0);
         }
     }
 }

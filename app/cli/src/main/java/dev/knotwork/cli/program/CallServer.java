@@ -12,16 +12,25 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.program.JsonWriter.Numbers;
+import dev.knotwork.client.Call;
+import dev.knotwork.protocol.RunMessage.Ending;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -33,60 +42,152 @@ final class CallServer {
     /** No more lines are read while this many are unanswered. */
     private static final int MOST_OPEN = 4096;
 
+    private static final int MOST_GROUPS = 1 << 16;
+
     private static final String FORM = "A request is {\"id\":1,\"function\":\"NAME\",\"arguments\":[...]}";
 
-    private record Request(String function, List<String> arguments, Numbers numbers) {}
+    /**
+     * @param function null if it only withdraws its group's calls, or says goodbye
+     * @param isQuestion whether it only asks if the function depends on files
+     */
+    private record Request(
+            @Nullable String function,
+            boolean isQuestion,
+            List<String> arguments,
+            Numbers numbers,
+            @Nullable String label,
+            @Nullable String group,
+            @Nullable Ending goodbye) {}
+
+    /** A request's place in the input. Arguments are made in that order, as a loop would make them. */
+    private record Place(CompletableFuture<?> earlierRead, CompletableFuture<Boolean> read) {
+        Invocation inOrder(Supplier<Invocation> reading) {
+            earlierRead.join();
+            try {
+                return Turns.take(reading);
+            } finally {
+                read.complete(true);
+            }
+        }
+    }
 
     private final JarRun run;
     private final ValueJson json;
     private final PrintWriter out;
 
-    CallServer(JarRun run, PrintWriter out) {
+    /** Requests are read side by side, so one may come to light after the withdrawal of its group. */
+    private final Set<String> withdrawn = ConcurrentHashMap.newKeySet();
+
+    private final Map<Call, String> groups = new ConcurrentHashMap<>();
+
+    /** The groups that have lately sent a call. Their further calls wait out an outage, as those of any map do. */
+    private final Set<String> begun =
+            Collections.synchronizedSet(Collections.newSetFromMap(new LinkedHashMap<>(16, 0.75f, true) {
+                @Override
+                protected boolean removeEldestEntry(Map.Entry<String, Boolean> eldest) {
+                    return size() > MOST_GROUPS;
+                }
+            }));
+
+    private volatile Ending ending;
+    private volatile boolean anyFailed;
+
+    /** @param awaitsGoodbye the input may end because its writer has died */
+    CallServer(JarRun run, PrintWriter out, boolean awaitsGoodbye) {
+        this.ending = awaitsGoodbye ? Ending.ABANDONED : Ending.FINISHED;
         this.run = run;
         this.json = new ValueJson(run.program());
         this.out = out;
     }
 
-    /** Returns when the input has ended and all of it is answered, or once an answer could not be written. */
-    void serve(InputStream input) throws IOException {
+    /** Returns how the run has ended, once all the input is answered or an answer could not be written. */
+    Ending serve(InputStream input) throws IOException {
         // Each line is decoded by itself, so that bad bytes fail only their own request.
         BufferedReader in = new BufferedReader(new InputStreamReader(input, ISO_8859_1));
         Semaphore room = new Semaphore(MOST_OPEN);
+        Turns turns = new Turns();
+        CompletableFuture<?> allRead = CompletableFuture.completedFuture(true);
         out.println("{\"ready\":true}");
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             for (String line = in.readLine(); line != null && !out.checkError(); line = in.readLine()) {
                 String request = line;
                 room.acquireUninterruptibly();
+                Place place = new Place(allRead, new CompletableFuture<>());
+                allRead = CompletableFuture.allOf(allRead, place.read);
                 threads.execute(() -> {
                     try {
-                        out.println(JsonText.escaped(answer(request).toString()));
+                        turns.among(() -> out.println(
+                                JsonText.escaped(answer(request, place).toString())));
                     } finally {
+                        place.read.complete(true);
                         room.release();
                     }
                 });
             }
         }
+        return anyFailed ? Ending.FAILED : out.checkError() ? Ending.ABANDONED : ending;
     }
 
     /** @param bytes a line, with one character for each byte */
-    private ObjectNode answer(String bytes) {
+    private ObjectNode answer(String bytes, Place place) {
         Thread.currentThread().setContextClassLoader(run.program().loader());
         ObjectNode answer = JsonNodeFactory.instance.objectNode().putNull("id");
         try {
             Request request = read(bytes.getBytes(ISO_8859_1), answer);
-            Invocation invocation = Invocation.parse(json, request.function, request.arguments);
-            run.renew();
-            Object result = run.dispatcher().call(invocation.routineIn(run.program()), invocation.arguments());
-            Type type = invocation.function().getGenericReturnType();
-            return answer.putRawValue("result", new RawValue(json.write(result, type, request.numbers)));
+            String group = request.group;
+            if (request.goodbye != null) {
+                ending = request.goodbye;
+                return answer.putNull("result");
+            }
+            if (request.function == null) {
+                withdraw(Objects.requireNonNull(group));
+                return answer.putNull("result");
+            }
+            String function = request.function;
+            if (request.isQuestion) {
+                return answer.put(
+                        "result",
+                        Invocation.overloads(json, function).stream().anyMatch(run.program()::dependsOnFiles));
+            }
+            Invocation invocation =
+                    place.inOrder(() -> Invocation.parse(json, function, request.arguments, request.label));
+            return answer.putRawValue(
+                    "result", new RawValue(invocation.answer(json, request.numbers, each -> call(each, group))));
         } catch (Throwable thrown) {
+            anyFailed = true;
             String type = thrown.getClass().getName();
-            answer.putObject("error")
+            Turns.run(() -> answer.putObject("error")
                     .put("type", type)
                     .put("message", orElse(thrown::getMessage, null))
-                    .put("trace", orElse(() -> traceOf(thrown), type + " (its own code failed to describe it)"));
+                    .put("trace", orElse(() -> traceOf(thrown), type + " (its own code failed to describe it)")));
             return answer;
         }
+    }
+
+    private @Nullable Object call(Invocation invocation, @Nullable String group) {
+        Supplier<@Nullable Object> calling = () -> run.dispatcher()
+                .call(invocation.routineIn(run.program()), invocation.arguments(), call -> join(call, group));
+        return group != null && begun.contains(group) ? JarRun.patiently(calling) : calling.get();
+    }
+
+    private void join(Call call, @Nullable String group) {
+        if (group != null) {
+            begun.add(group);
+            groups.put(call, group);
+            call.whenDone(() -> groups.remove(call));
+            if (withdrawn.contains(group)) {
+                call.withdraw();
+            }
+        }
+    }
+
+    private void withdraw(String group) {
+        withdrawn.add(group);
+        groups.forEach((call, own) -> {
+            if (own.equals(group)) {
+                call.withdraw();
+            }
+        });
     }
 
     private static String traceOf(Throwable thrown) {
@@ -110,6 +211,11 @@ final class CallServer {
         String line = new String(bytes, UTF_8);
         Numbers numbers = Numbers.BARE_NAN;
         @Nullable String function = null;
+        @Nullable String label = null;
+        @Nullable String group = null;
+        @Nullable Ending goodbye = null;
+        boolean withdraws = false;
+        boolean isQuestion = false;
         List<String> arguments = new ArrayList<>();
         try (JsonParser in = JsonText.parser(line)) {
             expect(in, in.nextToken() == JsonToken.START_OBJECT);
@@ -120,6 +226,20 @@ final class CallServer {
                     case "id" ->
                         answer.putRawValue("id", new RawValue(JsonText.print(JsonText.parse(textOfValue(in, line)))));
                     case "function" -> function = in.getText();
+                    case "group", "withdraw" -> {
+                        expect(in, group == null && value == JsonToken.VALUE_STRING);
+                        group = in.getText();
+                        withdraws = name.equals("withdraw");
+                    }
+                    case "goodbye" -> {
+                        expect(in, Set.of("finished", "failed", "abandoned").contains(in.getText()));
+                        goodbye = Ending.valueOf(in.getText().toUpperCase(Locale.ROOT));
+                    }
+                    case "label" -> {
+                        expect(in, value == JsonToken.VALUE_STRING);
+                        label = in.getText();
+                    }
+                    case "dependsOnFiles" -> isQuestion = in.getBooleanValue();
                     case "markDecimals" -> numbers = in.getBooleanValue() ? Numbers.MARKED_DECIMALS : numbers;
                     case "arguments" -> {
                         expect(in, value == JsonToken.START_ARRAY);
@@ -134,13 +254,19 @@ final class CallServer {
         } catch (JsonProcessingException e) {
             throw new KnotworkException(FORM + ". " + e.getOriginalMessage() + ".");
         }
-        if (function == null) {
+        if (withdraws && function != null) {
+            throw new KnotworkException(FORM + ". One that withdraws a group names no function.");
+        }
+        if (goodbye != null && (withdraws || function != null)) {
+            throw new KnotworkException(FORM + ". One that says goodbye asks for nothing else.");
+        }
+        if (function == null && !withdraws && goodbye == null) {
             throw new KnotworkException(FORM + ". This one names no function.");
         }
         if (!Arrays.equals(line.getBytes(UTF_8), bytes)) {
             throw new KnotworkException(FORM + ". This one is not in UTF-8.");
         }
-        return new Request(function, arguments, numbers);
+        return new Request(function, isQuestion, arguments, numbers, label, group, goodbye);
     }
 
     private static void expect(JsonParser in, boolean condition) throws IOException {

@@ -68,7 +68,7 @@ public final class InspectCommand implements Callable<Integer> {
         try (Target target = Target.open(cluster, ClusterShape.of());
                 Session session = target.session("inspect " + JarRun.nameOf(named.jar));
                 var _ = OnInterrupt.cancelling(session.id(), session::cancel)) {
-            JarRun run = new JarRun(bundle, session, publish -> children = new Children(session, publish));
+            JarRun run = new JarRun(bundle, session, false, publish -> children = new Children(session, publish));
             Thread.currentThread().setContextClassLoader(run.program().loader());
             json = new ValueJson(run.program());
             LocalCall call = named.in(run.program(), session);
@@ -92,7 +92,7 @@ public final class InspectCommand implements Callable<Integer> {
                                 ? "  There are more. Raise --limit to see them."
                                 : "  " + number + "  " + describe(child) + outcomeOf(child));
             }
-            return 0;
+            return session.endWith(0);
         }
     }
 

@@ -8,6 +8,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.code.Program;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.values.call.Signature;
+import dev.knotwork.values.fields.IdentityUse;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -19,17 +20,133 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A {@code @Knot} function and its arguments, as they were typed in a shell.
  *
  * @param target what runs: the function, or the method that overrides it in the object of the call
+ * @param merged the same call with like objects read as one, if its JSON leaves open whether they are
  */
-record Invocation(Method function, Method target, @Nullable Object[] arguments) {
+record Invocation(
+        Method function,
+        Method target,
+        @Nullable Object[] arguments,
+        ArgumentReading reading,
+        @Nullable Invocation merged) {
 
     /** @param name {@code Class.method}, or {@code Class.method(int,String)} to choose among overloads */
     static Invocation parse(ValueJson values, String name, List<String> json) {
+        return parse(values, name, json, null);
+    }
+
+    /** @param label the member that marks an object which is passed twice, if the client tells */
+    static Invocation parse(ValueJson values, String name, List<String> json, @Nullable String label) {
+        List<Invocation> fitting = new ArrayList<>();
+        List<String> mismatches = new ArrayList<>();
+        for (Method function : overloads(values, name)) {
+            try {
+                ArgumentReading reading = new ArgumentReading(values, label, false);
+                fitting.add(reading.during(() -> read(values, function, json)));
+            } catch (KnotworkException e) {
+                mismatches.add(label(function) + " " + e.getMessage());
+            }
+        }
+        if (fitting.size() == 1) {
+            return fitting.getFirst().settled(values, json, label);
+        }
+        if (!fitting.isEmpty()) {
+            throw new KnotworkException("The arguments fit several overloads. Name one of them: "
+                    + fitting.stream()
+                            .map(fit -> name.replaceFirst("[^.(]*(\\(.*)?$", "") + label(fit.function))
+                            .collect(joining(" ")));
+        }
+        throw new KnotworkException(String.join("\n", mismatches));
+    }
+
+    /** Decides which objects are one. A first answer would stand for good, so it cannot be tried both ways. */
+    private Invocation settled(ValueJson values, List<String> json, @Nullable String label) {
+        Invocation asOne = label == null ? readMerged(values, json) : null;
+        if (!values.reachesFirstAnswer.test(target)) {
+            return new Invocation(function, target, arguments, reading, asOne);
+        }
+        Twins twins = (asOne == null ? reading : asOne.reading).twins;
+        Twins.Shared shared = twins.shared(object -> values.values.hasIdentity(object)
+                        && (twins.isArgument(object) || (label == null && twins.isItem(object))))
+                .orElse(null);
+        if (shared != null && IdentityUse.mayCompare(target)) {
+            throw label == null
+                    ? shared.unclear("this function may compare them, and can reach a first answer")
+                    : shared.beforeFirstAnswer();
+        }
+        return new ArgumentReading(values, label, true).during(() -> read(values, function, json));
+    }
+
+    /** Null if that would be the same call. */
+    private @Nullable Invocation readMerged(ValueJson values, List<String> json) {
+        Set<Object> likenesses = reading.twins.acrossArguments();
+        if (likenesses.isEmpty()) {
+            return null;
+        }
+        Invocation asOne;
+        try {
+            asOne = ArgumentReading.merging(values, likenesses).during(() -> read(values, function, json));
+        } catch (KnotworkException e) {
+            throw new KnotworkException(
+                    "Several arguments hold like objects, and it is not clear which of them are one."
+                            + " Give each object an \"" + SharedJson.ID + "\":\"NAME\" of its own.",
+                    e);
+        }
+        return asOne.reading.twins.shared(_ -> true).isEmpty() || values.same(arguments, asOne.arguments)
+                ? null
+                : asOne;
+    }
+
+    /** Makes the call, and prints its result. If its JSON can mean two calls, both must end alike. */
+    String answer(ValueJson values, JsonWriter.Numbers numbers, Function<Invocation, @Nullable Object> calling) {
+        Object result;
+        try {
+            result = calling.apply(this);
+        } catch (KnotworkException e) {
+            throw e;
+        } catch (Throwable thrown) {
+            requireAlike(values, calling, thrown::toString);
+            throw thrown;
+        }
+        requireAlike(values, calling, () -> comparable(values, result));
+        return Turns.take(() -> values.write(result, function.getGenericReturnType(), numbers, reading::marksOf));
+    }
+
+    /** The arguments' own objects have no ids in it, since those would only repeat how the arguments were read. */
+    private String comparable(ValueJson values, @Nullable Object result) {
+        return values.show(result, function.getGenericReturnType(), reading.twins.objects()::contains);
+    }
+
+    private void requireAlike(
+            ValueJson values, Function<Invocation, @Nullable Object> calling, Supplier<String> ending) {
+        if (merged == null) {
+            return;
+        }
+        Supplier<String> other;
+        try {
+            Invocation asOne = merged;
+            Object result = calling.apply(asOne);
+            other = () -> asOne.comparable(values, result);
+        } catch (KnotworkException e) {
+            throw e;
+        } catch (Throwable thrown) {
+            other = thrown::toString;
+        }
+        if (!Turns.take(ending).equals(Turns.take(other))) {
+            throw merged.reading.twins.shared(_ -> true).orElseThrow().unclear("the answer depends on that");
+        }
+    }
+
+    /** The functions that a name can mean, of which there is at least one. */
+    static List<Method> overloads(ValueJson values, String name) {
         String plain = name.replaceFirst("\\(.*", "");
         int dot = plain.lastIndexOf('.');
         if (dot < 1) {
@@ -41,35 +158,16 @@ record Invocation(Method function, Method target, @Nullable Object[] arguments) 
                 .sorted(Comparator.comparing(Invocation::label))
                 .toList();
         String wanted = name.substring(dot + 1).replace(" ", "");
-        List<Invocation> fitting = new ArrayList<>();
-        List<String> mismatches = new ArrayList<>();
-        for (Method function : functions) {
-            if (wanted.equals(function.getName()) || wanted.equals(label(function))) {
-                try {
-                    fitting.add(read(values, function, json));
-                } catch (KnotworkException e) {
-                    mismatches.add(label(function) + " " + e.getMessage());
-                }
-            }
+        List<Method> named = functions.stream()
+                .filter(function -> wanted.equals(function.getName()) || wanted.equals(label(function)))
+                .toList();
+        if (named.isEmpty()) {
+            throw new KnotworkException("There is no @Knot function " + name + ". That class has: "
+                    + (functions.isEmpty()
+                            ? "none"
+                            : functions.stream().map(Invocation::label).collect(joining(" "))));
         }
-        if (fitting.size() == 1) {
-            return fitting.getFirst();
-        }
-        if (!fitting.isEmpty()) {
-            throw new KnotworkException("The arguments fit several overloads. Name one of them: "
-                    + fitting.stream()
-                            .map(fit -> plain.substring(0, dot + 1) + label(fit.function))
-                            .collect(joining(" ")));
-        }
-        throw new KnotworkException(
-                mismatches.isEmpty()
-                        ? "There is no @Knot function " + name + ". That class has: "
-                                + (functions.isEmpty()
-                                        ? "none"
-                                        : functions.stream()
-                                                .map(Invocation::label)
-                                                .collect(joining(" ")))
-                        : String.join("\n", mismatches));
+        return named;
     }
 
     /** Replaces each {@code @FILE} with the file's text, since the system limits the length of a command. */
@@ -109,7 +207,7 @@ record Invocation(Method function, Method target, @Nullable Object[] arguments) 
                 types = Signature.argumentTypes(target);
             }
         }
-        return new Invocation(function, target, arguments);
+        return new Invocation(function, target, arguments, ArgumentReading.current(), null);
     }
 
     private static @Nullable Object readArgument(ValueJson values, String json, Type type, int number) {

@@ -1,23 +1,27 @@
 package dev.knotwork.cli.program;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.client.Publishing;
 import dev.knotwork.client.SaltLease;
 import dev.knotwork.client.Session;
 import dev.knotwork.code.Bundle;
 import dev.knotwork.code.Program;
 import dev.knotwork.code.Salts;
 import java.nio.file.Path;
-import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A user's jar, loaded in this process, whose {@code @Knot} calls make up one run. */
 final class JarRun {
+    private static final ScopedValue<Boolean> PATIENT = ScopedValue.newInstance();
+
     private final Session session;
     private final MainDispatcher dispatcher;
     private final Program program;
     private final SaltLease salts;
+    private final Publishing publishing;
     private volatile @Nullable Salts published;
 
     JarRun(
@@ -26,13 +30,15 @@ final class JarRun {
             boolean patient,
             @Nullable Verifier verifier,
             BiConsumer<Integer, Boolean> exit) {
-        this(bundle, session, publish -> new MainDispatcher(session, patient, verifier, publish, exit));
+        this(bundle, session, patient, publish -> new MainDispatcher(session, patient, verifier, publish, exit));
     }
 
     /** @param dispatching is given what must run before each call */
-    JarRun(Bundle bundle, Session session, Function<Runnable, MainDispatcher> dispatching) {
-        this.salts = new SaltLease(session);
+    JarRun(Bundle bundle, Session session, boolean patient, Function<Runnable, MainDispatcher> dispatching) {
+        this.salts = new SaltLease(session, patient);
         this.session = session;
+        this.publishing = new Publishing(session);
+        session.outlastProgram();
         this.dispatcher = dispatching.apply(this::publish);
         this.program = Program.load(bundle, session.chunks(), dispatcher);
     }
@@ -42,6 +48,11 @@ final class JarRun {
     static void refuseExit(int status, boolean halt) {
         throw new KnotworkException(
                 "The program tried to " + (halt ? "halt" : "exit") + " with status " + status + ".");
+    }
+
+    /** Makes calls that wait out an outage once the run has begun, though its others may not. */
+    static @Nullable Object patiently(Supplier<@Nullable Object> calls) {
+        return ScopedValue.where(PATIENT, true).<@Nullable Object, RuntimeException>call(calls::get);
     }
 
     static String nameOf(Path jar) {
@@ -56,28 +67,20 @@ final class JarRun {
         return dispatcher;
     }
 
-    /** A run keeps the salts of its first call, so that all its answers agree with each other. */
+    /** Makes the next call honour every {@code knotwork drop} so far, and the defaults that the program has set. */
     private void publish() {
-        if (published == null) {
-            renew();
-        }
-        if (!program.isCurrent()) {
-            followEnvironment();
+        Salts current = PATIENT.isBound() ? salts.patiently() : salts.current();
+        if (current != published || !program.isCurrent()) {
+            publishing.inTurn(this::republish);
         }
     }
 
-    private synchronized void followEnvironment() {
-        if (!program.isCurrent()) {
-            program.publish(session.chunks(), Objects.requireNonNull(published));
-        }
-    }
-
-    /** Makes later calls honour every {@code knotwork drop} so far. It is for a process that serves unrelated calls. */
-    synchronized void renew() {
-        Salts current = salts.current();
-        if (current != published) {
+    private Salts republish() {
+        Salts current = salts.latest();
+        if (current != published || !program.isCurrent()) {
             program.publish(session.chunks(), current);
             published = current;
         }
+        return current;
     }
 }

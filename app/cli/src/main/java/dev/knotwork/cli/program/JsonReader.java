@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JavaType;
 import dev.knotwork.Codec;
 import dev.knotwork.Ref;
 import dev.knotwork.cli.program.JsonText.Numeral;
+import dev.knotwork.values.form.ConstantNames;
 import dev.knotwork.values.form.Preview;
 import dev.knotwork.values.form.RawObjects;
 import java.lang.reflect.Array;
@@ -15,6 +16,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
+import java.math.BigDecimal;
 import java.util.AbstractList;
 import java.util.AbstractMap;
 import java.util.ArrayList;
@@ -29,6 +31,7 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
@@ -37,22 +40,50 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes a value from a tree of JSON. It is strict, because a guess would give the answer to another question. */
 final class JsonReader {
+    /** The member that names the static field from which an object comes. */
+    static final String CONSTANT = "@constant";
+
     private static final int MOST_CHARS = 60;
 
     private final ClassJson classes;
     private final JodaJson joda;
     private final BiPredicate<@Nullable Object, @Nullable Object> same;
 
-    JsonReader(ClassJson classes, JodaJson joda, BiPredicate<@Nullable Object, @Nullable Object> same) {
-        this.classes = classes;
-        this.joda = joda;
-        this.same = same;
+    private final ValueJson values;
+
+    /** By a constant's name and type. Without it, each constant inside another would double the work. */
+    private final Map<List<Object>, Object> uneditedCopies = new ConcurrentHashMap<>();
+
+    JsonReader(ValueJson values) {
+        this.values = values;
+        this.classes = values.classes;
+        this.joda = values.joda;
+        this.same = values::same;
     }
 
     @Nullable
     Object read(@Nullable Object json, JavaType declared) {
         ClassJson.Named named = classes.content(declared) == null ? classes.named(json, declared.getRawClass()) : null;
-        return named == null ? readAs(json, declared) : readAs(named.json(), classes.narrowed(declared, named.type()));
+        if (named != null && json instanceof Map<?, ?> members && mayBeEntry(members, named.type(), declared)) {
+            throw mismatch(
+                    json,
+                    declared,
+                    "its \"@type\" could be an entry or the map's class. Write [CLASS, {...}] with"
+                            + " only the entries inside");
+        }
+        return named == null
+                ? readAs(json, declared)
+                : ArgumentReading.identified(json, readAs(named.json(), classes.narrowed(declared, named.type())));
+    }
+
+    private boolean mayBeEntry(Map<?, ?> members, Class<?> named, JavaType declared) {
+        boolean isOnlyEntries = JsonContainers.isStandard(named)
+                ? !members.containsKey(SortedJson.COMPARATOR)
+                : !named.isRecord() && !members.containsKey(ELEMENTS);
+        return isOnlyEntries
+                && declared.isTypeOrSubTypeOf(Map.class)
+                && classes.argument(declared, Map.class, 0).isTypeOrSuperTypeOf(String.class)
+                && classes.argument(declared, Map.class, 1).isTypeOrSuperTypeOf(String.class);
     }
 
     /** What the program's own code throws while it makes a value is a fault of the input. */
@@ -63,7 +94,7 @@ final class JsonReader {
             if (value != null && !ScalarJson.boxed(type.getRawClass()).isInstance(value)) {
                 throw mismatch(json, type, "it would be a " + value.getClass().getTypeName());
             }
-            return value;
+            return ArgumentReading.identified(json, value);
         } catch (JsonMismatch e) {
             throw e;
         } catch (InvocationTargetException e) {
@@ -105,6 +136,13 @@ final class JsonReader {
         if (scalar != null) {
             return switch (json) {
                 case Numeral number when scalar.isNumber() -> scalar.parse().apply(number.text());
+                // Python names every Decimal, since it does not know what is declared.
+                case List<?> pair
+                when scalar.isNumber()
+                        && pair.size() == 2
+                        && BigDecimal.class.getName().equals(pair.getFirst())
+                        && pair.getLast() instanceof Numeral number ->
+                    scalar.parse().apply(number.text());
                 case String text
                 when !scalar.isNumber() || ScalarJson.NOT_FINITE.contains(text) ->
                     scalar.parse().apply(text);
@@ -159,7 +197,7 @@ final class JsonReader {
         if (raw.isArray()) {
             Object array = Array.newInstance(raw.componentType(), items.size());
             for (int i = 0; i < items.size(); i++) {
-                Array.set(array, i, readPart("item " + i, items.get(i), type.getContentType()));
+                Array.set(array, i, readItem("item " + i, items.get(i), type.getContentType()));
             }
             return array;
         }
@@ -177,7 +215,7 @@ final class JsonReader {
         JavaType element = classes.argument(type, Iterable.class, 0);
         List<@Nullable Object> elements = new ArrayList<>();
         for (Object item : items) {
-            elements.add(readPart("item " + elements.size(), item, element));
+            elements.add(readItem("item " + elements.size(), item, element));
         }
         return ClassJson.isContainer(raw) ? whole(JsonContainers.make(raw, element, elements), items, type) : elements;
     }
@@ -197,7 +235,7 @@ final class JsonReader {
                 throw mismatch(pairs, type, "that is an object, or an array of [key, value]");
             }
             String place = "entry " + entries.size();
-            entries.put(readPart(place, pair.getFirst(), key), readPart(place, pair.getLast(), value));
+            entries.put(readItem(place, pair.getFirst(), key), readItem(place, pair.getLast(), value));
         }
         if (generic == Map.class) {
             return whole(ClassJson.isContainer(raw) ? JsonContainers.make(raw, key, entries) : entries, pairs, type);
@@ -206,7 +244,7 @@ final class JsonReader {
             throw mismatch(pairs, type, "that has one key");
         }
         Map.Entry<?, ?> entry = entries.entrySet().iterator().next();
-        return raw == AbstractMap.SimpleEntry.class
+        return raw == AbstractMap.SimpleEntry.class || (raw == Map.Entry.class && ArgumentReading.keepsKeys())
                 ? new AbstractMap.SimpleEntry<>(entry)
                 : new AbstractMap.SimpleImmutableEntry<>(entry);
     }
@@ -237,6 +275,9 @@ final class JsonReader {
 
     private Object fromObject(Map<?, ?> members, JavaType type) throws ReflectiveOperationException {
         Class<?> raw = type.getRawClass();
+        if (SortedJson.isIn(members, raw)) {
+            return SortedJson.read(members, type, this, classes);
+        }
         boolean isMap = (Map.class.isAssignableFrom(raw) && !raw.isRecord()) || isEntry(raw);
         if (!isMap && members.containsKey(TYPE)) {
             throw mismatch(
@@ -247,9 +288,14 @@ final class JsonReader {
         boolean hasFields = !JsonContainers.isStandard(raw) && members.containsKey(ELEMENTS);
         if ((isMap && !hasFields) || raw.isAssignableFrom(LinkedHashMap.class)) {
             JavaType key = classes.argument(type, isEntry(raw) ? Map.Entry.class : Map.class, 0);
+            Map<?, ?> unnamed = ArgumentReading.keysOf(members, key.getRawClass());
             return fromPairs(
                     members.entrySet().stream()
-                            .map(member -> Arrays.asList(keyOf((String) member.getKey(), key), member.getValue()))
+                            .map(member -> Arrays.asList(
+                                    unnamed.containsKey(member.getKey())
+                                            ? unnamed.get(member.getKey())
+                                            : keyOf((String) member.getKey(), key),
+                                    member.getValue()))
                             .toList(),
                     type);
         }
@@ -258,6 +304,14 @@ final class JsonReader {
         }
         if (ClassJson.isJdk(raw) || raw.isEnum()) {
             throw mismatch(members, type, "");
+        }
+        if (members.get(CONSTANT) instanceof String name) {
+            return constantOrCopy(name, members, type);
+        }
+        if (members.get(SharedJson.ID) instanceof String id) {
+            Map<?, ?> fields = new LinkedHashMap<>(members);
+            fields.remove(SharedJson.ID);
+            return ArgumentReading.current().withId(id, fields, fromObject(fields, type));
         }
         Map<String, Field> properties = joda.properties(raw);
         if (properties != null) {
@@ -282,6 +336,38 @@ final class JsonReader {
             checkElements(made, members.get(ELEMENTS), type);
         }
         return made;
+    }
+
+    /** Code compares a constant with {@code ==}, so it is read as itself. If its JSON has been edited, it is a new object. */
+    private Object constantOrCopy(String name, Map<?, ?> members, JavaType type) throws ReflectiveOperationException {
+        Object constant = ConstantNames.find(values.values, name);
+        if (constant == null || constant.getClass() != type.getRawClass()) {
+            throw mismatch(members, type, "the program has no such constant at " + name);
+        }
+        Object unedited = uneditedCopies.get(List.of(name, type));
+        if (unedited == null) {
+            if (!(new JsonWriter(values, JsonWriter.Numbers.STANDARD).write(constant, type) instanceof Map<?, ?> own)) {
+                throw mismatch(members, type, "that is not written by its fields");
+            }
+            unedited = copyOf(own, type);
+            uneditedCopies.put(List.of(name, type), unedited);
+        }
+        Object copy = copyOf(members, type);
+        if (same.test(copy, unedited)) {
+            return constant;
+        }
+        JsonWriter writer = new JsonWriter(values, JsonWriter.Numbers.STANDARD);
+        Object own = writer.write(constant, type);
+        if (own instanceof Map<?, ?> fields) {
+            fields.remove(CONSTANT);
+        }
+        return writer.unordered.matches(own, writer.write(copy, type)) ? constant : copy;
+    }
+
+    private Object copyOf(Map<?, ?> members, JavaType type) throws ReflectiveOperationException {
+        Map<?, ?> fields = new LinkedHashMap<>(members);
+        fields.keySet().removeAll(List.of(CONSTANT, TYPE));
+        return fromObject(fields, type);
     }
 
     private static boolean inheritsState(Class<?> type) {
@@ -345,6 +431,12 @@ final class JsonReader {
         return Arrays.stream(record.getClass().getRecordComponents())
                 .map(component -> RawObjects.get(Objects.requireNonNull(fields.get(component.getName())), record))
                 .toArray();
+    }
+
+    private @Nullable Object readItem(String place, @Nullable Object json, JavaType type) {
+        Object item = readPart(place, json, type);
+        ArgumentReading.held(json, item);
+        return item;
     }
 
     private @Nullable Object readPart(String place, @Nullable Object json, JavaType type) {

@@ -2,12 +2,14 @@ package dev.knotwork.cli.program;
 
 import static dev.knotwork.cli.program.ClassJson.ELEMENTS;
 import static dev.knotwork.cli.program.ClassJson.TYPE;
+import static dev.knotwork.cli.program.JsonReader.CONSTANT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JavaType;
 import dev.knotwork.Codec;
 import dev.knotwork.Ref;
 import dev.knotwork.cli.program.JsonText.Numeral;
+import dev.knotwork.values.form.ConstantNames;
 import dev.knotwork.values.form.RawObjects;
 import java.lang.ref.Reference;
 import java.lang.reflect.Array;
@@ -25,6 +27,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.IdentityHashMap;
 import java.util.IntSummaryStatistics;
@@ -69,10 +72,17 @@ final class JsonWriter {
     private final ValueJson json;
     private final ClassJson classes;
     private final Numbers numbers;
+    private final ConstantNames constants;
     private final Set<Object> open = Collections.newSetFromMap(new IdentityHashMap<>());
 
     private final Set<Object> written = Collections.newSetFromMap(new IdentityHashMap<>());
     private int repeats;
+
+    final SharedJson shared = new SharedJson();
+    final Unordered unordered = new Unordered();
+
+    /** How many constants enclose what is being written. They are read whole, so their parts need no ids. */
+    private int inConstants;
 
     /** Whether this is inside an object whose fields are set as they are, and whose code may cast them. */
     private boolean amongFields;
@@ -81,6 +91,7 @@ final class JsonWriter {
         this.json = json;
         this.classes = json.classes;
         this.numbers = numbers;
+        this.constants = new ConstantNames(json.values);
     }
 
     @Nullable
@@ -150,7 +161,19 @@ final class JsonWriter {
         if (!inferred || value instanceof Map) {
             members.put(TYPE, classes.nameOf(type, place));
         }
-        addFields(value, actual, members);
+        String constant = type == Object.class ? null : constants.nameOf(value);
+        if (constant != null) {
+            members.put(CONSTANT, constant);
+        }
+        inConstants += constant == null ? 0 : 1;
+        try {
+            addFields(value, actual, members);
+            if (inConstants == 0) {
+                shared.written(value, members, json.values::hasIdentity);
+            }
+        } finally {
+            inConstants -= constant == null ? 0 : 1;
+        }
         return members;
     }
 
@@ -291,21 +314,36 @@ final class JsonWriter {
 
     private Object container(Object value, JavaType declared) {
         Class<?> place = declared.getRawClass();
+        List<Object> behind = SortedViews.behind(value, this::isText);
+        if (!behind.isEmpty() && place != Iterable.class) {
+            Object copy = SortedViews.copy(value, behind.getFirst());
+            return copy != null
+                    ? container(copy, declared)
+                    : sorted(value, value instanceof Map ? TreeMap.class : TreeSet.class, null, declared);
+        }
         Class<?> kind = JsonContainers.kindOf(value.getClass());
         Class<?> made = JsonContainers.kindOf(JsonContainers.madeFor(place));
         boolean isDeclared = ClassJson.isContainer(place);
-        if (JsonContainers.hasOwnOrder(value)) {
+        Comparator<?> order = JsonContainers.ownOrder(value);
+        boolean mustStaySorted = place != Iterable.class && JsonContainers.findsUnequal(value, this::isText);
+        if (order != null) {
             if (made == TreeMap.class || made == TreeSet.class || Queue.class.isAssignableFrom(place)) {
                 throw new JsonMismatch(
                         "a " + place.getName() + " has a comparator of its own. Declare a List, a Set or a Map,"
                                 + " whose JSON keeps the order");
+            }
+            // Through its declared interface, a reversed one behaves as any other with the same order.
+            boolean isPlain = order.equals(Comparator.reverseOrder()) && isDeclared && !amongFields && !mustStaySorted;
+            if (!isPlain && kind != PriorityQueue.class) {
+                return sorted(value, kind, order, declared);
             }
             kind = value instanceof Map
                     ? LinkedHashMap.class
                     : value instanceof Set ? LinkedHashSet.class : ArrayList.class;
         }
         Class<?> type = place.isAssignableFrom(kind) ? kind : JsonContainers.nearestPublic(value.getClass(), place);
-        boolean asDeclared = isDeclared && (made == kind || (!amongFields && kind != PriorityQueue.class));
+        boolean asDeclared =
+                isDeclared && (made == kind || (!amongFields && !mustStaySorted && kind != PriorityQueue.class));
         Object tree = elements(value, asDeclared ? declared : classes.narrowed(declared, type));
         boolean usual = !isDeclared
                 && type == kind
@@ -315,10 +353,34 @@ final class JsonWriter {
         return namedUnless((asDeclared || usual) && classes.codecOf(place) == null, type, place, tree);
     }
 
+    private boolean isText(Class<?> type) {
+        return json.joda.text(type) != null;
+    }
+
+    private Object sorted(Object value, Class<?> kind, @Nullable Comparator<?> order, JavaType declared) {
+        if (!declared.isTypeOrSuperTypeOf(kind)) {
+            throw new JsonMismatch(
+                    "a " + declared.getRawClass().getName() + " has a comparator of its own. Declare a Set or a Map");
+        }
+        Object elements = write(
+                plainCopy(value),
+                classes.narrowed(declared, kind).findSuperType(value instanceof Map ? Map.class : Collection.class));
+        boolean before = amongFields;
+        Object tree = SortedJson.write(kind, order, Objects.requireNonNull(elements), this, classes);
+        amongFields = before;
+        return tree;
+    }
+
+    private static Object plainCopy(Object sorted) {
+        return sorted instanceof Map<?, ?> map ? new LinkedHashMap<>(map) : new ArrayList<>((Collection<?>) sorted);
+    }
+
     private Object elements(Object container, JavaType type) {
-        return container instanceof Map<?, ?> map
+        Object tree = container instanceof Map<?, ?> map
                 ? entries(map.entrySet(), type, Map.class)
                 : items((Collection<?>) container, classes.argument(type, Iterable.class, 0));
+        unordered.written(container, tree);
+        return tree;
     }
 
     private List<@Nullable Object> items(Collection<?> items, JavaType type) {
@@ -350,6 +412,7 @@ final class JsonWriter {
             };
             // Parsers refuse half a surrogate pair in a name.
             if (name != null
+                    && !name.equals(SortedJson.COMPARATOR)
                     && UTF_8.newEncoder().canEncode(name)
                     && Objects.equals(key, json.reader.keyOf(name, keys))) {
                 members.put(entry.getKey() instanceof BigDecimal decimal ? decimal.toString() : name, value);

@@ -10,12 +10,15 @@ import dev.knotwork.code.branch.Batch;
 import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.hooks.StartCheck;
 import dev.knotwork.code.hooks.TailCall;
-import dev.knotwork.code.hooks.TurnCheck;
 import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.guard.runtime.Scope;
 import dev.knotwork.protocol.RunSummary;
 import dev.knotwork.values.call.Arguments;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintStream;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
@@ -36,15 +39,14 @@ sealed class MainDispatcher implements Dispatcher permits Children {
     private final CallStream stream;
     private final @Nullable Verifier verifier;
     private final BiConsumer<Integer, Boolean> exit;
-    private final RecentCalls recent = new RecentCalls();
+    private final RecentCalls recent;
     private final Semaphore mapThreads = new Semaphore(MOST_THREADS);
 
     /** The locks and class initializers that a thread is inside. A branch on another thread could wait for those. */
     private final ThreadLocal<int[]> held = ThreadLocal.withInitial(() -> new int[1]);
 
     private final Forecast forecast = new Forecast();
-    private final ThreadLocal<MainLookahead> lookahead =
-            ThreadLocal.withInitial(() -> new MainLookahead(this, recent, forecast));
+    private final ThreadLocal<MainLookahead> lookahead;
 
     final MainDeadlocks deadlocks;
 
@@ -57,7 +59,7 @@ sealed class MainDispatcher implements Dispatcher permits Children {
     static final ThreadLocal<@Nullable Batch> BATCH = new ThreadLocal<>();
 
     static {
-        TurnCheck.runsMain();
+        StartCheck.install();
         Guard.listen(target -> {
             Sequence sequence = SEQUENCE.get();
             if (sequence != null) {
@@ -80,6 +82,8 @@ sealed class MainDispatcher implements Dispatcher permits Children {
             Runnable beforeCall,
             BiConsumer<Integer, Boolean> exit) {
         this.session = session;
+        this.recent = new RecentCalls(session::retirements);
+        this.lookahead = ThreadLocal.withInitial(() -> new MainLookahead(this, recent, forecast));
         this.stream = session.stream(patient);
         this.verifier = verifier;
         this.beforeCall = beforeCall;
@@ -94,25 +98,33 @@ sealed class MainDispatcher implements Dispatcher permits Children {
 
     @Override
     public @Nullable Object call(Routine function, @Nullable Object[] arguments) {
+        return call(function, arguments, _ -> {});
+    }
+
+    /** @param onItsWay is given the call once it can be withdrawn */
+    final @Nullable Object call(Routine function, @Nullable Object[] arguments, Consumer<Call> onItsWay) {
         Sequence sequence = SEQUENCE.get();
         if (sequence != null) {
             sequence.beforeCall(function.mayReadOutside());
         }
         checkStatics(function, arguments);
         Call call = encode(function, arguments);
-        Call same = recent.find(function, call);
+        RecentCalls.Name name = recent.nameOf(function, call);
+        Call same = recent.find(name);
         try {
             if (same != null) {
-                return same.result();
+                return resultOf(same);
             }
             beforeWaiting();
-            return receive(lookahead.get().send(function, call, !mayBranch()));
+            Sent sent = lookahead.get().send(name, call, !mayBranch());
+            onItsWay.accept(sent.call);
+            return receive(sent);
         } catch (Throwable thrown) {
             lookahead.get().threw();
             throw thrown;
         } finally {
             if (same == null) {
-                recent.keep(function, call);
+                recent.keep(name, call);
             }
         }
     }
@@ -165,14 +177,15 @@ sealed class MainDispatcher implements Dispatcher permits Children {
     /** A call that was prepared was checked then, when plain Java would have made it. */
     private static void checkStatics(Routine function, @Nullable Object[] arguments) {
         if (arguments.length != 1 || !(arguments[0] instanceof Arguments)) {
-            function.checkStatics();
+            Turns.run(function::checkStatics);
         }
     }
 
     Call encode(Routine function, @Nullable Object[] arguments) {
         return unchecked(() -> {
             beforeCall.run();
-            return new Call(function.bundle(), function.nameWithFingerprint(), function.signature(), arguments);
+            return Turns.take(
+                    () -> new Call(function.bundle(), function.nameWithFingerprint(), function.signature(), arguments));
         });
     }
 
@@ -187,7 +200,12 @@ sealed class MainDispatcher implements Dispatcher permits Children {
         if (sent.sample != null) {
             sent.sample.check();
         }
-        return sent.call.result();
+        return resultOf(sent.call);
+    }
+
+    private static @Nullable Object resultOf(Call call) {
+        byte[] outcome = call.awaitOutcome();
+        return Turns.<@Nullable Object>take(() -> call.resultOf(outcome));
     }
 
     @Override
@@ -234,6 +252,14 @@ sealed class MainDispatcher implements Dispatcher permits Children {
     }
 
     @Override
+    public void usingCache() {
+        Sequence sequence = SEQUENCE.get();
+        if (sequence != null) {
+            sequence.beforeCacheUse();
+        }
+    }
+
+    @Override
     public boolean canStartOver() {
         return false;
     }
@@ -246,6 +272,19 @@ sealed class MainDispatcher implements Dispatcher permits Children {
     @Override
     public void notice(String message) {
         notices.accept(message);
+    }
+
+    @Override
+    public void abort(String message) {
+        Scope own = new Scope(Scope.Kind.RUNTIME, "").enter();
+        try {
+            // System.err would hold it back for the turn of an outer item.
+            new PrintStream(new FileOutputStream(FileDescriptor.err), true, System.err.charset())
+                    .println("knotwork: " + message);
+            exit.accept(1, true);
+        } finally {
+            own.exit();
+        }
     }
 
     /** Says where notices go. By default they are dropped. */

@@ -19,7 +19,6 @@ final class MainLookahead extends Lookahead<RecentCalls.Name, MainLookahead.Earl
     private final EarlyResults results = new EarlyResults();
 
     static final class Early {
-        private final Routine function;
         private final RecentCalls.Name name;
         private final long bytes;
         private final EarlyResults.Slot<MainDispatcher.Sent> answered;
@@ -29,9 +28,8 @@ final class MainLookahead extends Lookahead<RecentCalls.Name, MainLookahead.Earl
 
         private boolean isStarted;
 
-        private Early(Routine function, Call call, EarlyResults results) {
-            this.function = function;
-            name = RecentCalls.Name.of(function, call);
+        private Early(RecentCalls.Name name, Call call, EarlyResults results) {
+            this.name = name;
             bytes = call.heldBytes();
             answered = results.new Slot<>();
             pending = new MainDispatcher.Sent(call, null);
@@ -57,16 +55,16 @@ final class MainLookahead extends Lookahead<RecentCalls.Name, MainLookahead.Earl
     }
 
     /** Sends a call that the thread has reached, unless it was sent early, and looks for those that will follow. */
-    MainDispatcher.Sent send(Routine function, Call call, boolean isLocked) {
-        RecentCalls.Name name = RecentCalls.Name.of(function, call);
+    MainDispatcher.Sent send(RecentCalls.Name name, Call call, boolean isLocked) {
         awaited = name;
         Early early = reached(name);
         MainDispatcher.Sent sent = early == null ? null : early.take();
-        if (sent != null) {
+        // A failure is never saved, and may have come of starting early.
+        if (sent != null && !sent.call().hasFailed()) {
             call.follow(sent.call());
             return new MainDispatcher.Sent(call, sent.sample());
         }
-        sent = dispatcher.send(function, call);
+        sent = dispatcher.send(name.function(), call);
         if (early == null || !early.isStarted) {
             beforeWaiting(isLocked);
         }
@@ -76,7 +74,8 @@ final class MainLookahead extends Lookahead<RecentCalls.Name, MainLookahead.Earl
     @Override
     protected Early prepare(Routine function, @Nullable Object[] arguments) {
         function.checkStatics();
-        return new Early(function, dispatcher.encode(function, arguments), results);
+        Call call = dispatcher.encode(function, arguments);
+        return new Early(recent.nameOf(function, call), call, results);
     }
 
     @Override
@@ -87,13 +86,13 @@ final class MainLookahead extends Lookahead<RecentCalls.Name, MainLookahead.Earl
     @Override
     protected boolean start(Early early) {
         Call call = Objects.requireNonNull(early.pending).call();
-        Call same = recent.peek(early.function, call);
+        Call same = recent.peek(early.name);
         early.pending = null;
         if (same != null) {
             early.keepAnswer(new MainDispatcher.Sent(same, null));
         } else if (!early.name.equals(awaited)) {
             call.markEarly();
-            MainDispatcher.Sent sent = dispatcher.send(early.function, call);
+            MainDispatcher.Sent sent = dispatcher.send(early.name.function(), call);
             early.pending = sent;
             early.isStarted = true;
             call.whenDone(() -> early.keepAnswer(sent));

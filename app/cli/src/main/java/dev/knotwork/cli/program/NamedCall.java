@@ -1,7 +1,9 @@
 package dev.knotwork.cli.program;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.cli.text.Table;
 import dev.knotwork.client.Session;
+import dev.knotwork.code.Environments;
 import dev.knotwork.code.Program;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,6 +26,9 @@ final class NamedCall {
     @Parameters(index = "2..*", paramLabel = "JSON", description = "A function's arguments, or @FILE for any of them.")
     private List<String> json = new ArrayList<>();
 
+    /** The settings of a saved call that this process could not be given. */
+    List<String> differences = List.of();
+
     LocalCall in(Program program, Session session) throws IOException {
         if (!call.endsWith(SavedCall.SUFFIX)
                 || (call.indexOf('/') < 0 && !Path.of(call).toFile().exists())) {
@@ -34,6 +39,13 @@ final class NamedCall {
             throw new KnotworkException(call + " holds its own arguments, so nothing may follow it.");
         }
         SavedCall saved = SavedCall.restore(Path.of(call), session.chunks());
-        return new LocalCall(program.routine(saved.routine()), saved.arguments());
+        LocalCall restored = saved.in(program);
+        SavedCall.Context context = saved.context();
+        differences = context == null ? List.of() : context.settings().differencesFrom(Environments.now(program));
+        if (!differences.isEmpty()) {
+            Session.STANDARD_ERROR.accept(Table.printable(
+                    "These are not as in the run that failed: " + String.join(", ", differences) + "."));
+        }
+        return restored;
     }
 }

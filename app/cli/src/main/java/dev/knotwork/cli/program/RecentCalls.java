@@ -9,20 +9,23 @@ import dev.knotwork.values.Key;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Saved answers that {@code main} has had, so that a loop which repeats a call does not wait for the cluster. */
 final class RecentCalls {
     private static final long MOST_BYTES = 32 << 20;
 
-    /** @param routine with the fingerprint of the static state that the call was made in */
-    record Name(Key bundle, Routine function, String routine, ByteBuffer arguments) {
-        static Name of(Routine function, Call call) {
-            return new Name(call.bundle(), function, call.routine(), ByteBuffer.wrap(call.arguments()));
-        }
-    }
+    /**
+     * @param routine with the fingerprint of the static state that the call was made in
+     * @param retirements how many the session had heard of before the call was sent
+     */
+    record Name(Key bundle, Routine function, String routine, ByteBuffer arguments, long retirements) {}
 
+    private final LongSupplier retirements;
+    private final AtomicLong lastRetirements = new AtomicLong();
     private final Cache<Name, Call> saved = Caffeine.newBuilder()
             .maximumWeight(MOST_BYTES)
             .weigher((Name _, Call call) -> call.heldBytes())
@@ -30,25 +33,38 @@ final class RecentCalls {
             .build();
     private final Map<String, LongAdder> hits = new ConcurrentHashMap<>();
 
-    /** An answered call that is identical to this one, if there is any. */
+    RecentCalls(LongSupplier retirements) {
+        this.retirements = retirements;
+    }
+
+    /** Names a call that is about to be sent. No answer from before the latest forgetting has that name. */
+    Name nameOf(Routine function, Call call) {
+        long count = retirements.getAsLong();
+        if (lastRetirements.get() != count && lastRetirements.getAndSet(count) != count) {
+            saved.invalidateAll();
+        }
+        return new Name(call.bundle(), function, call.routine(), ByteBuffer.wrap(call.arguments()), count);
+    }
+
+    /** An answered call of this name, if there is any. */
     @Nullable
-    Call find(Routine function, Call call) {
-        Call same = peek(function, call);
+    Call find(Name name) {
+        Call same = peek(name);
         if (same != null) {
-            hits.computeIfAbsent(function.label(), _ -> new LongAdder()).increment();
+            hits.computeIfAbsent(name.function.label(), _ -> new LongAdder()).increment();
         }
         return same;
     }
 
     /** The same, without counting a request. */
     @Nullable
-    Call peek(Routine function, Call call) {
-        return saved.getIfPresent(Name.of(function, call));
+    Call peek(Name name) {
+        return saved.getIfPresent(name);
     }
 
-    void keep(Routine function, Call call) {
+    void keep(Name name, Call call) {
         if (call.isSaved()) {
-            saved.put(Name.of(function, call), call);
+            saved.put(name, call);
         }
     }
 

@@ -13,6 +13,7 @@ import dev.knotwork.client.Call;
 import dev.knotwork.client.FailedCalls;
 import dev.knotwork.client.Session;
 import dev.knotwork.code.Bundle;
+import dev.knotwork.code.Environments;
 import dev.knotwork.code.Program;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
@@ -76,13 +77,11 @@ public final class ReplayCommand implements Callable<Integer> {
             Program program = new JarRun(bundle, session, true, null, JarRun::refuseExit).program();
             Thread.currentThread().setContextClassLoader(program.loader());
             last = named.in(program, session);
-            int status = descend(program);
+            int status = session.endWith(descend(program));
             if (port == null) {
                 return status;
             }
-            Call call = new Call(
-                    program.bundle(), last.function().name(), last.function().signature(), last.arguments());
-            return debug(target, SavedCall.save(call, session.chunks()));
+            return debug(target, SavedCall.save(last, Environments.now(program), program));
         }
     }
 
@@ -109,6 +108,11 @@ public final class ReplayCommand implements Callable<Integer> {
             if (seen.size() > 1) {
                 throw new KnotworkException("That call returns here, but fails on the cluster. `knotwork call` shows"
                         + " the cluster's reason.");
+            }
+            if (!named.differences.isEmpty()) {
+                Session.STANDARD_ERROR.accept(
+                        "That call returns here, but with other settings. Give it those of the run that failed.");
+                return 1;
             }
             return 0;
         }

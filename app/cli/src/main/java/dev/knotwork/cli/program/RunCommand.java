@@ -6,19 +6,23 @@ import dev.knotwork.cli.common.OnInterrupt;
 import dev.knotwork.cli.common.Replies;
 import dev.knotwork.cli.local.ClusterShape;
 import dev.knotwork.cli.local.Target;
+import dev.knotwork.cli.program.Shutdown.Ending;
 import dev.knotwork.cli.text.FunctionTable;
 import dev.knotwork.cli.text.Table;
+import dev.knotwork.client.Blocking;
 import dev.knotwork.client.Session;
 import dev.knotwork.code.Bundle;
+import dev.knotwork.guard.jdk.PatchedJdk;
+import dev.knotwork.protocol.RunMessage;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IModelTransformer;
@@ -48,8 +52,6 @@ public final class RunCommand implements Callable<Integer> {
         }
     }
 
-    private record Exit(int status, boolean halt) {}
-
     @Spec
     private CommandSpec spec;
 
@@ -77,13 +79,33 @@ public final class RunCommand implements Callable<Integer> {
     @Parameters(index = "1..*", paramLabel = "ARGS", description = "The program's arguments.")
     private List<String> arguments = new ArrayList<>();
 
-    private final CompletableFuture<Exit> exit = new CompletableFuture<>();
+    private final Shutdown shutdown = new Shutdown();
+    private final CompletableFuture<Integer> started = new CompletableFuture<>();
 
+    /** Returns once the program has started. Its own threads keep the JVM going, and it sets the exit status. */
     @Override
-    public Integer call() throws IOException {
+    public Integer call() {
+        Thread.ofPlatform().name("knotwork-run").daemon().start(() -> {
+            OptionalInt status = OptionalInt.empty();
+            try {
+                status = run();
+            } catch (IOException | RuntimeException | Error failure) {
+                if (!started.completeExceptionally(failure)) {
+                    Session.STANDARD_ERROR.accept("Could not close the run: " + failure);
+                }
+            } finally {
+                shutdown.proceed(status);
+            }
+        });
+        return started.join();
+    }
+
+    private OptionalInt run() throws IOException {
         if (detach && cluster.addresses().isEmpty()) {
             throw new KnotworkException("--detach needs --cluster, because a temporary cluster ends with the command.");
         }
+        CompletableFuture<?> jdk = CompletableFuture.runAsync(
+                PatchedJdk::checkOwn, Thread.ofPlatform().name("knotwork-jdk").daemon()::start);
         // Reading the jar and connecting each take a good part of a short run, so they go side by side.
         CompletableFuture<Bundle> bundle = CompletableFuture.supplyAsync(
                 this::readJar, Thread.ofPlatform().name("knotwork-jar").daemon()::start);
@@ -96,7 +118,7 @@ public final class RunCommand implements Callable<Integer> {
                     "knotwork: --verify follows the jar, so it goes to the program. To verify, put it before the jar.");
         }
         Verifier verifier = verify ? new Verifier() : null;
-        Exit end;
+        Ending end;
         try (Target target = Target.open(cluster, shape);
                 Session session = target.session(String.join(" ", JarRun.nameOf(jar), String.join(" ", arguments))
                         .strip())) {
@@ -104,15 +126,15 @@ public final class RunCommand implements Callable<Integer> {
                     .uncheckedInputs()
                     .notices()
                     .forEach(notice -> err.println("knotwork: " + Table.printable(notice)));
+            jdk.join();
             end = execute(new JarRun(bundle.join(), session, !noWait, verifier, this::exit), session, err);
+            if (verifier != null && end.isSuccess() && !verifier.allAgree()) {
+                session.endWith(IMPURE);
+            }
         }
-        boolean pure = verifier == null || verifier.report(err);
+        boolean pure = verifier == null || end.cause() == Shutdown.Cause.SIGNALLED || verifier.report(err);
         err.flush();
-        int status = end.status == 0 && !pure ? IMPURE : end.status;
-        if (end.halt) {
-            Runtime.getRuntime().halt(status);
-        }
-        return status;
+        return end.isSuccess() && !pure ? OptionalInt.of(IMPURE) : end.status();
     }
 
     private Bundle readJar() {
@@ -123,7 +145,7 @@ public final class RunCommand implements Callable<Integer> {
         return bundle;
     }
 
-    private Exit execute(JarRun run, Session session, PrintWriter err) {
+    private Ending execute(JarRun run, Session session, PrintWriter err) {
         WorkerNotices fromWorkers = null;
         if (!quiet) {
             Consumer<String> notices = text -> {
@@ -135,55 +157,47 @@ public final class RunCommand implements Callable<Integer> {
             fromWorkers = new WorkerNotices(session, notices);
             fromWorkers.start();
         }
-        MainThread main = new MainThread(run, arguments, status -> exit.complete(new Exit(status, false)));
+        MainThread main = new MainThread(run, arguments);
         System.setProperty("java.class.path", jar.toString());
         System.setProperty(
                 "sun.java.command",
                 String.join(" ", jar.toString(), String.join(" ", arguments)).strip());
-        try (var _ = new OnInterrupt(() -> interrupted(main, session, err))) {
-            main.start();
-            Exit end = exit.join();
-            if (main.silence()) {
-                if (fromWorkers != null && session.answered() > 0) {
-                    fromWorkers.finish();
-                    summarize(run, session, err);
-                }
-                Throwable uncaught = main.uncaught();
-                if (!quiet && uncaught != null) {
-                    SavedCall.offer(uncaught, jar, session.chunks(), err);
-                }
-                if (end.status != 0) {
-                    markFailed(session);
-                }
-                if (session.hasUnanswered()) {
-                    abandon(session, err);
-                }
-            }
-            return end;
+        shutdown.install(() -> main.uncaught() == null ? 0 : 1);
+        main.start();
+        started.complete(0);
+        Ending end = shutdown.await();
+        // Plain Java would have halted, so nothing that follows may wake the program.
+        Blocking.holdOtherThreads();
+        boolean signalled = end.cause() == Shutdown.Cause.SIGNALLED;
+        if (!signalled && fromWorkers != null && session.answered() > 0) {
+            fromWorkers.finish();
+            summarize(run, session, err);
         }
+        Throwable uncaught = main.uncaught();
+        if (!signalled && !quiet && uncaught != null) {
+            SavedCall.offer(uncaught, jar, run.program(), err);
+        }
+        reportEnding(end, session, err);
+        return end;
     }
 
-    private void interrupted(MainThread main, Session session, PrintWriter err) {
-        main.silence();
-        abandon(session, err);
-        session.close();
-    }
-
-    private void abandon(Session session, PrintWriter err) {
+    /** The one place that tells the cluster how the run has ended. */
+    private void reportEnding(Ending end, Session session, PrintWriter err) {
+        session.endAs(
+                end.isSuccess()
+                        ? RunMessage.Ending.FINISHED
+                        : end.isFailure() ? RunMessage.Ending.FAILED : RunMessage.Ending.ABANDONED);
+        boolean signalled = end.cause() == Shutdown.Cause.SIGNALLED;
+        if (!signalled && !session.hasUnanswered()) {
+            return;
+        }
         if (detach) {
-            err.println("knotwork: Accepted calls go on. Follow them with `knotwork attach " + session.id()
-                    + "`, and run the program again for their results.");
+            err.println(
+                    "knotwork: Accepted calls go on, but for any that began before the program reached them. Follow them with `knotwork attach "
+                            + session.id() + "`, and run the program again for their results.");
             err.flush();
         } else {
-            OnInterrupt.cancel(session.id(), session::cancel);
-        }
-    }
-
-    private static void markFailed(Session session) {
-        try {
-            session.query("failed", session.id());
-        } catch (KnotworkException _) {
-            // The program made no call, or the cluster is unavailable. Its own error matters more.
+            OnInterrupt.cancel(session.id(), signalled ? session::cancel : session::closeAndDrop);
         }
     }
 
@@ -197,10 +211,9 @@ public final class RunCommand implements Callable<Integer> {
 
     /** Stands for {@code System.exit}, which never returns. */
     private void exit(int status, boolean halt) {
-        exit.complete(new Exit(status, halt));
-        while (true) {
-            LockSupport.park();
-            Thread.interrupted();
-        }
+        MainDispatcher.unchecked(() -> {
+            shutdown.exit(status, halt);
+            return status;
+        });
     }
 }

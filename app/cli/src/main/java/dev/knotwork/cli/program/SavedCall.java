@@ -1,14 +1,21 @@
 package dev.knotwork.cli.program;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.client.Call;
 import dev.knotwork.client.FailedCalls;
+import dev.knotwork.client.Session;
+import dev.knotwork.code.Environments;
+import dev.knotwork.code.Program;
+import dev.knotwork.code.inputs.Environment;
+import dev.knotwork.code.inputs.SavedSettings;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Content;
+import dev.knotwork.values.form.Layouts;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -20,14 +27,30 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A call in a file, which {@code inspect} and {@code replay} take in place of typed arguments. It carries the content
  * that its arguments name, because a temporary cluster is gone by the time that the file is read.
+ *
+ * @param context null in the files of 0.2.0
  */
-record SavedCall(String routine, byte[] arguments, List<Chunk> content) {
+record SavedCall(
+        String routine,
+        byte[] arguments,
+        List<Chunk> content,
+        @JsonSetter(nulls = Nulls.SET) @Nullable Context context) {
+    /**
+     * What the bytes mean.
+     *
+     * @param layouts those of the arguments' classes, by name
+     */
+    record Context(SortedMap<String, String> layouts, SavedSettings settings) {}
+
     record Chunk(Key key, byte[] bytes) {}
 
     static final String SUFFIX = ".call";
@@ -37,17 +60,23 @@ record SavedCall(String routine, byte[] arguments, List<Chunk> content) {
 
     private static final int FILES_KEPT = 20;
     private static final int READ_SECONDS = 10;
-    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final ObjectMapper JSON =
+            new ObjectMapper().setDefaultSetterInfo(JsonSetter.Value.forValueNulls(Nulls.FAIL));
 
     /** Says how to look into an exception, if it came from a call. The program's own error matters more than ours. */
-    static void offer(Throwable thrown, Path jar, ChunkStore chunks, PrintWriter err) {
+    static void offer(Throwable thrown, Path jar, Program program, PrintWriter err) {
         Call failed = FailedCalls.behind(thrown);
         if (failed == null) {
             return;
         }
         try {
+            Environment sent = CompletableFuture.supplyAsync(
+                            () -> Environments.sentWith(failed.bundle(), program), Thread::startVirtualThread)
+                    .orTimeout(READ_SECONDS, TimeUnit.SECONDS)
+                    .join();
+            LocalCall call = new LocalCall(program.routine(failed.routine()), failed.arguments());
             err.println("knotwork: To see the whole arguments or to debug, run: knotwork replay " + jar + " "
-                    + save(failed, chunks));
+                    + save(call, sent, program));
         } catch (IOException | RuntimeException e) {
             err.println("knotwork: The failed call could not be kept for `knotwork replay`: " + e);
         }
@@ -55,10 +84,11 @@ record SavedCall(String routine, byte[] arguments, List<Chunk> content) {
     }
 
     /** Writes a file that only its owner can read, and deletes the oldest ones. */
-    static Path save(Call call, ChunkStore chunks) throws IOException {
+    static Path save(LocalCall call, Environment environment, Program program) throws IOException {
+        ChunkStore chunks = program.values().store;
         List<Chunk> content = new ArrayList<>();
         Set<Key> seen = new HashSet<>();
-        Queue<Key> open = new ArrayDeque<>(Content.namedBy(call.arguments()));
+        Queue<Key> open = new ArrayDeque<>(Content.namedBy(call.encoded()));
         for (long bytes = 0; !open.isEmpty() && bytes < MOST_CONTENT_BYTES; ) {
             Key key = open.remove();
             if (seen.add(key)) {
@@ -70,9 +100,16 @@ record SavedCall(String routine, byte[] arguments, List<Chunk> content) {
                 bytes += chunk.length;
             }
         }
+        boolean whole = seen.containsAll(open);
+        SortedMap<String, String> layouts = Layouts.in(program.values(), call.arguments(), whole);
+        if (!whole) {
+            layouts.putAll(Layouts.met(program.values()));
+        }
+        Context context = new Context(layouts, SavedSettings.of(environment));
         Path folder = Files.createDirectories(Path.of(System.getProperty("user.home"), ".cache", "knotwork-calls"));
         Path file = Files.createTempFile(folder, System.currentTimeMillis() + "-", SUFFIX);
-        JSON.writeValue(file.toFile(), new SavedCall(call.routine(), call.arguments(), content.reversed()));
+        JSON.writeValue(
+                file.toFile(), new SavedCall(call.function().name(), call.encoded(), content.reversed(), context));
         try (Stream<Path> all = Files.list(folder)) {
             for (Path old : all.filter(path -> path.toString().matches(".*/\\d+-\\d+\\" + SUFFIX))
                     .sorted(Comparator.reverseOrder())
@@ -88,9 +125,7 @@ record SavedCall(String routine, byte[] arguments, List<Chunk> content) {
     static SavedCall restore(Path file, ChunkStore chunks) throws IOException {
         SavedCall call;
         try {
-            call = JSON.reader()
-                    .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
-                    .readValue(Files.readAllBytes(file), SavedCall.class);
+            call = JSON.readValue(Files.readAllBytes(file), SavedCall.class);
         } catch (JsonProcessingException e) {
             throw new KnotworkException(file + " is not a call that Knotwork saved.", e);
         }
@@ -101,5 +136,29 @@ record SavedCall(String routine, byte[] arguments, List<Chunk> content) {
             chunks.write(chunk.key, chunk.bytes).join();
         }
         return call;
+    }
+
+    /** Gives this process the call's settings. It refuses a program that would read other values from the bytes. */
+    LocalCall in(Program program) {
+        LocalCall call = new LocalCall(program.routine(routine), arguments);
+        if (context == null) {
+            Session.STANDARD_ERROR.accept("An older Knotwork saved this call, without its defaults and its classes'"
+                    + " fields. Run the program again if you have changed either.");
+            return call;
+        }
+        context.settings.apply();
+        context.layouts.forEach((name, layout) -> requireSame(name, layout.equals(Layouts.of(program.values(), name))));
+        // A parameter's type argument may have changed, which a routine's name does not show.
+        Layouts.in(program.values(), call.arguments(), false)
+                .keySet()
+                .forEach(name -> requireSame(name, context.layouts.containsKey(name)));
+        return call;
+    }
+
+    private static void requireSame(String className, boolean same) {
+        if (!same) {
+            throw new KnotworkException("The class " + className + " has changed in the arguments since this call was"
+                    + " saved, so they would be misread. Use the jar that failed, or run the program again.");
+        }
     }
 }

@@ -3,49 +3,80 @@ package dev.knotwork.cli.program;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.Program;
+import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.values.call.Signature;
 import dev.knotwork.values.form.RawObjects;
 import dev.knotwork.values.form.Values;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Method;
 import java.lang.reflect.Type;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A program's values as JSON. What is written is read back as the same value, and what JSON cannot hold is an error. */
 final class ValueJson {
     final ClassLoader loader;
+    final Values values;
     final ClassJson classes;
     final JodaJson joda;
     final JsonReader reader;
+    final Predicate<Method> reachesFirstAnswer;
 
     /** That of a method which may return anything. */
     private final Signature encoder;
 
     ValueJson(Program program) {
-        this(program.loader(), program.values());
+        this(
+                program.loader(),
+                program.values(),
+                function -> program.routine(Routine.nameOf(function)).mayReadOutside());
     }
 
     /** @param loader has the program's classes and codecs */
-    ValueJson(ClassLoader loader, Values values) {
+    ValueJson(ClassLoader loader, Values values, Predicate<Method> reachesFirstAnswer) {
+        this.reachesFirstAnswer = reachesFirstAnswer;
         this.loader = loader;
+        this.values = values;
         encoder = Signature.of(values, RawObjects.reflect(() -> Optional.class.getMethod("get")));
         classes = new ClassJson(loader);
         joda = new JodaJson(classes);
-        reader = new JsonReader(classes, joda, this::same);
+        reader = new JsonReader(this);
     }
 
     /** Throws a {@link JsonMismatch} if it is JSON, but not that of the type. */
     @Nullable
     Object read(String json, Type type) throws IOException {
-        return reader.read(JsonText.parse(json), classes.type(type));
+        Object tree = JsonText.parse(json);
+        ArgumentReading reading =
+                ArgumentReading.isUnderWay() ? ArgumentReading.current() : new ArgumentReading(this, null, false);
+        Supplier<@Nullable Object> argument = () -> reading.argument(tree, () -> reader.read(tree, classes.type(type)));
+        return reading.<@Nullable Object>during(argument);
     }
 
     String write(@Nullable Object value, Type type, JsonWriter.Numbers numbers) {
+        return write(value, type, numbers, _ -> Map.of());
+    }
+
+    /** @param marks gives further members for an object of the arguments */
+    String write(
+            @Nullable Object value,
+            Type type,
+            JsonWriter.Numbers numbers,
+            Function<Object, Map<String, Object>> marks) {
+        return print(new JsonWriter(this, numbers), value, type, marks);
+    }
+
+    private String print(
+            JsonWriter writer, @Nullable Object value, Type type, Function<Object, Map<String, Object>> marks) {
         String why;
         try {
-            return JsonText.print(new JsonWriter(this, numbers).write(value, classes.type(type)));
+            return writer.shared.print(writer.write(value, classes.type(type)), marks);
         } catch (JsonMismatch e) {
             why = e.explain();
         } catch (StackOverflowError | StreamConstraintsException _) {
@@ -58,8 +89,15 @@ final class ValueJson {
 
     /** A value for people: its JSON, or the reason why it has none. */
     String show(@Nullable Object value, Type type) {
+        return show(value, type, _ -> false);
+    }
+
+    /** @param isUnnamed picks the objects that get no id although they occur twice */
+    String show(@Nullable Object value, Type type, Predicate<Object> isUnnamed) {
         try {
-            return write(value, type, JsonWriter.Numbers.STANDARD);
+            JsonWriter writer = new JsonWriter(this, JsonWriter.Numbers.STANDARD);
+            writer.shared.leaveUnnamed(isUnnamed);
+            return print(writer, value, type, _ -> Map.of());
         } catch (KnotworkException e) {
             return "<" + e.getMessage() + ">";
         }

@@ -139,6 +139,10 @@ final class Verifier {
                 err.println("knotwork: " + Table.printable(function + " is impure: " + evidence + ".")));
         err.println("knotwork: Verified " + checked + " calls of " + seen.size() + " functions. "
                 + (impure.isEmpty() ? "All agree with the cluster." : impure.size() + " proved impure."));
+        return allAgree();
+    }
+
+    boolean allAgree() {
         return impure.isEmpty();
     }
 }

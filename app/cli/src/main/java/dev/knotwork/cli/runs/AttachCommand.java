@@ -18,7 +18,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "attach",
         header = "Follows a run until it ends, and prints its table of functions.",
-        description = "Ctrl-C leaves the run as it is. The exit status is 1 if it was cancelled or failed.")
+        description = "Ctrl-C leaves the run as it is. The exit status is 0 only if the run has finished.")
 @SuppressWarnings("NullAway.Init")
 public final class AttachCommand implements Callable<Integer> {
     private static final Duration INTERVAL = Duration.ofMillis(500);
@@ -32,14 +32,16 @@ public final class AttachCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         try (Session session = target.connect()) {
-            follow(session, Replies.summary(session, target.id).run());
             RunSummary summary = Replies.summary(session, target.id);
+            while (summary.run().state().isOpen()) {
+                follow(session, summary.run());
+                summary = Replies.summary(session, target.id);
+            }
             PrintWriter out = spec.commandLine().getOut();
             out.println("Run " + summary.run().id() + " is " + RunsCommand.stateOf(summary.run()) + ".");
             FunctionTable.print(summary, out);
             out.flush();
-            Status.State end = summary.run().state();
-            return end == Status.State.CANCELLED || end == Status.State.FAILED ? 1 : 0;
+            return summary.run().state() == Status.State.FINISHED ? 0 : 1;
         }
     }
 
@@ -47,7 +49,7 @@ public final class AttachCommand implements Callable<Integer> {
     private static void follow(Session session, Status.Run first) throws InterruptedException {
         try (ProgressBar bar = new ProgressBar()) {
             Status.Run run = first;
-            while (run.state() == Status.State.RUNNING || run.state() == Status.State.DETACHED) {
+            while (run.state().isOpen()) {
                 Thread.sleep(INTERVAL);
                 run = Arrays.stream(Replies.ask(session, Status.Run[].class, "runs"))
                         .filter(listed -> listed.id().equals(first.id()))

@@ -24,6 +24,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -178,11 +179,7 @@ public final class StressCommand implements Callable<Integer> {
                 cores,
                 workers.size(),
                 slotsOf(workers),
-                summary.workers().stream()
-                                .mapToLong(RunSummary.Totals::cpuNanos)
-                                .sum()
-                        / 1e9
-                        / (Math.max(1, slotsOf(workers)) * run.seconds()),
+                busyNanos(workers, summary) / 1e9 / (Math.max(1, slotsOf(workers)) * run.seconds()),
                 leastBusyShare(workers, summary),
                 run.longestStall().toNanos() / 1e9,
                 expected.requests(),
@@ -197,6 +194,15 @@ public final class StressCommand implements Callable<Integer> {
 
     private static int slotsOf(List<Status.Worker> workers) {
         return workers.stream().mapToInt(Status.Worker::slots).sum();
+    }
+
+    /** A worker that came later is left out, as its slots are. */
+    private static long busyNanos(List<Status.Worker> workers, RunSummary summary) {
+        Set<String> names = workers.stream().map(Status.Worker::name).collect(Collectors.toSet());
+        return summary.workers().stream()
+                .filter(worker -> names.contains(worker.name()))
+                .mapToLong(RunSummary.Totals::cpuNanos)
+                .sum();
     }
 
     /** Counts the workers that were there at the start, so that one which took no part shows as 0. */

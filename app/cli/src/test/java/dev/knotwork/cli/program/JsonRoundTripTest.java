@@ -26,6 +26,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Date;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -51,7 +53,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class JsonRoundTripTest {
     private static final ClassLoader LOADER = JsonRoundTripTest.class.getClassLoader();
     private static final Values VALUES = new Values(LOADER, new Chunks());
-    static final ValueJson JSON = new ValueJson(LOADER, VALUES);
+    static final ValueJson JSON = new ValueJson(LOADER, VALUES, _ -> false);
 
     private static final class Chunks implements ChunkStore {
         private final Map<Key, byte[]> chunks = new ConcurrentHashMap<>();
@@ -284,6 +286,22 @@ class JsonRoundTripTest {
                     .as("seed %d: %s", seed, printed)
                     .isEqualTo(encoder.encodeResult(value));
         }
+    }
+
+    @Test
+    void aHashTableWhoseOrderThisJvmCannotRepeatIsStillAnObjectOrAnArray() throws Throwable {
+        Map<LocalDate, Integer> coupons = new HashMap<>();
+        for (int year = 2027; year < 2067; year++) {
+            coupons.put(LocalDate.of(year, 1, 1), 5);
+        }
+        Signature encoder = Signature.of(VALUES, Supplier.class.getMethod("get"));
+        Object map = encoder.decodeOutcome(encoder.encodeResult(coupons), null);
+        Object set = encoder.decodeOutcome(encoder.encodeResult(new HashSet<>(coupons.keySet())), null);
+        assertThat(JSON.show(map, new TypeReference<Map<LocalDate, Integer>>() {}.getType()))
+                .startsWith("{\"20")
+                .contains("\"2030-01-01\":5");
+        assertThat(JSON.show(set, new TypeReference<Set<LocalDate>>() {}.getType()))
+                .startsWith("[\"20");
     }
 
     @Test

@@ -22,6 +22,7 @@ import dev.knotwork.protocol.NodeMessage.Heat;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyTable;
 import dev.knotwork.values.Prefetch;
+import dev.knotwork.values.content.Signpost;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -341,6 +342,9 @@ public abstract class Claims<P extends Pending> {
     }
 
     private void commit(Link from, Commit commit) {
+        if (Signpost.is(commit.key(), commit.value()) && get(commit.key()) == null) {
+            table.add(create(commit.key())); // It is saved again each time, so it must not be looked up.
+        }
         P pending = join(from, commit.key(), Stance.COMMIT);
         if (pending != null && pending.commit == null) {
             pending.commit = commit;

@@ -36,6 +36,11 @@ public final class CoordinatorDialer {
         });
     }
 
+    /** How many coordinators it keeps a link to. */
+    public int count() {
+        return coordinators.size();
+    }
+
     public boolean dials(Address address) {
         return coordinators.contains(address);
     }

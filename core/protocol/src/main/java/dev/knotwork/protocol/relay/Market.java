@@ -5,6 +5,7 @@ import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
+import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.protocol.WorkMessage.Demand;
 import dev.knotwork.protocol.WorkMessage.Tasks;
 import java.util.ArrayList;
@@ -15,6 +16,8 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +28,12 @@ import org.jspecify.annotations.Nullable;
  * children never pass a last call back and forth.
  */
 public final class Market {
+    private static final Comparator<Task> BY_RANK = Comparator.comparingInt(Task::rank);
     private static final Comparator<StealPeer> LATEST_SERVED = Comparator.comparingLong(trader -> -trader.served);
 
     private final long run;
     private final Predicate<Link> isLate;
+    private final ToIntFunction<Link> slots;
     private final Map<Link, StealPeer> traders = new LinkedHashMap<>();
     private final Map<Ticket, Dealt> tickets = new LinkedHashMap<>();
     private long turn;
@@ -46,14 +51,24 @@ public final class Market {
      */
     public record Totals(int want, int need, int idleNeed, int spare, int asked) {}
 
-    /** @param isLate whether a child may have been cut off. Such a one is neither dealt to, asked nor counted. */
-    public Market(long run, Predicate<Link> isLate) {
+    /**
+     * @param isLate whether a child may have been cut off. Such a one is neither dealt to, asked nor counted.
+     * @param slots how many a child has
+     */
+    public Market(long run, Predicate<Link> isLate, ToIntFunction<Link> slots) {
         this.run = run;
         this.isLate = isLate;
+        this.slots = slots;
     }
 
     /** Sends tasks in messages of bounded size. An empty list is sent too. */
     public static void send(Link link, long run, List<Task> tasks, long patience) {
+        inMessages(tasks).forEach(some -> link.send(new Tasks(run, some), patience));
+    }
+
+    /** Cuts tasks into one or more lists that each fit a message. */
+    public static List<List<Task>> inMessages(List<Task> tasks) {
+        List<List<Task>> messages = new ArrayList<>(1);
         int from = 0;
         do {
             int to = from;
@@ -63,13 +78,16 @@ public final class Market {
                     break;
                 }
             }
-            link.send(new Tasks(run, List.copyOf(tasks.subList(from, to))), patience);
+            messages.add(List.copyOf(tasks.subList(from, to)));
             from = to;
         } while (from < tasks.size());
+        return messages;
     }
 
     public void demand(Link from, Demand demand, long now) {
-        traders.computeIfAbsent(from, StealPeer::new).demand(demand, now);
+        StealPeer trader = traders.computeIfAbsent(from, StealPeer::new);
+        trader.demand(demand, now);
+        trader.slots = Math.max(1, slots.applyAsInt(from));
     }
 
     /** Notes that a child sent up this many tasks, and returns whether they were asked for. */
@@ -114,13 +132,19 @@ public final class Market {
 
     /** Returns the top-level calls that a child has not answered, to be dealt again. It is not told, and may yet answer. */
     public List<Task> recall(Link link, Loss loss) {
-        List<Task> recalled = new ArrayList<>();
-        if (traders.containsKey(link)) {
-            tickets.values()
-                    .removeIf(dealt ->
-                            dealt.to() == link && recalled.add(dealt.task().after(loss)));
+        StealPeer trader = traders.get(link);
+        if (trader == null) {
+            return List.of();
         }
-        return recalled;
+        List<Task> held = new ArrayList<>();
+        tickets.values().removeIf(dealt -> dealt.to() == link && held.add(dealt.task()));
+        held.sort(BY_RANK);
+        // It was running the first of those that were lost before, or the first of the new ones, or some of each.
+        int lostBefore = (int) held.stream().filter(Task::lost).count();
+        return IntStream.range(0, held.size())
+                .mapToObj(i -> held.get(i).after(loss, (i < lostBefore ? i : i - lostBefore) / trader.slots))
+                .sorted(BY_RANK)
+                .toList();
     }
 
     /** Deals each child what it wants, from a supply that is told which child and how many. */
@@ -131,6 +155,10 @@ public final class Market {
                 hand(taker, tasks);
             }
         }
+    }
+
+    public void tellAll(WorkMessage message) {
+        traders.keySet().forEach(link -> link.send(message, 0));
     }
 
     /** How many children trade here. */
@@ -237,7 +265,8 @@ public final class Market {
 
     /**
      * Gives each child a contiguous run, as even in length as their limits allow. When there are fewer tasks than
-     * children, those served last get them, since they have the run's code loaded.
+     * children, those served last get them, since they have the run's code loaded. Lost tasks are dealt like cards instead, so
+     * that each child has some of the most urgent.
      */
     private List<Task> spread(List<Task> tasks, ToIntFunction<StealPeer> limit) {
         if (tasks.isEmpty()) {
@@ -250,14 +279,29 @@ public final class Market {
         }
         // The smallest limits go first, so that what they leave is shared among the rest.
         takers.sort(Comparator.comparingInt(limit));
-        int next = 0;
-        for (int i = 0; i < takers.size(); i++) {
-            StealPeer taker = takers.get(i);
-            int share = Math.min(limit.applyAsInt(taker), (tasks.size() - next) / (takers.size() - i));
-            hand(taker, tasks.subList(next, next + share));
-            next += share;
+        int[] shares = new int[takers.size()];
+        int dealt = 0;
+        for (int i = 0; i < shares.length; i++) {
+            shares[i] = Math.min(limit.applyAsInt(takers.get(i)), (tasks.size() - dealt) / (shares.length - i));
+            dealt += shares[i];
         }
-        return tasks.subList(next, tasks.size());
+        List<Task> inOrder = tasks.getFirst().lost() ? likeCards(tasks, shares, dealt) : tasks;
+        for (int i = 0, next = 0; i < shares.length; next += shares[i++]) {
+            hand(takers.get(i), inOrder.subList(next, next + shares[i]));
+        }
+        return tasks.subList(dealt, tasks.size());
+    }
+
+    /** Deals the first tasks round hands of these sizes, and returns the hands one after another. */
+    private static List<Task> likeCards(List<Task> tasks, int[] shares, int count) {
+        List<List<Task>> hands =
+                Stream.<List<Task>>generate(ArrayList::new).limit(shares.length).toList();
+        for (int i = 0, next = 0; next < count; i = (i + 1) % shares.length) {
+            if (hands.get(i).size() < shares[i]) {
+                hands.get(i).add(tasks.get(next++));
+            }
+        }
+        return hands.stream().flatMap(List::stream).toList();
     }
 
     private void hand(StealPeer taker, List<Task> tasks) {

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class MarketTest {
     private static final long RUN = 1;
 
-    private final Market market = new Market(RUN, _ -> false);
+    private final Market market = new Market(RUN, _ -> false, _ -> 2);
     private final List<String> dealtTo = new ArrayList<>();
     private final Link warm = link("warm");
     private final Link cold = link("cold");

@@ -5,6 +5,7 @@ import dev.knotwork.values.content.Abridged;
 import dev.knotwork.values.content.Content;
 import dev.knotwork.values.content.Unsynced;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
@@ -19,30 +20,41 @@ public final class Arguments {
     /** The objects that the encoding gave numbers to, if any. */
     final @Nullable Map<Object, Integer> numbered;
 
+    /** What those of them stand for that are serial proxies. */
+    final @Nullable IdentityHashMap<Object, Object> proxies;
+
     /** The new content that they name, if it was not durable when they were encoded. */
     private final @Nullable Unsynced unsynced;
 
     /** Arguments that hold nothing mutable. */
     public Arguments(byte[] bytes) {
-        this(bytes, null, List.of(), null);
+        this(bytes, null, null, List.of(), null);
     }
 
     Arguments(
             byte[] bytes,
             @Nullable Map<Object, Integer> numbered,
+            @Nullable IdentityHashMap<Object, Object> proxies,
             List<Abridged.Cut> repeated,
             @Nullable Unsynced unsynced) {
         this.unsynced = unsynced;
         this.repeated = repeated;
         this.bytes = bytes;
         this.numbered = numbered;
+        this.proxies = proxies;
     }
 
     /** The objects by their numbers. */
-    static List<@Nullable Object> inOrder(@Nullable Map<Object, Integer> numbered) {
+    List<@Nullable Object> inOrder() {
+        return inOrder(numbered, proxies);
+    }
+
+    static List<@Nullable Object> inOrder(
+            @Nullable Map<Object, Integer> numbered, @Nullable IdentityHashMap<Object, Object> proxies) {
         @Nullable Object[] objects = new Object[numbered == null ? 0 : numbered.size()];
         if (numbered != null) {
-            numbered.forEach((object, number) -> objects[number] = object);
+            numbered.forEach((object, number) ->
+                    objects[number] = proxies == null ? object : proxies.getOrDefault(object, object));
         }
         return Arrays.asList(objects);
     }

@@ -14,11 +14,13 @@ import dev.knotwork.values.form.Immutability;
 import dev.knotwork.values.form.LargeArguments;
 import dev.knotwork.values.form.Preview;
 import dev.knotwork.values.form.Slot;
+import dev.knotwork.values.form.TwinArrays;
 import dev.knotwork.values.form.Values;
 import java.lang.reflect.Method;
 import java.lang.reflect.Parameter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntUnaryOperator;
@@ -29,16 +31,25 @@ final class MethodSignature implements Signature {
     /** Marks the first and quick comparison of arguments with what was received. */
     private static final IntUnaryOperator AS_RECEIVED = IntUnaryOperator.identity();
 
+    /** Marks the encoding of {@link #likenessOf}. It changes no size either. */
+    private static final IntUnaryOperator AS_LIKENESS = Integer::valueOf;
+
     private final Values values;
     private final Method method;
     private final Slot[] parameters;
     private final Slot result;
 
-    /** Saved first answers have keys in which equal parts are not merged. See {@link Received#merged}. */
-    private final boolean mergesEqual;
+    /** False if the function accepts its first answer. */
+    private final boolean isOrdinary;
+
+    private volatile @Nullable Boolean mergesEqual;
 
     /** For a function that accepts its first answer, the same in the encoding that its saved keys have. */
     private final @Nullable MethodSignature released;
+
+    private final boolean isLasting;
+
+    private volatile @Nullable FirstAnswerKeys firstAnswerKeys;
 
     private final Semaphore unsyncedBytes = new Semaphore(Unsynced.MOST_BYTES, true);
 
@@ -46,17 +57,26 @@ final class MethodSignature implements Signature {
     private volatile boolean hadLarge;
 
     MethodSignature(Values values, Method method) {
-        this(values, method, true);
+        this(values, method, true, false);
     }
 
-    private MethodSignature(Values values, Method method, boolean current) {
+    private MethodSignature(Values values, Method method, boolean current, boolean isLasting) {
+        this.isLasting = isLasting;
         this.values = values;
         this.method = method;
         this.parameters = Signature.argumentTypes(method).stream().map(Slot::of).toArray(Slot[]::new);
         this.result = Slot.of(method.getGenericReturnType());
         Knot knot = method.getAnnotation(Knot.class);
-        this.mergesEqual = knot == null || !knot.acceptFirstAnswer();
-        this.released = current && !mergesEqual ? new MethodSignature(values.released().values, method, false) : null;
+        this.isOrdinary = knot == null || !knot.acceptFirstAnswer();
+        this.released =
+                current && !isOrdinary ? new MethodSignature(values.released().values, method, false, false) : null;
+    }
+
+    @Override
+    public Signature lasting() {
+        MethodSignature lasting = new MethodSignature(values, method, true, true);
+        lasting.firstAnswerKeys = firstAnswerKeys();
+        return lasting;
     }
 
     @Override
@@ -75,30 +95,85 @@ final class MethodSignature implements Signature {
             throw new KnotworkException(name() + " takes " + parameters.length + " arguments, not " + arguments.length);
         }
         try {
-            return encode(arguments, mergesEqual);
+            Arguments encoded = encode(arguments, mergesEqual());
+            if (!isOrdinary
+                    && encoded.mayBeNeeded()
+                    && !Envelope.names(encoded.bytes()).isEmpty()) {
+                TwinArrays.check(values, arguments);
+            }
+            return isOrdinary ? encoded : firstAnswerKeys().withDetours(arguments, encoded);
         } catch (RuntimeException e) {
             throw Refusal.explain("Cannot pass the arguments of " + name(), e);
         }
     }
 
-    @Nullable
-    Arguments merged(@Nullable Object[] arguments, byte[] encoded) {
-        if (mergesEqual) {
-            return null;
+    /**
+     * A saved first answer's key shows which equal parts of large arguments are one object. So they stay as they are on any
+     * way that may lead to such a key, through a call, a result or an exception.
+     */
+    private boolean mergesEqual() {
+        Boolean known = mergesEqual;
+        if (known == null) {
+            mergesEqual = known = isOrdinary
+                    && !(values.hasFirstAnswers()
+                            && (result.mayHoldParts()
+                                    || values.leadsToFirstAnswer(method)
+                                    || values.mayThrowParts(method)));
         }
-        Arguments merged = encode(arguments, true);
-        // A copy need not encode quite as its original did, so the merging itself must have made the difference.
-        boolean isSame = Arrays.equals(merged.bytes(), encoded)
-                || Arrays.equals(merged.bytes(), pass(arguments).bytes());
-        return isSame ? null : merged;
+        return known;
     }
 
-    private Arguments encode(@Nullable Object[] arguments, boolean merges) {
+    /** Whether a call that has no saved answer may have one under other arguments. */
+    boolean hasOtherKeys() {
+        return !isOrdinary && !isLasting;
+    }
+
+    FirstAnswerKeys firstAnswerKeys() {
+        FirstAnswerKeys known = firstAnswerKeys;
+        if (known == null) {
+            firstAnswerKeys = known = new FirstAnswerKeys(this, values, method);
+        }
+        return known;
+    }
+
+    /** An encoding of all that code can see in them, which cannot be decoded; or null if they have none. */
+    @Nullable
+    Arguments likenessOf(@Nullable Object[] arguments) {
+        try {
+            return Depth.walk(() -> writeArguments(arguments, AS_LIKENESS, true, null));
+        } catch (KnotworkException _) {
+            return null;
+        }
+    }
+
+    /** See {@link Values#named}. */
+    List<Object> named(byte[] names) {
+        return values.named(names);
+    }
+
+    /** The same outcome, for one who has given other numbers to the objects of the arguments. */
+    byte[] renumber(byte[] outcome, List<@Nullable Object> from, List<@Nullable Object> to) {
+        try {
+            return Outcomes.isThrown(outcome)
+                    ? Throwables.encode(values, Throwables.decode(values, outcome, from), null, to)
+                    : encodeResult(readResult(outcome, from), to);
+        } catch (Refusal e) {
+            throw Refusal.explain("Cannot read the outcome of " + name(), e);
+        }
+    }
+
+    Arguments encode(@Nullable Object[] arguments, boolean merges) {
         MethodSignature writer = released != null && values.released().keepsArguments(arguments) ? released : this;
         return Depth.walk(() -> writer.writeArguments(arguments, null, merges, null));
     }
 
+    /** The same in the current encoding, whatever the released one keeps. */
+    Arguments encodeExactly(@Nullable Object[] arguments) {
+        return Depth.walk(() -> writeArguments(arguments, null, false, null));
+    }
+
     /** @param tables null for an encoding that will be sent; or else how to blur one that is only compared */
+    @SuppressWarnings("ReferenceEquality") // Each mark is one object.
     private Arguments writeArguments(
             @Nullable Object[] arguments,
             @Nullable IntUnaryOperator tables,
@@ -116,10 +191,10 @@ final class MethodSignature implements Signature {
                 long start = out.position();
                 if (ref != null) {
                     out.large().write(out, ref);
-                    continue;
+                } else {
+                    out.write(argument, parameters[i]);
                 }
-                out.write(argument, parameters[i]);
-                ref = argument != null && out.position() - start >= LargeArguments.MIN_BYTES
+                ref = ref == null && argument != null && out.position() - start >= LargeArguments.MIN_BYTES
                         ? out.large().admit(argument)
                         : null;
                 if (ref != null) {
@@ -131,28 +206,46 @@ final class MethodSignature implements Signature {
                     // Start again, with this one or its field passed by its digest.
                     out = newEncoder(tables, given).forArguments(fields).mergingEqual(merges);
                     i = -1;
+                } else if (i == arguments.length - 1 && isOrdinary && out.mayShareWithRefs()) {
+                    Encoder again =
+                            newEncoder(tables, given).forArguments(fields).mergingEqual(merges);
+                    if (again.placeInRefs(out)) {
+                        out = again;
+                        i = -1;
+                    }
                 }
             } catch (RuntimeException e) {
                 throw Refusal.explain("Cannot pass " + parameter(i) + " of " + name(), e);
             }
         }
+        if (isOrdinary) {
+            out.writeMakers(values::makerOf);
+        } else if (tables == AS_LIKENESS) {
+            out.writeMakers(constant -> values.lastingMakerOf(constant, method));
+        }
         Unsynced unsynced = out.takeUnsynced();
         if (unsynced != null) {
             unsynced.countAgainst(unsyncedBytes);
         }
-        return new Arguments(out.finish(), out.numbered(), out.repeated(), unsynced);
+        return new Arguments(out.finish(), out.numbered(), out.proxies(), out.repeated(), unsynced);
     }
 
-    @SuppressWarnings("ReferenceEquality") // AS_RECEIVED is one object.
+    @SuppressWarnings("ReferenceEquality") // Each mark is one object.
     private Encoder newEncoder(@Nullable IntUnaryOperator tables, @Nullable List<@Nullable Object> given) {
-        if (tables == null) {
-            return new Encoder(values, Envelope.VALUE);
+        Encoder out =
+                new Encoder(values, tables == null ? values.store : null, Envelope.VALUE, Values.MAX_VALUE_BYTES, 0);
+        if (isOrdinary) {
+            out.keepSplitPoints();
         }
-        Encoder out = new Encoder(values, null, Envelope.VALUE, Values.MAX_VALUE_BYTES, 0);
+        if (tables == null) {
+            return out;
+        }
         out.blurTables(tables);
         out.follow(given == null ? List.of() : given);
         if (tables == AS_RECEIVED) {
             out.repeatReceived();
+        } else if (tables == AS_LIKENESS) {
+            out.skipCaches();
         } else {
             out.skipUnseen();
         }
@@ -162,13 +255,21 @@ final class MethodSignature implements Signature {
     @Override
     public Received receive(byte[] arguments) {
         try {
-            if (Envelope.kind(arguments) != Envelope.VALUE) {
+            byte[] sent = Detours.withoutQuery(arguments);
+            Detours detours = detoursOf(sent);
+            byte[] own = detours == null ? sent : detours.own();
+            if (Envelope.kind(own) != Envelope.VALUE) {
                 throw new Refusal("they are an outcome");
             }
-            return Depth.walk(() -> readArguments(arguments));
+            return Depth.walk(() -> readArguments(own));
         } catch (RuntimeException e) {
             throw Refusal.explain("Cannot read the arguments of " + name(), e);
         }
+    }
+
+    @Override
+    public @Nullable Detours detoursOf(byte[] arguments) {
+        return isOrdinary ? null : Detours.read(arguments, values.store);
     }
 
     private Received readArguments(byte[] encoded) {
@@ -177,7 +278,12 @@ final class MethodSignature implements Signature {
         for (int i = 0; i < arguments.length; i++) {
             arguments[i] = in.read(parameters[i]);
         }
-        return new Received(this, encoded, arguments, in.numbered());
+        Received received = new Received(this, encoded, arguments, in.numbered());
+        received.kept = in.kept();
+        if (isLasting) {
+            received.answerForLikeness();
+        }
+        return received;
     }
 
     void checkUnchanged(@Nullable Object[] arguments, byte[] encoded, List<@Nullable Object> given) {
@@ -222,8 +328,8 @@ final class MethodSignature implements Signature {
     private byte[] digest(
             @Nullable Object[] arguments, IntUnaryOperator tables, @Nullable List<@Nullable Object> given) {
         try {
-            return Depth.walk(
-                    () -> writeArguments(arguments, tables, mergesEqual, given).bytes());
+            return Depth.walk(() ->
+                    writeArguments(arguments, tables, mergesEqual(), given).bytes());
         } catch (RuntimeException _) {
             return new byte[0];
         }
@@ -248,6 +354,7 @@ final class MethodSignature implements Signature {
             return Depth.walk(() -> {
                 Encoder out = new Encoder(values, Envelope.VALUE);
                 out.referTo(arguments);
+                out.keepSplitPoints();
                 out.write(returned, result);
                 return out.finish();
             });
@@ -263,8 +370,7 @@ final class MethodSignature implements Signature {
 
     @Override
     public byte[] encodeThrown(Throwable thrown, String call, @Nullable Received received) {
-        return Throwables.encode(
-                values, thrown, call, received == null || received.numbered == null ? List.of() : received.numbered);
+        return Throwables.encode(values, thrown, call, received == null ? List.of() : received.referable());
     }
 
     @Override
@@ -272,19 +378,25 @@ final class MethodSignature implements Signature {
         Throwable thrown;
         try {
             if (!Outcomes.isThrown(outcome)) {
-                return Depth.<@Nullable Object>walk(() -> {
-                    Decoder in = new Decoder(values, outcome);
-                    if (passed != null && passed.numbered != null && Outcomes.needsArguments(outcome)) {
-                        in.referTo(Arguments.inOrder(passed.numbered));
-                    }
-                    return in.read(result);
-                });
+                boolean refers = passed != null && Outcomes.needsArguments(outcome);
+                return readResult(
+                        outcome, refers ? Objects.requireNonNull(passed).inOrder() : null);
             }
-            thrown = Throwables.decode(values, outcome, Arguments.inOrder(passed == null ? null : passed.numbered));
+            thrown = Throwables.decode(values, outcome, passed == null ? List.of() : passed.inOrder());
         } catch (RuntimeException e) {
             throw Refusal.explain("Cannot read the outcome of " + name(), e);
         }
         throw thrown;
+    }
+
+    private @Nullable Object readResult(byte[] outcome, @Nullable List<@Nullable Object> arguments) {
+        return Depth.<@Nullable Object>walk(() -> {
+            Decoder in = new Decoder(values, outcome);
+            if (arguments != null) {
+                in.referTo(arguments);
+            }
+            return in.read(result);
+        });
     }
 
     @Override
@@ -297,7 +409,7 @@ final class MethodSignature implements Signature {
         return Immutability.isKnownImmutable(argument, values);
     }
 
-    private String name() {
+    String name() {
         return method.getDeclaringClass().getTypeName() + "." + method.getName();
     }
 

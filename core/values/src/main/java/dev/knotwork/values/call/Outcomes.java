@@ -7,6 +7,7 @@ import dev.knotwork.values.content.ByteSink;
 import dev.knotwork.values.content.ByteSource;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Envelope;
+import dev.knotwork.values.content.Stamped;
 import dev.knotwork.values.form.Preview;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -75,9 +76,9 @@ public final class Outcomes {
 
     private Outcomes() {}
 
-    /** Whether this is a failure of circumstance, which must never be saved. */
+    /** Whether this is a failure of circumstance, which must never be saved. It may have assumptions. */
     public static boolean isFailure(byte[] outcome) {
-        return Envelope.isFailed(outcome);
+        return Envelope.isFailed(outcome) || Stamped.isFailedWithAssumptions(outcome);
     }
 
     /** Whether the call threw, be it a saved exception or a failure of circumstance. */

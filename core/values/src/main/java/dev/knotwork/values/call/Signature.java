@@ -40,6 +40,16 @@ public interface Signature {
         return pass(arguments);
     }
 
+    /** For a first answer, the same for a body whose outcome is saved under the {@link Received#likeness}. */
+    default Signature lasting() {
+        return this;
+    }
+
+    /** What a first answer's caller has sent beside its arguments, if anything. */
+    default @Nullable Detours detoursOf(byte[] arguments) {
+        return null;
+    }
+
     /** Decodes them for a body. */
     Received receive(byte[] arguments);
 

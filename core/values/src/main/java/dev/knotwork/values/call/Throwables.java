@@ -88,13 +88,13 @@ final class Throwables {
         this.values = values;
     }
 
-    static byte[] encode(Values values, Throwable thrown, String call, List<@Nullable Object> arguments) {
+    static byte[] encode(Values values, Throwable thrown, @Nullable String call, List<@Nullable Object> arguments) {
         try {
             return new Throwables(values, arguments).takeApart(thrown, call);
         } catch (RuntimeException | Error problem) {
             String why = problem instanceof Refusal ? problem.getMessage() : problem.toString();
-            return Outcomes.failure(
-                    call + " threw a " + thrown.getClass().getName() + " that cannot be passed on: " + why);
+            return Outcomes.failure((call == null ? "A call" : call) + " threw a "
+                    + thrown.getClass().getName() + " that cannot be passed on: " + why);
         }
     }
 
@@ -129,7 +129,7 @@ final class Throwables {
         return thrown;
     }
 
-    private byte[] takeApart(Throwable thrown, String call) {
+    private byte[] takeApart(Throwable thrown, @Nullable String call) {
         positionOf(thrown);
         List<Thrown> all = describeAll(call, false);
         String field = leftOut;
@@ -150,7 +150,7 @@ final class Throwables {
     }
 
     /** @param serializing whether a field of an unsupported type is serialized if it can be, instead of left out */
-    private List<Thrown> describeAll(String call, boolean serializing) {
+    private List<Thrown> describeAll(@Nullable String call, boolean serializing) {
         earlier.clear();
         List<Thrown> all = new ArrayList<>();
         for (int i = 0; i < found.size(); i++) {
@@ -248,7 +248,7 @@ final class Throwables {
             out.write(value, Slot.ANY);
             byte[] encoded = out.finish();
             aliases |= !arguments.isEmpty() && Envelope.kind(encoded) == Envelope.ALIASING;
-            earlier.addAll(Arguments.inOrder(out.numbered()));
+            earlier.addAll(Arguments.inOrder(out.numbered(), out.proxies()));
             return encoded;
         });
     }

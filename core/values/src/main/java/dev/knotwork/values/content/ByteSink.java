@@ -114,7 +114,7 @@ public class ByteSink {
     }
 
     /** Writes bytes as they are, if they fit in the first chunk, and says whether they did. */
-    protected final boolean tryToRepeat(byte[] bytes) {
+    public final boolean tryToRepeat(byte[] bytes) {
         if (position() + bytes.length > ChunkStore.MAX_BYTES) {
             return false;
         }
@@ -125,7 +125,7 @@ public class ByteSink {
     }
 
     /** What has been written since a position, or null if the encoding has outgrown its first chunk. */
-    protected final byte @Nullable [] writtenSince(long start) {
+    public final byte @Nullable [] writtenSince(long start) {
         return flushed == 0 ? Arrays.copyOfRange(buffer, (int) start, used) : null;
     }
 

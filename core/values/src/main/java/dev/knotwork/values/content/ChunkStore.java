@@ -56,6 +56,14 @@ public interface ChunkStore {
      */
     default void fetchFailed(Throwable failure) {}
 
+    /** Told in the same way that it is about to return. It may hold the thread up. */
+    default void delivering() {}
+
+    /** Whether the program may go on when this store has closed, so that content which it has read must be kept. */
+    default boolean closesEarly() {
+        return false;
+    }
+
     /** Makes the fetched content of a {@code Ref} read-only, if this process can, and returns whether it did. */
     default boolean protect(@Nullable Object content) {
         return false;

@@ -7,6 +7,12 @@ package dev.knotwork.values.content;
  * from the rest. So whatever is in doubt is kept.
  */
 public final class Recomputable {
+    /** Dropping this name drops every result that may be forgotten and that may have come of a first answer. */
+    public static final String FROM_FIRST_ANSWERS = "Knot.acceptFirstAnswer";
+
+    /** Before a name, this turns a drop into the decision that the function's first answers outlast the drops so far. */
+    public static final String KEEP = "keep=";
+
     static final int MARK = 0x80;
 
     private Recomputable() {}

@@ -2,15 +2,21 @@ package dev.knotwork.values.content;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A saved outcome with a stamp, which says what it assumed about its caller's machine: {@code header length stamp
  * outcome}. The keys that the outcome names stay at the end, where {@link Envelope#names} finds them.
+ *
+ * <p>Within the stamp, or without one, an outcome can have assumptions that only its caller's process can confirm:
+ * {@code header 0 length assumptions outcome}, with a length of four bytes. No stamp is empty.
  */
 public final class Stamped {
     public static final int MAX_STAMP_BYTES = 255;
 
     private static final int PREFIX_BYTES = 2;
+
+    private static final int ASSUMPTIONS_START = PREFIX_BYTES + Integer.BYTES;
 
     private Stamped() {}
 
@@ -18,16 +24,59 @@ public final class Stamped {
         if (stamp.length > MAX_STAMP_BYTES) {
             throw new IllegalArgumentException("A stamp of " + stamp.length + " bytes is too long");
         }
-        return HeldNames.holdNamesIn(ByteBuffer.allocate(PREFIX_BYTES + stamp.length + outcome.length)
+        return around(outcome, new byte[] {(byte) stamp.length}, stamp);
+    }
+
+    public static byte[] withAssumptions(byte[] outcome, byte @Nullable [] assumptions) {
+        return assumptions == null
+                ? outcome
+                : around(
+                        outcome,
+                        ByteBuffer.allocate(1 + Integer.BYTES)
+                                .putInt(1, assumptions.length)
+                                .array(),
+                        assumptions);
+    }
+
+    private static byte[] around(byte[] outcome, byte[] length, byte[] note) {
+        return HeldNames.holdNamesIn(ByteBuffer.allocate(1 + length.length + note.length + outcome.length)
                 .put((byte) (Envelope.header(Envelope.STAMPED) | (outcome[0] & Envelope.NAMES)))
-                .put((byte) stamp.length)
-                .put(stamp)
+                .put(length)
+                .put(note)
                 .put(outcome)
                 .array());
     }
 
     public static boolean is(byte[] saved) {
+        return isWrapped(saved) && saved[1] != 0;
+    }
+
+    public static boolean hasAssumptions(byte[] saved) {
+        return isWrapped(saved) && saved[1] == 0;
+    }
+
+    public static boolean isFailedWithAssumptions(byte[] saved) {
+        if (!hasAssumptions(saved)) {
+            return false;
+        }
+        int header = endOfAssumptions(saved);
+        return Envelope.isFailed(new byte[] {saved[header]});
+    }
+
+    private static boolean isWrapped(byte[] saved) {
         return saved.length > PREFIX_BYTES && (saved[0] & ~Envelope.NAMES) == Envelope.header(Envelope.STAMPED);
+    }
+
+    public static byte[] assumptionsOf(byte[] saved) {
+        return Arrays.copyOfRange(saved, ASSUMPTIONS_START, endOfAssumptions(saved));
+    }
+
+    public static byte[] withoutAssumptions(byte[] saved) {
+        return HeldNames.holdNamesIn(Arrays.copyOfRange(saved, endOfAssumptions(saved), saved.length));
+    }
+
+    private static int endOfAssumptions(byte[] saved) {
+        return ASSUMPTIONS_START + ByteBuffer.wrap(saved).getInt(PREFIX_BYTES);
     }
 
     public static byte[] stampOf(byte[] saved) {

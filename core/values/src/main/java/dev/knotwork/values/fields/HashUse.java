@@ -150,7 +150,7 @@ public final class HashUse {
                     hashed = false;
                 }
                 case ArrayStoreInstruction store -> {
-                    flow.places |= hashed && store.typeKind() != TypeKind.DOUBLE;
+                    flow.places |= hashed && store.typeKind() != TypeKind.DOUBLE && !gathersInOwnArray(method);
                     hashed = false;
                 }
                 case ReturnInstruction _ -> {
@@ -163,6 +163,16 @@ public final class HashUse {
             previous = step;
         }
         return flow;
+    }
+
+    /** Whether it is a {@code hashCode} that puts its parts' in an array of its own, which no field gets. */
+    private static boolean gathersInOwnArray(MethodModel method) {
+        List<Instruction> steps = MethodCode.stepsOf(method);
+        return method.methodName().equalsString("hashCode")
+                && steps.stream().anyMatch(step -> step.opcode() == Opcode.NEWARRAY)
+                && steps.stream()
+                        .noneMatch(step -> step instanceof FieldInstruction field
+                                && field.type().stringValue().matches("\\[+[IJ]"));
     }
 
     /** Returns whether the expression holds a hash code after this call. */

@@ -20,7 +20,8 @@ final class Capacities {
 
     /** What stands before a container's trait. */
     interface Sent {
-        void restore(Object copy);
+        /** Returns the copy, or one to take its place. */
+        Object restore(Object copy);
     }
 
     /** Writes nothing if the trait says enough. */
@@ -29,11 +30,17 @@ final class Capacities {
         if (capacity != null) {
             out.writeByte(Form.CAPACITY);
             ScalarForms.numbers(out, Arrays.copyOf(capacity, 2));
+        } else if (out.keepsSplitPoints) {
+            SplitPoints.write(out, container);
         }
     }
 
     static Sent read(Decoder in) {
-        long[] capacity = {in.readNumber(), in.readNumber()};
+        long first = in.readNumber();
+        if (first == SplitPoints.TREE || first == SplitPoints.BUCKETS) {
+            return SplitPoints.read(in, first);
+        }
+        long[] capacity = {first, in.readNumber()};
         return copy -> restore(copy, capacity);
     }
 
@@ -48,7 +55,7 @@ final class Capacities {
                 : null;
     }
 
-    private static void restore(Object copy, long[] capacity) {
+    private static Object restore(Object copy, long[] capacity) {
         if (copy instanceof Vector<?> vector) {
             RawObjects.set(
                     ELEMENTS, vector, Arrays.copyOf(vector.toArray(), Math.max(vector.size(), (int) capacity[0])));
@@ -56,6 +63,7 @@ final class Capacities {
         } else if (copy.getClass() == HashMap.class || copy.getClass() == HashSet.class) {
             RawObjects.set(THRESHOLD, mapOf(copy), (int) capacity[0]);
         }
+        return copy;
     }
 
     private static Object mapOf(Object table) {

@@ -47,8 +47,8 @@ final class Constants {
 
     private static final Key UNKNOWN = new Key(0, 0);
 
-    /** @param digest what the content's was when it was first needed */
-    private record Content(Key digest, boolean unchanging) {}
+    /** What a constant was like when it was first needed. */
+    private record Content(ConstantDigest digest, Key outline) {}
 
     private final Values values;
     private final Map<Field, Holdings> holdings = new ConcurrentHashMap<>();
@@ -56,6 +56,8 @@ final class Constants {
     private final Map<Class<?>, StaticScope> ofClass = new ConcurrentHashMap<>();
     private final Map<Class<?>, StaticScope> ofHolder = new ConcurrentHashMap<>();
     private final Cache<Object, Content> contents =
+            Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
+    private final Cache<Object, Boolean> unchanging =
             Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
     private volatile @Nullable StaticScope ofProgram;
 
@@ -82,8 +84,12 @@ final class Constants {
         if (places == null || !isNamed(value, form, places.getFirst(), out.naming)) {
             return null;
         }
-        if (places.getFirst().ambiguous()) {
-            StaticField field = places.getFirst().holdings().name;
+        Place best = places.getFirst();
+        if (best.inRef() && (out.isContent || best.ambiguous())) {
+            return null; // A Ref is how main hands over data that no worker could make.
+        }
+        if (best.ambiguous()) {
+            StaticField field = best.holdings().name;
             throw new Refusal("it holds a " + value.getClass().getTypeName() + " from the static field " + field.owner()
                     + "." + field.name() + ", where only the order of a hash table tells it from others like it. Keep"
                     + " them in a list, a LinkedHashSet or a LinkedHashMap");
@@ -91,10 +97,10 @@ final class Constants {
         return places;
     }
 
-    /** The names of an exception that a static field leads to, or null. */
-    byte @Nullable [] namesOf(Throwable thrown) {
+    /** The names of an object that a static field leads to, or null. */
+    byte @Nullable [] namesOf(Object value) {
         Encoder out = new Encoder(values, Envelope.VALUE);
-        List<Place> places = out.fresh(programScope()).placesOf(thrown);
+        List<Place> places = out.fresh(programScope()).placesOf(value);
         if (places == null) {
             return null;
         }
@@ -105,8 +111,8 @@ final class Constants {
     private boolean isNamed(Object value, Form form, Place place, Naming naming) {
         return switch (naming) {
             case ALL -> true;
-            case UNCHANGING -> isSure(form, place) && contentOf(value).unchanging;
-            case AS_RELEASED -> hasIdentity(form);
+            case UNCHANGING -> isSure(form, place) && isUnchanging(value);
+            case AS_RELEASED -> hasIdentity(form) && !place.hidden();
             case NONE -> false;
         };
     }
@@ -119,6 +125,7 @@ final class Constants {
     private static boolean isSure(Form form, Place place) {
         return (place.holdings().isFinal || place.holdings().inLibrary)
                 && !place.ambiguous()
+                && !place.hidden()
                 && (place.path() == Holdings.ITSELF
                         ? form instanceof ObjectForm || form.type == Object.class
                         : place.ownWay() && hasIdentity(form));
@@ -136,18 +143,46 @@ final class Constants {
         if (!isSure(form, places.getFirst())) {
             return false;
         }
-        Content content = contentOf(value);
-        if (!content.unchanging) {
+        Content first = contentOf(value);
+        ConstantDigest digest = first.digest;
+        if (!isUnchanging(value)) {
             out.unsettle();
-            if (!content.digest.equals(digest(value))) {
+            digest = ConstantDigest.of(value, values);
+            // What cannot be copied any more goes by its name, and the receiver says whether its own is alike.
+            Key outline = digest.equals(first.digest) ? first.outline : outlineOf(value);
+            if (!outline.equals(first.outline) && !outline.equals(UNKNOWN)) {
                 return false;
             }
         }
-        out.writeByte(Form.STATIC);
+        if (digest.hasMemos()) {
+            noteMemos(out, value, places.getFirst().holdings());
+        }
+        out.hasNamedMarker |= form.type == Object.class;
+        out.writeByte(digest.tag());
         writeNames(out, places);
-        out.writeFixed(content.digest.high());
-        out.writeFixed(content.digest.low());
+        digest.write(out);
         return true;
+    }
+
+    /** No digest shows what a memo holds. So it must hold what its initializer gave it, and that code is in the key. */
+    private void noteMemos(Encoder out, Object value, Holdings holdings) {
+        Field field = StaticScope.resolve(holdings.name, values.forms);
+        if (field == null || holdings.inLibrary) {
+            return;
+        }
+        String place = values.statics.changeTo(field);
+        if (place != null) {
+            throw new Refusal("it holds a " + value.getClass().getTypeName()
+                    + " with a cache or a memoized supplier, from"
+                    + " the static field " + holdings.name.owner() + "." + holdings.name.name() + ", which your process"
+                    + " has changed at " + place + ". Pass such data by itself");
+        }
+        out.noteMemos(field);
+        String memoized = out.comparison == null && out.namesConstants() ? values.statics.memoizedIn(value) : "";
+        if (!memoized.isEmpty()) {
+            out.writeByte(Form.MEMOIZED);
+            out.writeString(memoized);
+        }
     }
 
     void writeNames(Encoder out, List<Place> places) {
@@ -155,6 +190,7 @@ final class Constants {
                 .filter(place -> !place.ambiguous())
                 .limit(MOST_NAMES)
                 .toList();
+        out.hasNamedConstant |= !named.isEmpty();
         out.writeNumber(named.size());
         for (Place place : named) {
             out.writeString(place.holdings().name.owner());
@@ -178,16 +214,28 @@ final class Constants {
         return found;
     }
 
-    Object readByName(Decoder in) {
+    Object readByName(Decoder in, int tag) {
+        if (tag == Form.MEMOIZED) {
+            String memoized = in.readString();
+            Object own = readByName(in, in.readByte());
+            in.unsettle();
+            if (!values.statics.hasMemoized(own, memoized)) {
+                throw new Refusal("it holds a " + own.getClass().getTypeName() + " from a static field, whose memoized"
+                        + " supplier has another value on this JVM. Pass such data by itself");
+            }
+            return own;
+        }
         List<StaticField> names = new ArrayList<>();
         List<Object> found = readNames(in, names);
-        Key sent = new Key(in.readFixed(), in.readFixed());
+        ConstantDigest sent = ConstantDigest.read(in, tag);
         for (Object own : found) {
-            Content content = contentOf(own);
-            if (!content.unchanging) {
+            if (!isUnchanging(own)) {
                 in.unsettle();
+            } else if (sent.equals(contentOf(own).digest)) {
+                return own;
             }
-            if (sent.equals(content.unchanging ? content.digest : digest(own))) {
+            // A first answer may have been saved with only the outline of a constant that it holds.
+            if (sent.fits(own, values) || sent.key().equals(outlineOf(own))) {
                 return own;
             }
         }
@@ -200,34 +248,66 @@ final class Constants {
     /** This JVM's own object, if it is like the copy. */
     Object ownOr(Object copy, List<Object> found) {
         return found.stream()
-                .filter(own -> own == copy || digest(own).equals(digest(copy)))
+                .filter(own -> own == copy || ConstantDigest.of(copy, values).fits(own, values))
                 .findFirst()
                 .orElse(copy);
     }
 
     private @Nullable Object lookUp(StaticField name, long path) {
-        Optional<Field> field = fields.get(name);
+        String[] steps = name.name().split(Holdings.LAZY_STEP, -1);
+        StaticField root = new StaticField(name.owner(), steps[0]);
+        Optional<Field> field = fields.get(root);
         if (field == null) {
-            field = Optional.ofNullable(StaticScope.resolve(name, values.forms));
+            field = Optional.ofNullable(StaticScope.resolve(root, values.forms));
             field.ifPresent(found -> singleton(found.getDeclaringClass(), values.program));
-            fields.put(name, field);
+            field.ifPresent(this::fill);
+            fields.put(root, field);
         }
-        return field.map(this::holdingsOf).map(found -> found.at(path)).orElse(null);
+        Holdings found = field.map(this::holdingsOf).orElse(null);
+        for (int i = 1; i < steps.length && found != null; i++) {
+            found = found.behind(Long.parseLong(steps[i]), true);
+        }
+        return found == null ? null : found.at(path);
+    }
+
+    /** Calls the getter of one of the program's lazy static fields, as the sender of its object has. */
+    private void fill(Field field) {
+        Class<?> owner = field.getDeclaringClass();
+        boolean mayBeLazy = !Modifier.isFinal(field.getModifiers()) && !values.program.isLibrary(owner);
+        String name = mayBeLazy ? values.statics.fillerOf(field) : null;
+        if (name != null && values.program.isCalledByFunctions(name)) {
+            Method getter = RawObjects.reflect(() -> owner.getDeclaredMethod(name));
+            if (Modifier.isStatic(getter.getModifiers()) && getter.trySetAccessible()) {
+                try {
+                    var _ = RawObjects.call(getter, owner);
+                } catch (RuntimeException | LinkageError _) {
+                    // The field stays empty, and code that calls the getter will be told why.
+                }
+            }
+        }
+    }
+
+    private boolean isUnchanging(Object constant) {
+        Boolean known = unchanging.getIfPresent(constant);
+        if (known == null) {
+            known = constant.getClass() == Object.class || Immutability.isUnchanging(constant, values);
+            unchanging.put(constant, known);
+        }
+        return known;
     }
 
     private Content contentOf(Object constant) {
         Content content = contents.getIfPresent(constant);
         if (content == null) {
-            content = new Content(
-                    digest(constant),
-                    constant.getClass() == Object.class || Immutability.isUnchanging(constant, values));
+            content = new Content(ConstantDigest.of(constant, values), outlineOf(constant));
             contents.put(constant, content);
         }
         return content;
     }
 
-    private Key digest(Object value) {
-        Key digest = Encoder.tryDigest(values, value);
+    /** A digest that no lazy getter changes. It shows whether a copy must be sent, since the receiver's own will differ. */
+    private Key outlineOf(Object value) {
+        Key digest = Branches.tryDigest(values, value);
         return digest == null ? UNKNOWN : digest;
     }
 
@@ -253,7 +333,10 @@ final class Constants {
         StaticScope known = ofProgram;
         if (known == null) {
             known = new StaticScope(
-                    List.of(), StaticScope.resolve(values.program.staticRoots(), values.forms), this::holdingsOf);
+                    List.of(),
+                    StaticScope.resolve(values.visible(values.program.staticRoots()), values.forms),
+                    this::holdingsOf,
+                    values.statics);
             ofProgram = known;
         }
         return known;
@@ -265,7 +348,7 @@ final class Constants {
             List<Field> read = StaticScope.resolve(holder.layout.staticsRead, values.forms).stream()
                     .filter(field -> Modifier.isFinal(field.getModifiers()))
                     .toList();
-            known = new StaticScope(List.of(), read, this::holdingsOf);
+            known = new StaticScope(List.of(), read, this::holdingsOf, values.statics);
             ofHolder.put(holder.type, known);
         }
         return known;
@@ -283,10 +366,10 @@ final class Constants {
             List<Field> forced =
                     new ArrayList<>(StaticScope.resolve(values.program.libraryConstants(types), values.forms));
             singleton(form.type, values.program).ifPresent(forced::add);
-            StaticScope.resolve(values.program.ownConstants(), values.forms).stream()
+            StaticScope.resolve(values.visible(values.program.ownConstants()), values.forms).stream()
                     .filter(field -> types.contains(field.getType()))
                     .forEach(forced::add);
-            known = new StaticScope(forced, others, this::holdingsOf);
+            known = new StaticScope(forced, others, this::holdingsOf, values.statics);
             known.refresh();
             ofClass.put(form.type, known);
         }

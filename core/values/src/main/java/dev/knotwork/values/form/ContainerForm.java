@@ -66,7 +66,7 @@ final class ContainerForm extends Form {
             checkKeys(value, parts);
         }
         if ((unordered || (out.isPortable() && HashTables.isInHashOrder(value))) && parts.length > width) {
-            parts = out.sort(value, parts, width, slot.argument(0));
+            parts = Branches.sort(out, value, parts, width, slot.argument(0));
         }
         out.writeNumber(parts.length);
         for (int i = 0; i < parts.length; i++) {
@@ -115,13 +115,10 @@ final class ContainerForm extends Form {
         if ((built instanceof SortedSet || built instanceof SortedMap) && !HashTables.inOrder(built, parts, width)) {
             throw refuseChangedKey();
         }
-        if (first instanceof Capacities.Sent sent) {
-            sent.restore(built);
-        }
         if (in.hasCycles() && (built instanceof Set || built instanceof Map)) {
             in.whenComplete(() -> HashTables.checkLookups(built));
         }
-        return built;
+        return first instanceof Capacities.Sent sent ? sent.restore(built) : built;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.knotwork.values.form;
 
+import dev.knotwork.Ref;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ByteSource;
 import dev.knotwork.values.content.ChunkStore;
@@ -25,6 +26,7 @@ public final class Decoder extends ByteSource {
     private @Nullable List<Object> open;
     private @Nullable List<Runnable> checks;
     private @Nullable IdentityHashMap<Object, Object[]> entries;
+    private @Nullable List<Refs.Copy> kept;
     private boolean cycles;
 
     /** The place among the open objects of the outermost one that has been referred back to. */
@@ -34,6 +36,13 @@ public final class Decoder extends ByteSource {
 
     /** Counts what keeps an immutable value from being remembered as a piece. */
     private int unsettled;
+
+    /** The objects with lazy fields, if somebody has asked for them. */
+    private @Nullable Map<Form.Filling, List<Object>> lazy;
+
+    /** The {@code Ref}s that it has read, if somebody has asked for them. */
+    @Nullable
+    List<Ref<?>> refs;
 
     private @Nullable Object[] arguments = NO_ARGUMENTS;
 
@@ -50,6 +59,21 @@ public final class Decoder extends ByteSource {
     public Decoder withPieces() {
         usesPieces = true;
         return this;
+    }
+
+    /** Has it add each object with lazy fields to this map. */
+    void collectLazy(Map<Form.Filling, List<Object>> found) {
+        lazy = found;
+    }
+
+    void keep(Refs.Copy content) {
+        kept = kept == null ? new ArrayList<>() : kept;
+        kept.add(content);
+    }
+
+    /** Content that is otherwise held softly, and must stay for as long as the objects that were taken from it are in use. */
+    public @Nullable Object kept() {
+        return kept;
     }
 
     void unsettle() {
@@ -164,10 +188,15 @@ public final class Decoder extends ByteSource {
         }
         if (tag == Form.ARGUMENT) {
             mutablesRead++;
-            return arguments[readInt()];
+            Object own = arguments[readInt()];
+            if (own == null) {
+                throw new Refusal("it holds an object from a field of its arguments that has since been listed as a"
+                        + " cache, and is no longer passed. Take that field out of META-INF/knotwork/caches");
+            }
+            return own;
         }
         Object value;
-        if (tag > Form.VIEW || tag == Form.STATIC) {
+        if (tag > Form.VIEW || isByName(tag)) {
             value = readKnown(tag);
         } else if (tag == Form.MEASURED) {
             value = Objects.requireNonNull(readWhole(readByte(), slot, start, false));
@@ -178,6 +207,13 @@ public final class Decoder extends ByteSource {
                 var _ = readInt(); // The code that kept one has been edited away.
             } else {
                 whenComplete(check);
+            }
+        } else if (tag == Form.IN_REF) {
+            Object own = values.refs.readPlace(this);
+            value = readObject(slot);
+            if (own != null && value != null && own.getClass() == value.getClass()) {
+                remembered().set(remembered().size() - 1, own);
+                value = own;
             }
         } else if (tag == Form.TIED) {
             List<Object> own = values.constants.readNames(this, new ArrayList<>());
@@ -206,6 +242,12 @@ public final class Decoder extends ByteSource {
         Depth.check(++depth);
         Object value = form.read(this, slot);
         depth--;
+        if (form.filling() != Form.Filling.NONE) {
+            unsettle();
+            if (lazy != null && value != null) {
+                lazy.computeIfAbsent(form.filling(), _ -> new ArrayList<>()).add(value);
+            }
+        }
         int numbering = tied
                 ? Encoder.UNNUMBERED
                 : form instanceof ObjectForm ? readByte() : Encoder.numbering(form, value, start);
@@ -223,9 +265,13 @@ public final class Decoder extends ByteSource {
                 : binding.form();
     }
 
+    private static boolean isByName(int tag) {
+        return tag == Form.STATIC || tag == Form.FILLED_STATIC || tag == Form.MEMOIZED;
+    }
+
     private Object readKnown(int tag) {
-        if (tag == Form.STATIC) {
-            return values.constants.readByName(this);
+        if (isByName(tag)) {
+            return values.constants.readByName(this, tag);
         }
         if (tag == Form.CONSTANT) {
             return readClass(tag).constant(new Key(readFixed(), readFixed()));

@@ -46,7 +46,7 @@ public final class Difference {
                     ? object.layout.state.get(i)
                     : null;
             if ((member != null && ((ObjectForm) form).isUnseen(member))
-                    || Objects.equals(Encoder.tryDigest(values, old[i]), Encoder.tryDigest(values, now[i]))) {
+                    || Objects.equals(Branches.tryDigest(values, old[i]), Branches.tryDigest(values, now[i]))) {
                 continue;
             }
             if (search(old[i], now[i], depth + 1)) {

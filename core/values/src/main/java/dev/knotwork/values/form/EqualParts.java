@@ -29,8 +29,9 @@ final class EqualParts {
             return known;
         }
         firsts.add(part); // In a cycle, it stands for itself meanwhile.
-        Integer first =
-                hasIdentity(binding) && !out.isMerged(binding) ? null : byOutline.putIfAbsent(out.outlineOf(part), own);
+        Integer first = hasIdentity(binding) && !Identities.isMerged(out, binding)
+                ? null
+                : byOutline.putIfAbsent(Branches.outlineOf(out, part), own);
         if (first == null) {
             return own;
         }

@@ -16,6 +16,15 @@ public abstract class Form {
         MUTABLE
     }
 
+    /** Whether an object has {@linkplain LazyField lazy fields}, which decides if calls may share it. */
+    enum Filling {
+        NONE,
+        /** Each gets its finished value in one store. Calls may share it if the write barrier sees that store. */
+        AT_ONCE,
+        /** A getter may be seen half way, or may leave a value behind as it throws. */
+        IN_PLACE
+    }
+
     // Every value of a reference type starts with one of these tags, or with that of a built-in form.
     static final int NULL = 0;
     /** Of exactly the declared class. */
@@ -29,6 +38,15 @@ public abstract class Form {
     static final int ARGUMENT = 4;
 
     static final int FIRST_BUILT_IN = 5;
+
+    /** Before an object, its {@linkplain RefPlaces place} in a {@code Ref}. */
+    static final int IN_REF = 243;
+
+    /** Before a constant's name, what a process with no write barrier has in its memoized suppliers. */
+    static final int MEMOIZED = 244;
+
+    /** Like {@link #STATIC}, with the lazy fields that its {@link ConstantDigest} holds. */
+    static final int FILLED_STATIC = 245;
 
     /** In the place of a container's trait, its {@link Capacities capacity} and then the trait. */
     static final int CAPACITY = 246;
@@ -115,6 +133,10 @@ public abstract class Form {
     /** Whether an object that is not {@link Nature#MUTABLE} always encodes alike, and may be shared between threads. */
     boolean isSettled() {
         return true;
+    }
+
+    Filling filling() {
+        return Filling.NONE;
     }
 
     Object constant(Key name) {

@@ -4,6 +4,7 @@ import dev.knotwork.values.content.Refusal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,7 @@ public final class Forms {
     private static final Map<Class<?>, Binding> VIEWS = new ConcurrentHashMap<>();
 
     private final Values values;
-    private final ClassLoader loader;
+    final ClassLoader loader;
     private final Codecs codecs;
     private final LambdaForm lambdas;
     private final Map<Class<?>, Binding> bindings = new ConcurrentHashMap<>(BUILT_IN);
@@ -87,6 +88,7 @@ public final class Forms {
     public Binding bind(Class<?> type) {
         Binding binding = bindings.get(type);
         if (binding == null) {
+            values.program.copying(type);
             // Not computeIfAbsent: making a form runs class initializers, which may encode values themselves.
             Form coded = codecs.formOf(type);
             if (coded != null) {
@@ -101,6 +103,10 @@ public final class Forms {
         return binding;
     }
 
+    Set<Class<?>> bound() {
+        return Set.copyOf(bindings.keySet());
+    }
+
     public Class<?> load(String name) {
         Class<?> type = classes.get(name);
         if (type == null) {
@@ -109,6 +115,7 @@ public final class Forms {
             } catch (ClassNotFoundException _) {
                 throw new Refusal("the class " + name + " is not in this program");
             }
+            values.program.copying(type);
             classes.put(name, type);
         }
         return type;

@@ -1,6 +1,7 @@
 package dev.knotwork.values.form;
 
 import dev.knotwork.Cache;
+import dev.knotwork.Ref;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.form.ProgramClasses.StaticField;
@@ -21,7 +22,10 @@ import java.util.SequencedCollection;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +44,20 @@ final class Holdings {
 
     private static final ScopedValue<Boolean> SEARCHING = ScopedValue.newInstance();
 
-    /** @param ownWay whether no library's object lies on the way, so that every JVM has the same object there */
-    record Place(Holdings holdings, long path, boolean ownWay, boolean ambiguous) {}
+    /** What lies behind more lazy fields than this, as far along a chain, is no constant. */
+    private static final int MOST_LAZY_STEPS = 8;
+
+    /** In a name, it comes before the path of each lazy field on the way from the static one. */
+    static final String LAZY_STEP = "/";
+
+    /**
+     * @param ownWay whether no library's object lies on the way, so that every JVM has the same object there
+     * @param hidden whether a lazy field is on the way, or a holder that is not copied by its fields
+     * @param inRef whether a {@code Ref} is
+     */
+    record Place(Holdings holdings, long path, boolean ownWay, boolean ambiguous, boolean hidden, boolean inRef) {}
+
+    private record Site(Object owner, ObjectForm form, LazyField field) {}
 
     private record Visit(Object object, Place place, int depth, boolean hashed) {}
 
@@ -51,11 +67,65 @@ final class Holdings {
     final IdentityHashMap<Object, Place> places = new IdentityHashMap<>(2);
     private final Map<Long, Object> byPath = new HashMap<>();
 
+    private final Values values;
+
+    /** Those that lead to the lazy field from which these start, outermost first. */
+    private final List<Holdings> around;
+
+    private final Map<Long, Site> sites = new HashMap<>();
+    private final Map<Long, Holdings> behind = new ConcurrentHashMap<>(0);
+
     Holdings(Field field, Object root, Values values) {
-        name = new StaticField(field.getDeclaringClass().getName(), field.getName());
-        isFinal = Modifier.isFinal(field.getModifiers());
-        inLibrary = values.program.isLibrary(field.getDeclaringClass());
-        ScopedValue.where(SEARCHING, true).run(() -> new Search(values).from(root));
+        this(
+                new StaticField(field.getDeclaringClass().getName(), field.getName()),
+                Modifier.isFinal(field.getModifiers()),
+                values.program.isLibrary(field.getDeclaringClass()),
+                List.of(),
+                root,
+                values);
+    }
+
+    private Holdings(
+            StaticField name, boolean isFinal, boolean inLibrary, List<Holdings> around, Object root, Values values) {
+        this.name = name;
+        this.isFinal = isFinal;
+        this.inLibrary = inLibrary;
+        this.around = around;
+        this.values = values;
+        ScopedValue.where(SEARCHING, true).run(() -> new Search().from(root));
+    }
+
+    /** The paths of the program's lazy fields among these objects. */
+    Set<Long> lazyFields() {
+        return sites.keySet();
+    }
+
+    /**
+     * What one of those leads to, or null while it is empty.
+     *
+     * @param fills whether to call its getter, as the sender of an object has
+     */
+    @Nullable
+    Holdings behind(long path, boolean fills) {
+        Site site = sites.get(path);
+        if (site == null || behind.containsKey(path)) {
+            return behind.get(path);
+        }
+        Object root = fills && values.statics.fillerOf(site.field.member.field) != null
+                ? site.field.filledIn(site.owner, site.form, values)
+                : site.field.member.get(site.owner);
+        if (root != null) {
+            behind.putIfAbsent(
+                    path,
+                    new Holdings(
+                            new StaticField(name.owner(), name.name() + LAZY_STEP + path),
+                            false,
+                            false,
+                            Stream.concat(around.stream(), Stream.of(this)).toList(),
+                            root,
+                            values));
+        }
+        return behind.get(path);
     }
 
     /** Whether this thread is finding paths. The digests that make those up must not ask for paths in turn. */
@@ -69,21 +139,22 @@ final class Holdings {
     }
 
     private final class Search {
-        private final Values values;
         private final Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
         private final Deque<Visit> open = new ArrayDeque<>();
 
         /** These wait, in case there is a better way to them. */
         private final Deque<Visit> doubtful = new ArrayDeque<>();
 
-        Search(Values values) {
-            this.values = values;
-        }
+        private final Deque<Visit> hidden = new ArrayDeque<>();
 
         void from(Object root) {
-            open.add(new Visit(root, new Place(Holdings.this, ITSELF, true, false), 0, false));
-            while (!open.isEmpty() || !doubtful.isEmpty()) {
-                Visit next = open.isEmpty() ? doubtful.remove() : open.remove();
+            Place start = new Place(Holdings.this, ITSELF, true, false, !around.isEmpty(), false);
+            open.add(new Visit(root, start, around.size(), false));
+            while (!open.isEmpty() || !doubtful.isEmpty() || !hidden.isEmpty()) {
+                Visit next = (!open.isEmpty() ? open : !doubtful.isEmpty() ? doubtful : hidden).remove();
+                if (around.stream().anyMatch(outer -> outer.places.containsKey(next.object))) {
+                    continue;
+                }
                 Form form = formOf(next.object);
                 if (isTied(next, form)) {
                     places.putIfAbsent(next.object, next.place);
@@ -130,8 +201,13 @@ final class Holdings {
                 if (!ordinary.isDeclaredImmutable() || !inLibrary) {
                     addInOrder(at, ordinary.parts(object), !ordinary.isLibrary(), ordinary.hashes.areKept());
                 }
+                addLazyFields(at, ordinary);
+            } else if (object instanceof Ref<?> ref) {
+                addInOrder(hide(at), new Object[] {inLibrary ? null : ref.get()}, false, false);
+            } else if (object instanceof CompletableFuture<?> future && future.state() == Future.State.SUCCESS) {
+                addInOrder(hide(at), new Object[] {inLibrary ? null : future.resultNow()}, false, false);
             } else if (object instanceof Enum<?> constant) {
-                addInOrder(at, fieldsOf(constant), true, false);
+                addInOrder(at, fieldsOf(constant, constant.getDeclaringClass()), true, false);
             } else if (object instanceof AtomicReference<?> holder && Member.isJdk(object.getClass())) {
                 addInOrder(at, new Object[] {holder.get()}, false, false);
             } else if (form instanceof ViewForm) {
@@ -144,6 +220,8 @@ final class Holdings {
                 addInOrder(at, ContainerForm.elements(object), true, false);
             } else if (at.hashed && object instanceof Object[] table) {
                 addByContent(at, table, 1, false);
+            } else if ((form == null || form instanceof SimpleForm) && isAuthored(object.getClass())) {
+                visitByReflection(hide(at));
             } else if (form != null) {
                 addInOrder(at, form.parts(object), true, false);
             } else if (object.getClass().isHidden()) {
@@ -155,6 +233,48 @@ final class Holdings {
             }
         }
 
+        private void addLazyFields(Visit at, ObjectForm form) {
+            if (form.isLibrary() || at.place.ambiguous || around.size() == MOST_LAZY_STEPS) {
+                return;
+            }
+            for (LazyField field : form.layout.lazyFields()) {
+                if (field.mayHoldState() && field.isUsedByFunctions(values)) {
+                    long path = step(at.place.path, field.member.toString().hashCode());
+                    sites.put(path, new Site(at.object, form, field));
+                }
+            }
+        }
+
+        private Visit hide(Visit at) {
+            Place place = new Place(
+                    Holdings.this,
+                    at.place.path,
+                    false,
+                    at.place.ambiguous,
+                    true,
+                    at.place.inRef || at.object instanceof Ref);
+            return new Visit(at.object, place, at.depth, false);
+        }
+
+        private boolean isAuthored(Class<?> type) {
+            return !Member.isJdk(type)
+                    && !type.isHidden()
+                    && !type.getName().startsWith("dev.knotwork.")
+                    && !values.program.isLibrary(type);
+        }
+
+        /** Such an object has a codec, or extends one of the JDK's classes. */
+        private void visitByReflection(Visit at) {
+            Object object = at.object;
+            addInOrder(at, fieldsOf(object, object.getClass()), false, false);
+            if (object instanceof Map || object instanceof Set) {
+                boolean ordered = object instanceof SequencedMap || object instanceof SequencedCollection;
+                addByContent(at, ContainerForm.elements(object), object instanceof Map ? 2 : 1, ordered);
+            } else if (object instanceof Collection) {
+                add(at, ContainerForm.elements(object), 0, false, false, false);
+            }
+        }
+
         private static @Nullable Object[] capturedBy(Object lambda) {
             return Stream.of(lambda.getClass().getDeclaredFields())
                     .filter(field -> !Modifier.isStatic(field.getModifiers()) && field.trySetAccessible())
@@ -163,12 +283,12 @@ final class Holdings {
                     .toArray();
         }
 
-        private @Nullable Object[] fieldsOf(Enum<?> constant) {
-            return Layout.hierarchy(constant.getDeclaringClass()).stream()
+        private @Nullable Object[] fieldsOf(Object object, Class<?> type) {
+            return Layout.hierarchy(type).stream()
                     .filter(owner -> !values.program.isLibrary(owner))
                     .flatMap(owner -> Member.declaredBy(owner).stream())
                     .filter(field -> !field.isAnnotationPresent(Cache.class))
-                    .map(field -> RawObjects.get(field, constant))
+                    .map(field -> RawObjects.get(field, object))
                     .toArray();
         }
 
@@ -210,7 +330,7 @@ final class Holdings {
 
         /** Keys that are parts of one large graph would each take a walk of all of it, so deep ones count as alike. */
         private long contentOf(@Nullable Object part) {
-            Key digest = Depth.<@Nullable Key>shallow(() -> Encoder.tryDigest(values, part));
+            Key digest = Depth.<@Nullable Key>shallow(() -> Branches.tryDigest(values, part));
             return digest == null ? 0 : digest.high();
         }
 
@@ -218,7 +338,7 @@ final class Holdings {
             return part != null
                     && (part instanceof Enum
                             ? !Member.isJdk(part.getClass()) && !values.program.isLibrary(part.getClass())
-                            : !Forms.isLeaf(part.getClass()));
+                            : part instanceof Ref || !Forms.isLeaf(part.getClass()));
         }
 
         private void add(
@@ -228,8 +348,11 @@ final class Holdings {
                         Holdings.this,
                         step(from.place.path, step),
                         from.place.ownWay && ownWay && !inLibrary,
-                        from.place.ambiguous || ambiguous);
-                (place.ambiguous ? doubtful : open).add(new Visit(part, place, from.depth + 1, hashed));
+                        from.place.ambiguous || ambiguous,
+                        from.place.hidden,
+                        from.place.inRef);
+                (place.hidden ? hidden : place.ambiguous ? doubtful : open)
+                        .add(new Visit(part, place, from.depth + 1, hashed));
             }
         }
     }

@@ -15,6 +15,7 @@ public final class Immutability {
     private final Forms forms;
     private final boolean identityMatters;
     private @Nullable List<Object> vouchedFor;
+    private @Nullable List<Object> lazy;
     private @Nullable List<Ref<?>> refs;
     private int looks = MAX_LOOKS;
 
@@ -30,13 +31,15 @@ public final class Immutability {
 
     /**
      * Like {@link #isShareable}, but it also takes a library's word that one of its classes is immutable. The arrays in
-     * such objects are put under the write barrier, so that a caller who gets at one anyway is refused.
+     * such objects are put under the write barrier, so that a caller who gets at one anyway is refused. So are objects
+     * with lazy fields, so that the worker knows which calls have filled one.
      */
     public static boolean share(@Nullable Object value, Values values) {
         Immutability look = new Immutability(values.forms, true);
-        List<Object> arrays = new ArrayList<>(0);
-        look.vouchedFor = arrays;
-        return look.holds(value) && arrays.stream().allMatch(values.store::protect);
+        List<Object> guarded = new ArrayList<>(0);
+        look.vouchedFor = guarded;
+        look.lazy = guarded;
+        return look.holds(value) && guarded.stream().allMatch(values.store::protect);
     }
 
     /** Like {@link #share}, but it only asks, and protects nothing. */
@@ -109,6 +112,12 @@ public final class Immutability {
         boolean fixed = identityMatters ? form.nature == Form.Nature.FIXED : form.hasFixedFields();
         if (!fixed || depth > MAX_DEPTH || looks-- < 0) {
             return false;
+        }
+        if (lazy != null && form.filling() != Form.Filling.NONE) {
+            if (form.filling() == Form.Filling.IN_PLACE) {
+                return false;
+            }
+            lazy.add(value);
         }
         for (Object part : form.parts(value)) {
             if (vouchedFor != null && isNumbers(part) && form.isDeclaredImmutable()) {

@@ -60,7 +60,12 @@ public final class Inspection {
 
     /** The digest of the encoding of one of the JDK's values, or null if it has none. No program's codec has a say. */
     public static @Nullable Key digest(Object value) {
-        return Encoder.tryDigest(OF_JDK, value);
+        return Branches.tryDigest(OF_JDK, value);
+    }
+
+    /** Encodes small values. One that would need content of its own gets an {@code UnsupportedOperationException}. */
+    public static Values withoutStore(ClassLoader loader) {
+        return new Values(loader, new NoStore());
     }
 
     /** Whether the class's initializer has ended. Asking does not start it. */

@@ -18,7 +18,6 @@ import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -66,7 +65,7 @@ final class LambdaForm extends Form {
         List<Field> captured = Member.declaredBy(type).stream()
                 .sorted(Comparator.comparingInt(field -> field.getName().length()))
                 .toList();
-        Set<List<String>> called = calledBy(type);
+        Set<List<String>> called = Inspection.calledBy(type);
         List<Integer> fitting = IntStream.range(0, host.sites.size())
                 .filter(i -> makes(host.sites.get(i), type, captured, called))
                 .boxed()
@@ -104,31 +103,6 @@ final class LambdaForm extends Form {
         return site.invocationType().descriptorString().equals(factory)
                 && called.contains(List.of(
                         owner.substring(1, owner.length() - 1), target.methodName(), target.lookupDescriptor()));
-    }
-
-    /** The owner, name and descriptor of each method in a hidden class's constant pool, since it has no class file. */
-    private static Set<List<String>> calledBy(Class<?> type) {
-        MethodHandles.Lookup trusted = RawObjects.trustedLookup();
-        try {
-            Class<?> pools = Class.forName("jdk.internal.reflect.ConstantPool");
-            Object pool = trusted.findVirtual(Class.class, "getConstantPool", MethodType.methodType(pools))
-                    .invoke(type);
-            int size = (int) trusted.findVirtual(pools, "getSize", MethodType.methodType(int.class))
-                    .invoke(pool);
-            MethodHandle member =
-                    trusted.findVirtual(pools, "getMemberRefInfoAt", MethodType.methodType(String[].class, int.class));
-            Set<List<String>> found = new HashSet<>();
-            for (int i = 1; i < size; i++) {
-                try {
-                    found.add(List.of((String[]) member.invoke(pool, i)));
-                } catch (IllegalArgumentException _) {
-                    // This entry is no member.
-                }
-            }
-            return found;
-        } catch (Throwable thrown) {
-            throw RawObjects.impossible(thrown);
-        }
     }
 
     private Host hostOf(Class<?> type) {

@@ -86,10 +86,26 @@ public final class LargeArguments {
         return ref;
     }
 
+    /** The argument, or only the {@code Ref}s in it if it is known to be large. */
+    @Nullable
+    Object changeablePartOf(@Nullable Object argument) {
+        Ref<?> ref = recall(argument);
+        return ref == null ? argument : refsIn(ref);
+    }
+
+    private List<Ref<?>> refsIn(Ref<?> large) {
+        return inside.get(large, _ -> List.copyOf(Immutability.refsIn(large.get(), values.forms)));
+    }
+
     /** Writes what decodes to the content itself. */
     public void write(Encoder out, Ref<?> ref) {
-        inside.get(ref, _ -> Immutability.refsIn(ref.get(), values.forms)).forEach(Refs::check);
+        List<Ref<?>> refs = refsIn(ref);
+        refs.forEach(Refs::check);
         out.writeByte(values.forms.bind(Refs.StandIn.class).tag());
-        values.refs.write(out, ref, false);
+        if (out.isLikeness() && !refs.isEmpty()) {
+            values.refs.writeLikeness(out, ref);
+        } else {
+            values.refs.write(out, ref, false);
+        }
     }
 }

@@ -20,6 +20,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -116,6 +120,13 @@ final class Layout {
         fixed = base == null && state.stream().allMatch(member -> Modifier.isFinal(member.field.getModifiers()));
     }
 
+    List<LazyField> lazyFields() {
+        return entries.stream()
+                .filter(entry -> entry.role == Role.LAZY)
+                .map(entry -> Objects.requireNonNull(entry.lazy))
+                .toList();
+    }
+
     private static boolean isSimple(Class<?> type) {
         return type.isPrimitive() || Forms.isLeaf(type);
     }
@@ -205,6 +216,20 @@ final class Layout {
             case Number number -> number;
             case String text -> text;
             default -> null;
+        };
+    }
+
+    /** Like {@link #emptyLike}, which the released encoding uses, but it also empties the JDK's sorted collections. */
+    static @Nullable Object emptied(@Nullable Object cache) {
+        if (cache == null || !Member.isJdk(cache.getClass())) {
+            return cache;
+        }
+        return switch (cache) {
+            case TreeMap<?, ?> map -> new TreeMap<>(map.comparator());
+            case TreeSet<?> set -> new TreeSet<>(set.comparator());
+            case ConcurrentSkipListMap<?, ?> map -> new ConcurrentSkipListMap<>(map.comparator());
+            case ConcurrentSkipListSet<?> set -> new ConcurrentSkipListSet<>(set.comparator());
+            default -> emptyLike(cache);
         };
     }
 

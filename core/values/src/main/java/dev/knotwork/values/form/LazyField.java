@@ -2,9 +2,12 @@ package dev.knotwork.values.form;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.fields.Effects;
+import dev.knotwork.values.form.ProgramStatics.Print;
 import java.lang.reflect.Method;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,15 @@ final class LazyField {
         this.trusted = trusted;
         this.empty = member.zero();
         this.repeatable = isHashCode() || Effects.keepsToItsObjects(this.getter);
+    }
+
+    static Form.Filling fillingOf(List<LazyField> fields, Values values) {
+        if (fields.isEmpty()) {
+            return Form.Filling.NONE;
+        }
+        return fields.stream().allMatch(lazy -> values.statics.fillerOf(lazy.member.field) != null)
+                ? Form.Filling.AT_ONCE
+                : Form.Filling.IN_PLACE;
     }
 
     /** Whether a caller might change what the getter gives it. */
@@ -85,6 +97,46 @@ final class LazyField {
         return comparison != null && comparison.isFill(this, owner, held, form, out) ? empty : held;
     }
 
+    /** What a {@link ConstantDigest} holds of the field. */
+    @Nullable
+    Object stateInConstant(Object owner, ObjectForm form, Encoder out) {
+        Object held = member.get(owner);
+        Values values = out.values;
+        if (held == null || (empty != null && empty.equals(held)) || form.isView(held, owner, out)) {
+            return empty;
+        }
+        if (repeatable) {
+            return state(owner, out);
+        }
+        if (form.isLibrary() ? Immutability.isUnchanging(held, values) : !isUsedByFunctions(values)) {
+            return empty;
+        }
+        // In main the getter may have effects. On a worker it can have none, and earlier calls decide if it has run.
+        boolean isFill = values.statics.isWorker()
+                && values.statics.fillerOf(member.field) != null
+                && Objects.requireNonNull(out.comparison).isFill(this, owner, held, form, out);
+        return isFill ? empty : held;
+    }
+
+    boolean isUsedByFunctions(Values values) {
+        return values.program.isCalledByFunctions(getter.getName());
+    }
+
+    /** The value of a constant's field, which the sender had filled. It is empty if the getter fails here. */
+    @Nullable
+    Object filledIn(Object owner, ObjectForm form, Values values) {
+        if (!Objects.equals(member.get(owner), empty)) {
+            return member.get(owner);
+        }
+        Object filled = values.statics.fillerOf(member.field) != null ? owner : form.twin(owner, true);
+        try {
+            var _ = RawObjects.call(getter, filled);
+        } catch (RuntimeException _) {
+            return empty;
+        }
+        return member.get(filled);
+    }
+
     /** What to write for a field that is state, although a function may fill it. */
     @Nullable
     Object stateUnlessFilled(Object owner, ObjectForm form, Encoder out) {
@@ -107,11 +159,25 @@ final class LazyField {
             return (returned == again
                             || getter.getReturnType() == void.class
                             || (getter.getReturnType().isPrimitive() && Objects.equals(returned, again)))
-                    && out.areAlike(held, owner, again, twin, copies);
+                    && areAlike(out, held, owner, again, twin, copies);
         } catch (RuntimeException _) {
             return false;
         } finally {
             member.set(twin, before);
+        }
+    }
+
+    /** A value that cannot be passed, such as a {@code Pattern}, is compared as static state is. */
+    private static boolean areAlike(
+            Encoder out, Object held, Object owner, @Nullable Object again, Object twin, Copies copies) {
+        try {
+            return Branches.areAlike(out, held, owner, again, twin, copies);
+        } catch (Refusal _) {
+            Print print = out.values.statics.fingerprintOf(held);
+            return print != null
+                    && !print.hasMemos()
+                    && again != null
+                    && print.equals(out.values.statics.fingerprintOf(again));
         }
     }
 }

@@ -44,6 +44,9 @@ final class ObjectForm extends Form {
     final StoredHashes hashes;
     final boolean hasIdentity;
 
+    /** Its fields that are on the program's list of caches. */
+    final List<String> listedCaches;
+
     private final Entry[] entries;
     private final Supplier<Object> allocator;
     private final Values values;
@@ -51,6 +54,8 @@ final class ObjectForm extends Form {
     private final boolean hasCaches;
     private final boolean declaredImmutable;
     private final int shape;
+    private final boolean mayHoldHash;
+    private final Filling filling;
 
     /**
      * A bit for each of its {@link ScratchFields} that the program asks for. It is written with each object, so that a call which was
@@ -73,13 +78,20 @@ final class ObjectForm extends Form {
         this.hasIdentity = hasIdentity;
         this.values = values;
         entries = layout.entries.toArray(Entry[]::new);
+        listedCaches = layout.entries.stream()
+                .map(entry -> entry.member().toString())
+                .filter(values.program::isListedAsCache)
+                .toList();
         allocator = allocatorOf(type, values.program.fieldAccess());
         remaking = new Remaking(this, values);
         hashes = new StoredHashes(
                 this, layout.state.stream().map(member -> member.field).toList(), values.forms);
+        mayHoldHash = StoredHashes.mayHoldIdentityHash(
+                layout.state.stream().map(member -> member.field).toList());
         interned = hasIdentity && keepsRegistry(type);
         declaredImmutable = layout.library && Remaking.isImmutableBean(type);
         hasCaches = !layout.library && entries.length > layout.state.size();
+        filling = LazyField.fillingOf(layout.lazyFields(), values);
         askedScratch = IntStream.range(0, entries.length)
                 .filter(i -> layout.scratch.getOrDefault(entries[i].member(), Set.of()).stream()
                         .anyMatch(values.program::isCalled))
@@ -147,6 +159,11 @@ final class ObjectForm extends Form {
     }
 
     @Override
+    Filling filling() {
+        return filling;
+    }
+
+    @Override
     boolean isConstant(Object value) {
         return values.constants.travelsByName(value, this);
     }
@@ -185,6 +202,9 @@ final class ObjectForm extends Form {
                     && !Objects.equals(held[i], entries[i].empty())
                     && hashes.isKeptIn(field);
         }
+        if (mayHoldHash && !measured && out.isExact()) {
+            StoredHashes.checkForIdentityHash(type, held);
+        }
         measured &= way == Way.BY_FIELDS && out.isSent();
         out.writeNumber(
                 (Integer.toUnsignedLong(askedScratch) << SCRATCH_SHIFT) | (measured ? MEASURED : 0) | way.ordinal());
@@ -211,23 +231,40 @@ final class ObjectForm extends Form {
         Member member = entry.member();
         return switch (entry.role()) {
             case STATE, NOTE ->
-                (out.comparison != null && isUnseen(entry)) || (out.isPortable() && hashes.isKeptIn(member.field))
+                (out.comparison != null && isUnseen(entry) && !(entry.role() == Role.NOTE && out.comparison.keepsNotes))
+                                || leavesOutHash(member, owner, out)
                         ? entry.empty()
                         : member.get(owner);
             case BLANK, DERIVED -> entry.empty();
-            case EMPTIED -> Layout.emptyLike(member.get(owner));
-            case SERIAL, THREAD_LOCAL -> member.get(owner);
-            case LAZY ->
-                isView(member.get(owner), owner, out)
-                        ? null
-                        : Objects.requireNonNull(entry.lazy()).state(owner, out);
+            case EMPTIED -> ignoresCaches(out) ? null : Layout.emptied(member.get(owner));
+            case SERIAL -> ignoresCaches(out) ? null : member.get(owner);
+            case THREAD_LOCAL -> member.get(owner);
+            case LAZY -> contentOf(Objects.requireNonNull(entry.lazy()), owner, out);
             case FILLED -> Objects.requireNonNull(entry.lazy()).stateUnlessFilled(owner, this, out);
             case VIEW -> isView(member.get(owner), owner, out) ? null : member.get(owner);
         };
     }
 
+    private @Nullable Object contentOf(LazyField lazy, Object owner, Encoder out) {
+        if (out.constant != null) {
+            return out.constant.contentOf(lazy, owner, this, out);
+        }
+        return isView(lazy.member.get(owner), owner, out) ? null : lazy.state(owner, out);
+    }
+
+    private boolean leavesOutHash(Member member, Object owner, Encoder out) {
+        return out.isPortable()
+                && hashes.isKeptIn(member.field)
+                && (out.constant == null || out.constant.leavesOutHash(member, owner, this));
+    }
+
+    /** A cache that cannot be emptied is copied whole, but a function may fill it all the same. */
+    private static boolean ignoresCaches(Encoder out) {
+        return out.constant != null || (out.comparison != null && out.namesConstants());
+    }
+
     /** Anything but a collection may be compared by identity, so only a comparison leaves that out. */
-    private boolean isView(@Nullable Object held, Object owner, Encoder out) {
+    boolean isView(@Nullable Object held, Object owner, Encoder out) {
         return (held instanceof Iterable || held instanceof Map || out.comparison != null)
                 && held != null
                 && held != owner

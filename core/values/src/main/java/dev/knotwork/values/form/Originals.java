@@ -5,16 +5,16 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The objects that a body was given, by their numbers. Bytes alone do not show that two like ones have changed places. */
-final class Originals {
+public final class Originals {
     final List<@Nullable Object> inOrder;
     private @Nullable IdentityHashMap<Object, Integer> numbers;
 
-    Originals(List<@Nullable Object> inOrder) {
+    public Originals(List<@Nullable Object> inOrder) {
         this.inOrder = inOrder;
     }
 
     /** It is -1 for an object that was not given. */
-    int numberOf(Object object) {
+    public int numberOf(Object object) {
         if (numbers == null) {
             numbers = new IdentityHashMap<>(inOrder.size());
             for (int number = 0; number < inOrder.size(); number++) {

@@ -17,9 +17,22 @@ public interface ProgramClasses {
         return false;
     }
 
+    /** Tells of a class before any object of it is copied, or made by its code. */
+    default void copying(Class<?> type) {}
+
     /** Whether the program vouches for a field that it cannot mark, such as {@code org.other.Curve.memo}. */
     default boolean isListedAsCache(String field) {
         return false;
+    }
+
+    /** Those fields, in the list's order. */
+    default List<String> listedCaches() {
+        return List.of();
+    }
+
+    /** The program as it was before this entry, and those after it, were added to its list of caches. */
+    default ProgramClasses beforeListing(String field) {
+        return this;
     }
 
     /** Whether a well-known library's field is listed as one that is filled again on first use if it is null or zero. */
@@ -35,6 +48,21 @@ public interface ProgramClasses {
     /** Whether any code that the program can run calls a method with this name. The first answer may take a second. */
     default boolean isCalled(String method) {
         return true;
+    }
+
+    /** Whether the authors' code that functions can run calls a method with this name. */
+    default boolean isCalledByFunctions(String method) {
+        return true;
+    }
+
+    /** Whether that code asks for a parallel stream. */
+    default boolean usesParallelStreams() {
+        return false;
+    }
+
+    /** Whether any of the authors' functions accepts its first answer. */
+    default boolean hasFirstAnswers() {
+        return false;
     }
 
     /** The libraries' static final fields that are declared as one of these types, in one of their packages. */

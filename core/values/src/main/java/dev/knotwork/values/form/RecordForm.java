@@ -22,6 +22,7 @@ final class RecordForm extends Form {
     private final Component[] components;
     private final RecordMaker maker;
     private final int shape;
+    private final boolean mayHoldHash;
 
     /** Null unless it keeps a hash code. */
     final @Nullable StoredHashes hashes;
@@ -38,6 +39,7 @@ final class RecordForm extends Form {
                 !forms.isReleased() && Arrays.stream(fields).anyMatch(field -> mayHashOtherwise(field.getType()));
         StoredHashes stored = mayKeep ? new StoredHashes(this, List.of(fields), forms) : null;
         hashes = stored != null && stored.areKept() ? stored : null;
+        mayHoldHash = hashes == null && StoredHashes.mayHoldIdentityHash(List.of(fields));
     }
 
     private static boolean mayHashOtherwise(Class<?> type) {
@@ -46,6 +48,9 @@ final class RecordForm extends Form {
 
     @Override
     void write(Encoder out, Object value, Slot slot) {
+        if (mayHoldHash && out.isExact()) {
+            StoredHashes.checkForIdentityHash(type, parts(value));
+        }
         for (Component component : components) {
             Primitive primitive = component.slot.primitive;
             if (primitive == Primitive.INT || primitive == Primitive.LONG) {

@@ -19,7 +19,7 @@ final class RefObjects {
     private static final int MOST_PAIRED = 16;
 
     private final Key key;
-    private final Set<Object> objects = Collections.newSetFromMap(new IdentityHashMap<>());
+    final Set<Object> objects = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Set<RefObjects> checked = Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
     private RefObjects(Key key) {
@@ -72,7 +72,7 @@ final class RefObjects {
         checked.add(other);
     }
 
-    private void checkApartFrom(Set<Object> others) {
+    void checkApartFrom(Set<Object> others) {
         Set<Object> fewer = others.size() < objects.size() ? others : objects;
         for (Object each : fewer) {
             if (others.contains(each) && objects.contains(each)) {

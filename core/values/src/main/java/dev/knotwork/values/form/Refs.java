@@ -15,7 +15,13 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.lang.ref.SoftReference;
 import java.lang.reflect.Constructor;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.ReentrantLock;
@@ -38,7 +44,9 @@ final class Refs {
             @Nullable Thread writer,
             CompletableFuture<@Nullable Storing> storing,
             Supplier<@Nullable RefSeal> seal,
-            Supplier<@Nullable RefObjects> objects) {
+            Supplier<@Nullable RefObjects> objects,
+            Supplier<@Nullable RefPlaces> places,
+            @Nullable Fetched fetched) {
         void check() {
             RefSeal known = seal.get();
             if (known != null) {
@@ -47,11 +55,17 @@ final class Refs {
         }
     }
 
-    /** One copy of stored content. It has no seal if it is deeply immutable, or if writes to it are refused. */
+    /**
+     * One copy of stored content. It has no seal if it is deeply immutable, or if writes to it are refused.
+     *
+     * @param isPrivate whether it is immutable but for lazy fields that are filled in place, so that each reader needs its own
+     */
     record Copy(
             @Nullable Object content,
             @Nullable RefSeal seal,
-            @Nullable RefObjects objects) {}
+            @Nullable RefObjects objects,
+            @Nullable RefPlaces places,
+            boolean isPrivate) {}
 
     private static final VarHandle RECEIPT =
             RawObjects.reflect(() -> MethodHandles.privateLookupIn(Ref.class, MethodHandles.lookup())
@@ -72,6 +86,9 @@ final class Refs {
     private final Cache<Key, Ref<?>> recent =
             Caffeine.newBuilder().softValues().executor(Runnable::run).build();
 
+    private final Cache<Ref<?>, Likeness> likenesses =
+            Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
+
     private final Runnable release = recent::invalidateAll;
 
     Refs(Values values) {
@@ -85,18 +102,58 @@ final class Refs {
         if (out.naming == Constants.Naming.AS_RELEASED) {
             return;
         }
+        if (mayChange && out.isLikeness()) {
+            writeLikeness(out, ref);
+            return;
+        }
         // The program's own Ref has one receipt, which is for the current encoding.
         Refs keeper = mayChange ? values.current().refs : this;
         Key key = null;
         while (key == null) {
             key = keeper.tryToStore(ref, out, mayChange);
         }
-        RefObjects objects =
-                out.isExact() && RECEIPT.getVolatile(ref) instanceof Receipt receipt ? receipt.objects.get() : null;
+        RefObjects objects = out.comparison == null ? objectsOf(ref) : null;
         if (objects != null) {
             out.noteRef(objects);
         }
+        RefPlaces places = out.comparison == null ? placesOf(ref) : null;
+        if (places != null) {
+            out.refsMet = out.refsMet == null ? new RefsMet() : out.refsMet;
+            out.refsMet.add(new RefsMet.Met(mayChange ? ref : null, key, places, objects, null));
+        }
+        if (out.refs != null) {
+            out.refs.add(ref);
+        }
         out.writeName(keeper == this ? key : values.released().nameOf(ref, key));
+    }
+
+    private static @Nullable RefObjects objectsOf(Ref<?> ref) {
+        return RECEIPT.getVolatile(ref) instanceof Receipt receipt ? receipt.objects.get() : null;
+    }
+
+    private static @Nullable RefPlaces placesOf(Ref<?> ref) {
+        return RECEIPT.getVolatile(ref) instanceof Receipt receipt ? receipt.places.get() : null;
+    }
+
+    /** Null unless this process has the content, and that holds something mutable or another {@code Ref}. */
+    static RefsMet.@Nullable Met atHand(Ref<?> ref, RefsMet.@Nullable Met around) {
+        if (!(RECEIPT.getVolatile(ref) instanceof Receipt receipt)) {
+            return null;
+        }
+        RefPlaces places = receipt.places.get();
+        Storing storing = places == null ? null : receipt.storing.join();
+        return places == null || storing == null
+                ? null
+                : new RefsMet.Met(ref, storing.key(), places, receipt.objects.get(), around);
+    }
+
+    void writeLikeness(Encoder out, Ref<?> ref) {
+        Likeness known = likenesses.getIfPresent(ref);
+        if (known == null) {
+            known = Likeness.ofContent(values, ref.get());
+            likenesses.put(ref, known);
+        }
+        known.writeTo(out);
     }
 
     /** Throws if the content is found changed, as when the {@code Ref} is written. */
@@ -123,11 +180,34 @@ final class Refs {
                                     null,
                                     CompletableFuture.completedFuture(new Storing(key, DURABLE)),
                                     fetched::unwatched,
-                                    fetched::objects));
+                                    fetched::objects,
+                                    fetched::places,
+                                    fetched));
                     return ref;
                 }));
         check(known);
+        if (in.refs != null) {
+            in.refs.add(known);
+        }
         return known;
+    }
+
+    /** Reads what a {@link StandIn} stands for. */
+    @Nullable
+    Object readContent(Decoder in) {
+        Ref<?> ref = read(in);
+        Fetched fetched = RECEIPT.getVolatile(ref) instanceof Receipt receipt ? receipt.fetched : null;
+        return fetched == null ? ref.get() : fetched.contentFor(null);
+    }
+
+    /** Reads a place in a {@code Ref}, and gives what this process's copy has there. */
+    @Nullable
+    Object readPlace(Decoder in) {
+        Receipt receipt = (Receipt) RECEIPT.getVolatile(read(in));
+        Copy copy = Objects.requireNonNull(receipt.fetched).copyFor(null);
+        in.keep(copy);
+        int number = in.readInt();
+        return copy.places == null ? null : copy.places.at(number);
     }
 
     /** Makes a value durable. No declared type is used, so that its digest is the same wherever it is passed. */
@@ -144,6 +224,7 @@ final class Refs {
     Key likenessOf(@Nullable Object content) {
         return Depth.walk(() -> {
             Encoder out = new Encoder(values, null, Envelope.VALUE, Content.MAX_REF_BYTES, 0);
+            out.isContent = true;
             out.skipUnseen();
             out.write(content, Slot.ANY);
             return out.finishAsContent();
@@ -153,18 +234,32 @@ final class Refs {
     Copy fetch(Key key) {
         return Depth.walk(() -> {
             Decoder in = new Decoder(values, Envelope.spilled(key));
+            Map<Form.Filling, List<Object>> lazy = new EnumMap<>(Form.Filling.class);
+            in.collectLazy(lazy);
+            List<Ref<?>> refs = new ArrayList<>(0);
+            in.refs = refs;
             Object content = in.read(Slot.ANY);
+            boolean isPrivate = in.mutablesRead() == 0 && lazy.containsKey(Form.Filling.IN_PLACE);
+            if (in.mutablesRead() == 0 && !isPrivate) {
+                lazy.getOrDefault(Form.Filling.AT_ONCE, List.of()).forEach(values.store::protect);
+            }
             return new Copy(
                     content,
                     in.mutablesRead() == 0 ? null : new RefSeal(this, key, content, in.position()),
-                    RefObjects.among(in.numbered(), key, values.forms));
+                    RefObjects.among(in.numbered(), key, values.forms),
+                    RefPlaces.ofCopy(in.numbered(), refs),
+                    isPrivate);
         });
     }
 
     private Encoder encode(@Nullable Object content, @Nullable ChunkStore store, int depth, boolean mergesEqual) {
         Encoder out =
                 new Encoder(values, store, Envelope.VALUE, Content.MAX_REF_BYTES, depth).mergingEqual(mergesEqual);
+        out.isContent = true;
+        out.refs = new ArrayList<>(0);
+        out.keepSplitPoints();
         out.write(content, Slot.ANY);
+        out.writeMakers(values.statics::makerOf);
         return out;
     }
 
@@ -181,8 +276,14 @@ final class Refs {
             }
             return storing == null ? null : storing.key();
         }
-        Receipt mine =
-                new Receipt(values.store, Thread.currentThread(), new CompletableFuture<>(), () -> null, () -> null);
+        Receipt mine = new Receipt(
+                values.store,
+                Thread.currentThread(),
+                new CompletableFuture<>(),
+                () -> null,
+                () -> null,
+                () -> null,
+                null);
         if (!RECEIPT.compareAndSet(ref, seen, mine)) {
             return null;
         }
@@ -190,13 +291,15 @@ final class Refs {
             Object content = ref.get();
             // The program's own Ref has one digest wherever it goes, and saved first answers depend on that digest.
             Encoder out = encode(content, values.store, holder.depth(), holder.mergesEqual && !mayChange);
+            holder.newContentBytes += out.position() + out.newContentBytes;
             Storing storing = out.beginStoring();
             // Even what looks immutable may be a view, which its maker can change from behind.
             RefSeal seal = mayChange ? new RefSeal(this, storing.key(), content, out.position()) : null;
             Map<Object, Integer> numbered = out.numbered();
             RefObjects objects =
                     RefObjects.among(numbered == null ? null : numbered.keySet(), storing.key(), values.forms);
-            Receipt done = new Receipt(values.store, null, mine.storing, () -> seal, () -> objects);
+            RefPlaces places = RefPlaces.ofOriginal(out);
+            Receipt done = new Receipt(values.store, null, mine.storing, () -> seal, () -> objects, () -> places, null);
             RECEIPT.setVolatile(ref, done);
             CompletableFuture<?> durable = storing.durable().whenComplete((_, failure) -> {
                 if (failure != null) {
@@ -215,11 +318,16 @@ final class Refs {
         }
     }
 
-    /** Holds content softly, so that a cached result which names a gigabyte does not pin it. */
+    /** Holds content softly, so that a cached result which names a gigabyte does not pin it, if it can be fetched again. */
     private final class Fetched implements Supplier<@Nullable Object> {
         private final Key key;
         private final ReentrantLock fetching = new ReentrantLock();
         private volatile SoftReference<Copy> held = new SoftReference<>(null);
+
+        @SuppressWarnings("unused") // It only keeps the soft reference from being cleared.
+        private @Nullable Copy pinned;
+
+        private final Map<Object, Copy> ofReaders = Collections.synchronizedMap(new WeakHashMap<>(0));
 
         /** Code that is no function's body has had the content, such as {@code main}. */
         private volatile boolean unwatched;
@@ -230,20 +338,52 @@ final class Refs {
 
         @Override
         public @Nullable Object get() {
+            Object content = contentFor(values.statics.reader());
+            values.store.delivering();
+            return content;
+        }
+
+        /** @param reader null for one who will not ask again */
+        @Nullable
+        Object contentFor(@Nullable Object reader) {
+            return copyFor(reader).content;
+        }
+
+        Copy copyFor(@Nullable Object reader) {
             Copy copy = held.get();
             if (copy == null || isSpoilt(copy)) {
                 copy = fetch();
             }
+            if (copy.isPrivate) {
+                return privateCopy(reader);
+            }
             if (copy.seal != null && !values.store.watch(copy.seal) && !unwatched) {
                 unwatched = true;
             }
-            return copy.content;
+            return copy;
+        }
+
+        private Copy privateCopy(@Nullable Object reader) {
+            Copy copy = reader == null ? null : ofReaders.get(reader);
+            if (copy == null) {
+                copy = decode();
+                if (reader != null) {
+                    ofReaders.put(reader, copy);
+                }
+            }
+            return copy;
         }
 
         @Nullable
         RefObjects objects() {
             Copy copy = held.get();
             return copy == null ? null : copy.objects;
+        }
+
+        @Nullable
+        RefPlaces places() {
+            Copy copy = held.get();
+            return copy == null ? null : copy.places;
         }
 
         @Nullable
@@ -262,14 +402,23 @@ final class Refs {
             try {
                 Copy copy = held.get();
                 if (copy == null || isSpoilt(copy)) {
-                    copy = Refs.this.fetch(key);
+                    copy = decode();
                     if (copy.seal != null && values.store.protect(copy.content)) {
-                        copy = new Copy(copy.content, null, copy.objects);
+                        copy = new Copy(copy.content, null, copy.objects, copy.places, false);
                     }
                     held = new SoftReference<>(copy);
+                    pinned = values.store.closesEarly() ? copy : null;
                     unwatched = false;
                 }
                 return copy;
+            } finally {
+                fetching.unlock();
+            }
+        }
+
+        private Copy decode() {
+            try {
+                return Refs.this.fetch(key);
             } catch (RuntimeException e) {
                 KnotworkException failure = Refusal.explain("Cannot read the content of a Ref", e);
                 values.store.fetchFailed(failure);
@@ -277,8 +426,6 @@ final class Refs {
             } catch (Error e) {
                 values.store.fetchFailed(e);
                 throw e;
-            } finally {
-                fetching.unlock();
             }
         }
     }

@@ -109,7 +109,7 @@ final class ReleasedConstants {
             }
         }
         boolean identity = ReleasedObjectForm.hasIdentity(form.type);
-        for (StaticField name : values.program.ownConstants()) {
+        for (StaticField name : values.visible(values.program.ownConstants())) {
             Field field = resolve(name);
             if (field == null
                     || !(identity
@@ -176,7 +176,7 @@ final class ReleasedConstants {
 
     /** Null if it cannot be encoded. */
     private @Nullable Key digest(Object value) {
-        return Encoder.tryDigest(values, value);
+        return Branches.tryDigest(values, value);
     }
 
     private @Nullable Field resolve(StaticField name) {

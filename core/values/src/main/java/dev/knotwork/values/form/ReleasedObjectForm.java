@@ -26,6 +26,7 @@ final class ReleasedObjectForm extends Form {
     private final boolean interned;
     private final boolean hasOwnCaches;
     private final int shape;
+    private final Filling filling;
     private final ProgramClasses program;
     private final Forms forms;
 
@@ -47,6 +48,7 @@ final class ReleasedObjectForm extends Form {
         replacer = layout.library ? SerialHooks.inherited(type, "writeReplace") : null;
         interned = hasIdentity(type) && layout.resolver == null && replacer == null && ObjectForm.keepsRegistry(type);
         hasOwnCaches = !layout.library && !(layout.lazy.isEmpty() && layout.blanks.isEmpty());
+        filling = LazyField.fillingOf(layout.lazy, values);
         program = values.program;
         forms = values.forms;
         askedScratch = IntStream.range(0, state.length)
@@ -115,6 +117,11 @@ final class ReleasedObjectForm extends Form {
     }
 
     @Override
+    Filling filling() {
+        return filling;
+    }
+
+    @Override
     Object constant(Key name) {
         return constants.named(name);
     }
@@ -128,6 +135,7 @@ final class ReleasedObjectForm extends Form {
             Object replacement = replacement(replacer, value, forms);
             out.writeByte(replacement == null ? WHOLE : REPLACED);
             if (replacement != null) {
+                out.noteProxy(replacement, value);
                 out.write(replacement, Slot.ANY);
                 return;
             }

@@ -65,9 +65,10 @@ final class Remaking {
                         .anyMatch(owner -> owner.getName().startsWith("com.google.common.collect.Immutable"));
     }
 
-    /** Whether it is a Guava cache with no entries, whose serial form keeps its settings. */
+    /** Whether it is a Guava cache with no entries, whose serial form keeps its settings. Nobody may ask a shared one. */
     boolean isEmptyCache(Object value) {
-        if (!form.type.getName().startsWith("com.google.common.cache.LocalCache$Local")) {
+        if (!form.type.getName().startsWith("com.google.common.cache.LocalCache$Local")
+                || values.statics.isShared(value)) {
             return false;
         }
         Method size = RawObjects.reflect(
@@ -113,10 +114,10 @@ final class Remaking {
 
     /** Turns what was read into the object that it stands for. */
     Object finish(Decoder in, Object copy, Way way) {
-        Key sent = way == Way.LOOKED_UP ? Encoder.tryDigest(values, form.parts(copy)) : null;
+        Key sent = way == Way.LOOKED_UP ? Branches.tryDigest(values, form.parts(copy)) : null;
         Object made = resolve(copy);
         if (sent != null
-                && (made.getClass() != form.type || !sent.equals(Encoder.tryDigest(values, form.parts(made))))) {
+                && (made.getClass() != form.type || !sent.equals(Branches.tryDigest(values, form.parts(made))))) {
             throw new Refusal("it holds a " + form.type.getTypeName() + " from its library's registry, which has"
                     + " another value on this JVM. Pass a copy, or make its value the same everywhere");
         }

@@ -82,7 +82,7 @@ public final class ScalarForms {
         forms.add(leaf(
                 Refs.StandIn.class,
                 (out, standIn) -> out.writeName(standIn.content()),
-                in -> in.values.refs.read(in).get()));
+                in -> in.values.refs.readContent(in)));
         forms.add(leaf(
                 ClassName.class,
                 (out, name) -> out.writeString(name.type.getName()),
@@ -177,7 +177,9 @@ public final class ScalarForms {
 
     /** By reflection, a function could run code of the program's that its identity does not cover. */
     private static void write(Encoder out, Class<?> type) {
-        if (!Member.isJdk(type) && !out.values.program.isLibrary(type) && !out.isInView()) {
+        // Release 0.1.0 let any class through in a view, and first answers must keep those keys.
+        boolean isAllowed = out.isInView() && (type == out.views().elementType || !out.isExact());
+        if (!Member.isJdk(type) && !out.values.program.isLibrary(type) && !isAllowed) {
             throw Substitutes.refuse(Class.class);
         }
         out.writeString(type.getName());

@@ -1,5 +1,6 @@
 package dev.knotwork.values.form;
 
+import dev.knotwork.Ref;
 import dev.knotwork.values.content.Refusal;
 import java.lang.reflect.GenericArrayType;
 import java.lang.reflect.ParameterizedType;
@@ -47,6 +48,13 @@ public final class Slot {
             case WildcardType type -> of(type.getUpperBounds()[0]);
             default -> ANY;
         };
+    }
+
+    /** Whether a value in this place can hold other objects. */
+    public boolean mayHoldParts() {
+        return type.isArray()
+                ? !type.componentType().isPrimitive()
+                : type == Ref.class || !(type.isPrimitive() || Forms.isLeaf(type));
     }
 
     /** The slot of a type argument. */

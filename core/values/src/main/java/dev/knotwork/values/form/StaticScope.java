@@ -1,17 +1,23 @@
 package dev.knotwork.values.form;
 
+import dev.knotwork.Ref;
 import dev.knotwork.values.content.Refusal;
 import dev.knotwork.values.form.Holdings.Place;
 import dev.knotwork.values.form.ProgramClasses.StaticField;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,31 +26,44 @@ import org.jspecify.annotations.Nullable;
  * initialized, since it can hold nothing before.
  */
 final class StaticScope {
-    private static final Comparator<Place> BEST_FIRST = Comparator.comparing(Place::ambiguous)
+    private static final Comparator<Place> BEST_FIRST = Comparator.comparing(Place::hidden)
+            .thenComparing(Place::ambiguous)
             .thenComparing(place -> place.path() != Holdings.ITSELF)
             .thenComparing(place -> place.holdings().name.owner())
             .thenComparing(place -> place.holdings().name.name());
 
-    /** @param forced whether to initialize its class */
-    private record Candidate(Field field, boolean forced) {}
+    /** A static or a lazy field. It gives null while it is empty. */
+    private interface Candidate {
+        @Nullable
+        Holdings search();
+    }
 
     /** Never changed once it is shared. Threads that race make equal ones, with no lock, since initializers run meanwhile. */
     private record Found(List<Candidate> waiting, IdentityHashMap<Object, List<Place>> places) {}
 
-    private final Function<Field, @Nullable Holdings> search;
+    private final ProgramStatics statics;
+
+    /** The classes that it initializes itself, whose fields every JVM therefore finds. */
+    private final Set<String> forcedOwners;
+
     private volatile Found found;
 
-    StaticScope(Collection<Field> forced, Collection<Field> others, Function<Field, @Nullable Holdings> search) {
-        this.search = search;
-        found = new Found(
-                Stream.concat(
-                                forced.stream().map(field -> new Candidate(field, true)),
-                                others.stream()
-                                        .filter(field -> !forced.contains(field))
-                                        .map(field -> new Candidate(field, false)))
-                        .distinct()
-                        .toList(),
-                new IdentityHashMap<>(0));
+    StaticScope(
+            Collection<Field> forced,
+            Collection<Field> others,
+            Function<Field, @Nullable Holdings> search,
+            ProgramStatics statics) {
+        this.statics = statics;
+        forcedOwners = forced.stream()
+                .map(field -> field.getDeclaringClass().getName())
+                .collect(Collectors.toSet());
+        List<Candidate> waiting = new ArrayList<>();
+        Stream.concat(forced.stream(), others.stream()).distinct().forEach(field -> {
+            boolean isForced = forced.contains(field);
+            waiting.add(
+                    () -> isForced || RawObjects.isInitialized(field.getDeclaringClass()) ? search.apply(field) : null);
+        });
+        found = new Found(waiting, new IdentityHashMap<>(0));
     }
 
     /** The fields among these that exist, and could hold an object with an identity. */
@@ -55,7 +74,7 @@ final class StaticScope {
                 .filter(Objects::nonNull)
                 .filter(field -> !field.getType().isPrimitive()
                         && !field.isSynthetic()
-                        && (!Forms.isLeaf(field.getType()) || holdsObjects(field)))
+                        && (!Forms.isLeaf(field.getType()) || field.getType() == Ref.class || holdsObjects(field)))
                 .toList();
     }
 
@@ -92,36 +111,68 @@ final class StaticScope {
     /** Reads the fields that have got their values since the last time. */
     void refresh() {
         Found before = found;
-        List<Holdings> fresh = null;
-        List<Candidate> waiting = before.waiting;
-        for (Candidate candidate : before.waiting) {
-            if (!candidate.forced && !RawObjects.isInitialized(candidate.field.getDeclaringClass())) {
+        if (before.waiting.stream().allMatch(candidate -> candidate.search() == null)) {
+            return;
+        }
+        IdentityHashMap<Object, List<Place>> places = new IdentityHashMap<>(before.places);
+        List<Candidate> waiting = new ArrayList<>();
+        Queue<Candidate> open = new ArrayDeque<>(before.waiting);
+        while (!open.isEmpty()) {
+            Candidate candidate = open.remove();
+            Holdings holdings = candidate.search();
+            if (holdings == null) {
+                waiting.add(candidate);
                 continue;
             }
-            Holdings holdings = search.apply(candidate.field);
-            if (holdings != null) {
-                waiting = fresh == null ? new ArrayList<>(waiting) : waiting;
-                fresh = fresh == null ? new ArrayList<>() : fresh;
-                fresh.add(holdings);
-                waiting.remove(candidate);
-            }
-        }
-        if (fresh != null) {
-            IdentityHashMap<Object, List<Place>> places = new IdentityHashMap<>(before.places);
-            fresh.forEach(holdings -> holdings.places.forEach((object, place) -> places.merge(
+            holdings.lazyFields().forEach(path -> open.add(() -> holdings.behind(path, false)));
+            holdings.places.forEach((object, place) -> places.merge(
                     object,
                     List.of(place),
                     (some, more) -> Stream.concat(some.stream(), more.stream())
                             .sorted(BEST_FIRST)
-                            .toList())));
-            found = new Found(waiting, places);
+                            .toList()));
         }
+        found = new Found(waiting, places);
     }
 
     /** Where the object is, best first, or null. */
     @Nullable
     List<Place> placesOf(Object value) {
         IdentityHashMap<Object, List<Place>> places = found.places;
-        return places.isEmpty() ? null : places.get(value);
+        List<Place> all = places.isEmpty() ? null : places.get(value);
+        return all == null || all.size() == 1 ? all : certain(all);
+    }
+
+    /**
+     * The places that every JVM which has the object knows, whichever other classes it has initialized. A class that
+     * took the object from another may be missing, but the one that it took it from is not.
+     */
+    private List<Place> certain(List<Place> all) {
+        List<Place> places = prefer(all, place -> !place.ambiguous());
+        places = prefer(places, place -> !place.hidden());
+        if (places.stream().anyMatch(place -> forcedOwners.contains(ownerOf(place)))) {
+            return prefer(places, place -> forcedOwners.contains(ownerOf(place)));
+        }
+        places = prefer(places, place -> place.holdings().isFinal);
+        List<String> owners =
+                places.stream().map(StaticScope::ownerOf).distinct().toList();
+        String maker = owners.stream()
+                .filter(owner -> owners.stream().noneMatch(other -> comesAfter(owner, other)))
+                .findFirst()
+                .orElse(owners.getFirst());
+        return prefer(places, place -> ownerOf(place).equals(maker));
+    }
+
+    private boolean comesAfter(String owner, String other) {
+        return !owner.equals(other) && statics.initializerUses(owner, other) && !statics.initializerUses(other, owner);
+    }
+
+    private static String ownerOf(Place place) {
+        return place.holdings().name.owner();
+    }
+
+    private static List<Place> prefer(List<Place> places, Predicate<Place> isBetter) {
+        List<Place> better = places.stream().filter(isBetter).toList();
+        return better.isEmpty() ? places : better;
     }
 }

@@ -23,6 +23,15 @@ import org.jspecify.annotations.Nullable;
  * it can find. Of any other object, the measure is the hash codes of its parts.
  */
 final class StoredHashes {
+    private static final ClassValue<Boolean> HASHES_BY_IDENTITY = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+            Class<?> owner =
+                    RawObjects.reflect(() -> type.getMethod("hashCode")).getDeclaringClass();
+            return owner == Object.class || owner == Enum.class;
+        }
+    };
+
     private final Form form;
     private final Forms forms;
     private final HashUse use;
@@ -50,6 +59,65 @@ final class StoredHashes {
 
     boolean isKeptIn(Field field) {
         return use.isKeptIn(field);
+    }
+
+    /**
+     * Whether a number that was made from hash codes may be another in each JVM's like object, and says nothing that the
+     * object's other fields do not.
+     */
+    boolean differsBetweenJvms(@Nullable Object held, Object owner, boolean inLibrary) {
+        boolean isOwnHash = held instanceof Number number && number.intValue() == answer(owner::hashCode);
+        return inLibrary ? isOwnHash || leadsToIdentityHash(owner) : isOwnHash && leadsToIdentityHash(owner);
+    }
+
+    private boolean leadsToIdentityHash(Object value) {
+        Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        Deque<Object> open = new ArrayDeque<>(List.of(value));
+        seen.add(value);
+        try {
+            while (!open.isEmpty()) {
+                Object holder = open.remove();
+                for (Object part : forms.bind(holder.getClass()).form().parts(holder)) {
+                    if (part != null && seen.add(part)) {
+                        if (!part.getClass().isArray() && HASHES_BY_IDENTITY.get(part.getClass())) {
+                            return true;
+                        }
+                        open.add(part);
+                    }
+                }
+            }
+            return false;
+        } catch (Refusal _) {
+            return true; // Such as a lambda.
+        }
+    }
+
+    /** Whether these fields could hold an object that hashes by identity, beside a number that is its hash code. */
+    static boolean mayHoldIdentityHash(List<Field> fields) {
+        return fields.stream()
+                        .map(Field::getType)
+                        .anyMatch(type -> type == int.class || type == long.class || type == Integer.class)
+                && fields.stream()
+                        .map(Field::getType)
+                        .anyMatch(type -> !type.isPrimitive()
+                                && !Forms.isLeaf(type)
+                                && (type.isInterface() || HASHES_BY_IDENTITY.get(type)));
+    }
+
+    /** Refuses an object that holds the identity hash code of one of its parts, whichever code gave it that number. */
+    static void checkForIdentityHash(Class<?> type, @Nullable Object[] parts) {
+        for (Object part : parts) {
+            if (part != null && !(part instanceof Enum) && HASHES_BY_IDENTITY.get(part.getClass())) {
+                long hash = System.identityHashCode(part);
+                for (Object other : parts) {
+                    if ((other instanceof Integer || other instanceof Long) && ((Number) other).longValue() == hash) {
+                        throw new Refusal("a " + type.getTypeName() + " in it holds the identity hash code of a "
+                                + part.getClass().getTypeName()
+                                + ", whose copy has another. Give that class a hashCode");
+                    }
+                }
+            }
+        }
     }
 
     void write(Encoder out, Object value) {

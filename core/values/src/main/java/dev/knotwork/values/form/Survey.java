@@ -1,9 +1,12 @@
 package dev.knotwork.values.form;
 
+import dev.knotwork.Ref;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Content;
 import dev.knotwork.values.content.Envelope;
 import dev.knotwork.values.content.Refusal;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -12,17 +15,49 @@ import org.jspecify.annotations.Nullable;
  * What a value is like at one moment. Taking it stores nothing.
  *
  * @param objects those in it that have an identity, compared by that. Without any, it cannot change.
+ * @param bytes the size of its encoding, with the content of the {@code Ref}s that nobody had passed before
  */
-public record Survey(Key digest, Set<Object> objects) {
+public record Survey(Key digest, Set<Object> objects, long bytes, List<Ref<?>> refs) {
+    /** Whether one of these is in the content of its {@code Ref}s, as far as this process has that. */
+    public boolean holdsInRef(Set<Object> others) {
+        return !others.isEmpty()
+                && RefsMet.under(refs).stream()
+                        .anyMatch(met -> overlap(met.places().objects(), others)
+                                || (met.objects() != null && overlap(met.objects().objects, others)));
+    }
+
+    /** Whether a {@code Ref} in it has objects with no {@code equals}, which another {@code Ref} may not share. */
+    public boolean holdsUniqueInRef() {
+        return RefsMet.under(refs).stream().anyMatch(met -> met.objects() != null);
+    }
+
+    private static boolean overlap(Set<Object> some, Set<Object> others) {
+        return some.size() > others.size()
+                ? overlap(others, some)
+                : some.stream().anyMatch(others::contains);
+    }
+
+    /** Whether it has a view that an encoding may have cut off from what it viewed. */
+    public boolean holdsView() {
+        return objects.stream().anyMatch(object -> switch (Views.kindOf(object.getClass())) {
+            case NODE, PARTIAL -> true;
+            case SORTED_SET -> Views.isRangeOfSet(object);
+            case NONE, WHOLE -> false;
+        });
+    }
+
     /** @param purpose begins the message if the value cannot be encoded */
     public static Survey of(Values values, @Nullable Object value, String purpose) {
         try {
             return Depth.walk(() -> {
                 Encoder out = new Encoder(values, null, Envelope.VALUE, Content.MAX_REF_BYTES, 0);
+                List<Ref<?>> refs = new ArrayList<>(0);
+                out.refs = refs;
                 out.write(value, Slot.ANY);
+                long bytes = out.position() + out.newContentBytes;
                 Key digest = Key.ofContent(out.finish());
                 Map<Object, Integer> numbered = out.numbered();
-                return new Survey(digest, numbered == null ? Set.of() : numbered.keySet());
+                return new Survey(digest, numbered == null ? Set.of() : numbered.keySet(), bytes, refs);
             });
         } catch (RuntimeException e) {
             throw Refusal.explain(purpose, e);

@@ -1,9 +1,15 @@
 package dev.knotwork.values.form;
 
+import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
 import dev.knotwork.values.content.Refusal;
+import dev.knotwork.values.form.ProgramClasses.StaticField;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the values of one program. Keep one for each class loader: it holds the content of {@code Ref}s. */
@@ -22,6 +28,7 @@ public final class Values {
     final Pieces pieces;
     final Constants constants;
     final ProgramClasses program;
+    final ProgramStatics statics;
 
     /** Whether the program's code asks {@code LostFields} before it reads a field of an exception. */
     public final boolean woven;
@@ -30,6 +37,9 @@ public final class Values {
 
     /** Null unless these are the values of a {@link ReleasedEncoding}. */
     private final @Nullable Values current;
+
+    /** Null unless only these of the program's static fields hold constants. */
+    private final @Nullable Set<Field> read;
 
     private volatile @Nullable ReleasedEncoding released;
 
@@ -43,11 +53,23 @@ public final class Values {
     }
 
     public Values(ClassLoader loader, ChunkStore store, boolean woven, ProgramClasses program) {
-        this(loader, store, woven, program, null);
+        this(loader, store, woven, program, ProgramStatics.NONE);
+    }
+
+    public Values(ClassLoader loader, ChunkStore store, boolean woven, ProgramClasses program, ProgramStatics statics) {
+        this(loader, store, woven, program, statics, null, null);
     }
 
     private Values(
-            ClassLoader loader, ChunkStore store, boolean woven, ProgramClasses program, @Nullable Values current) {
+            ClassLoader loader,
+            ChunkStore store,
+            boolean woven,
+            ProgramClasses program,
+            ProgramStatics statics,
+            @Nullable Set<Field> read,
+            @Nullable Values current) {
+        this.read = read;
+        this.statics = statics;
         this.loader = loader;
         this.current = current;
         this.program = program;
@@ -74,14 +96,61 @@ public final class Values {
         }
     }
 
-    /** The names of an exception that is a constant, or null. */
-    public byte @Nullable [] namesOf(Throwable thrown) {
-        return constants.namesOf(thrown);
+    /** The names of an object that is a constant, or null. */
+    public byte @Nullable [] namesOf(Object value) {
+        return constants.namesOf(value);
     }
 
     /** What this JVM has under such names. */
     public List<Object> named(byte[] names) {
         return constants.readNames(new Decoder(this, names), new ArrayList<>());
+    }
+
+    /** An encoding that names only the constants which one function can tell from copies, whatever other functions read. */
+    public Values asSeenBy(Method function) {
+        Set<Field> fields = Set.copyOf(StaticScope.resolve(statics.readBy(function), forms));
+        return new Values(loader, store, woven, program, statics, fields, null);
+    }
+
+    public int placeInList(String cache) {
+        return program.listedCaches().indexOf(cache);
+    }
+
+    /** See {@link ProgramClasses#beforeListing}. */
+    public Values beforeListing(String cache) {
+        return new Values(loader, store, woven, program.beforeListing(cache), statics, read, null);
+    }
+
+    /** See {@link ProgramStatics#makerOf}. */
+    public Key makerOf(Field constant) {
+        return statics.makerOf(constant);
+    }
+
+    /** See {@link ProgramStatics#lastingMakerOf}. */
+    public Key lastingMakerOf(Field constant, Method firstAnswer) {
+        return statics.lastingMakerOf(constant, firstAnswer);
+    }
+
+    public boolean hasFirstAnswers() {
+        return program.hasFirstAnswers();
+    }
+
+    public boolean leadsToFirstAnswer(Method function) {
+        return statics.leadsToFirstAnswer(function);
+    }
+
+    public boolean mayThrowParts(Method function) {
+        return statics.mayThrowParts(function);
+    }
+
+    List<StaticField> visible(List<StaticField> fields) {
+        Set<Field> only = read;
+        return only == null
+                ? fields
+                : fields.stream()
+                        .filter(name -> Stream.ofNullable(StaticScope.resolve(name, forms))
+                                .anyMatch(field -> field.isEnumConstant() || only.contains(field)))
+                        .toList();
     }
 
     boolean isReleased() {
@@ -100,8 +169,19 @@ public final class Values {
     private synchronized ReleasedEncoding makeReleased() {
         ReleasedEncoding known = released;
         if (known == null) {
-            released = known = new ReleasedEncoding(new Values(loader, store, woven, program, this));
+            released = known = new ReleasedEncoding(new Values(loader, store, woven, program, statics, read, this));
         }
         return known;
+    }
+
+    /** Whether it is an ordinary object that has no {@code equals} of its own, or whose own fields can change. */
+    public boolean hasIdentity(Object value) {
+        try {
+            return ObjectForm.ownerOfEquals(value.getClass()) == Object.class
+                    || (forms.bind(value.getClass()).form() instanceof ObjectForm form
+                            && (form.hasIdentity || !form.layout.fixed));
+        } catch (Refusal _) {
+            return false; // It cannot be passed at all.
+        }
     }
 }

@@ -68,7 +68,11 @@ final class ViewForm extends Form {
                 first++;
             }
             out.writeByte(first);
-            if (first == i) {
+            if (first == i && members[i].field.getType() == Class.class) {
+                out.views().elementType = (Class<?>) held[i];
+                out.write(held[i], slotOf(i, slot));
+                out.views().elementType = null;
+            } else if (first == i) {
                 out.write(members[i].isNamed("m") ? out.views().contentOf(value, held[i]) : held[i], slotOf(i, slot));
             }
         }

@@ -25,6 +25,10 @@ final class ViewTies {
     /** An object that is inside another: the entry at a position of a map, or at -1 the map behind a set or a view. */
     record Place(Object owner, int position) {}
 
+    /** The class that a checked collection holds to test its elements, while that is being written. */
+    @Nullable
+    Class<?> elementType;
+
     /** What earlier walks over the value have found. */
     private static final class Found extends Error {
         private static final long serialVersionUID = 1;

@@ -1,5 +1,7 @@
 package dev.knotwork.code.ahead;
 
+import dev.knotwork.code.hooks.Hooks;
+import dev.knotwork.code.hooks.StartCheck;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.Modifier;
@@ -34,6 +36,7 @@ record Closure(Class<?> face, Site target, @Nullable Object[] captured) {
             try {
                 methods = Jvm.methodsNamedBy(lambda.type).stream()
                         .filter(method -> !(method[0] + method[1]).matches("java/lang/(Object|invoke/.*)<init>"))
+                        .filter(method -> !isStartCheck(method[0].replace('/', '.'), method[1]))
                         .toList();
             } catch (ReflectiveOperationException e) {
                 throw new IllegalStateException(e);
@@ -47,6 +50,10 @@ record Closure(Class<?> face, Site target, @Nullable Object[] captured) {
             lambda.lambdaTarget = methods.size() == 1 ? siteOf(lambda, methods.getFirst()) : null;
         }
         return lambda.lambdaTarget;
+    }
+
+    static boolean isStartCheck(String owner, String method) {
+        return owner.equals(Hooks.class.getName()) && method.equals(StartCheck.HOOK);
     }
 
     private static @Nullable Site siteOf(Shape lambda, String[] method) {

@@ -34,10 +34,15 @@ public final class Forecast {
                 : Math.min(Limits.MOST_GAP_STEPS - 1, Limits.LEAST_GAP_STEPS + 2 * longestGap);
     }
 
+    /** Whether a thread is to do without a pass. One that looks at every call would find the same calls again and again. */
+    boolean isResting(int costlyPasses, long until) {
+        return wasteShare > 0 && costlyPasses >= Limits.COSTLY_PASSES && System.nanoTime() - until < 0;
+    }
+
     void record(Pass pass, boolean startedAny, long began, long now) {
         long wasted = startedAny
                 ? (pass.steps - pass.lastCallStep) * Limits.STEP_NANOS
-                : pass.steps * Limits.STEP_NANOS + Limits.PASS_NANOS;
+                : pass.steps * Limits.STEP_NANOS + Limits.PASS_NANOS + pass.helperNanos;
         if (!startedAny && fruitless >= Limits.FRUITLESS_PASSES && pass.steps > Limits.LEAST_GAP_STEPS) {
             // It keeps wandering through code that makes no call, which in a cold JVM costs far more than its steps
             // say.

@@ -1,5 +1,6 @@
 package dev.knotwork.code.ahead;
 
+import dev.knotwork.code.hooks.TimeLimit;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ final class Invoker {
     @Nullable
     Object invokeFrom(Code caller, Site site, @Nullable Object[] arguments) {
         if (site.isSlow) {
+            pass.hasSkippedSlowCall = true;
             return skips.skip(site, arguments);
         }
         if (!caller.owner.isBundled() || skippableSince > pass.lastCallStep) {
@@ -43,6 +45,7 @@ final class Invoker {
                 throw halt;
             }
             site.isSlow = true;
+            pass.hasSkippedSlowCall = true;
             return skips.skip(site, arguments);
         } finally {
             skippableSince = -1;
@@ -103,9 +106,9 @@ final class Invoker {
             case IGNORE -> {
                 return Unknown.VALUE;
             }
-            case VALUE, NUMERIC -> {
+            case VALUE, NUMERIC, LOOPING -> {
                 Object result = known && (heap.doubt == 0 || treatment == Treatment.VALUE)
-                        ? natives.callIfValues(code, arguments)
+                        ? callForReal(treatment, code, arguments)
                         : Unknown.VALUE;
                 if (result != Natives.DECLINED) {
                     return result;
@@ -128,6 +131,20 @@ final class Invoker {
             return result != Natives.DECLINED ? result : skips.skip(site, arguments);
         }
         return interpret(site, code, arguments);
+    }
+
+    private @Nullable Object callForReal(Treatment treatment, Code code, @Nullable Object[] arguments) {
+        if (treatment != Treatment.LOOPING) {
+            return natives.callIfValues(code, arguments);
+        }
+        long began = System.nanoTime();
+        TimeLimit limit = TimeLimit.begin(Limits.MOST_HELPER_TIME);
+        try {
+            return natives.callIfValues(code, arguments);
+        } finally {
+            limit.end();
+            pass.spend(System.nanoTime() - began);
+        }
     }
 
     @Nullable

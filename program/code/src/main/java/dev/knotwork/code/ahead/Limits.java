@@ -20,6 +20,11 @@ final class Limits {
 
     static final long LEAST_GAP_STEPS = 500;
 
+    /** A numeric helper that is called for real counts as one step for each so many nanoseconds. */
+    static final long HELPER_STEP_NANOS = 1000;
+
+    static final Duration MOST_HELPER_TIME = Duration.ofNanos(MOST_GAP_STEPS * HELPER_STEP_NANOS);
+
     /** Passes that find nothing may take one part in so many of the time, after a first burst. */
     static final int WASTE_SHARE = 100;
 
@@ -35,6 +40,11 @@ final class Limits {
 
     /** After so many fruitless passes in a row, a function's passes are rationed. */
     static final int FRUITLESS_PASSES = 16;
+
+    /** After so many passes in a row of at least this length, a thread spends at most half its time on them. */
+    static final int COSTLY_PASSES = 8;
+
+    static final long COSTLY_PASS_NANOS = 2_000_000;
 
     /** The most frames that are read from the stack, and that the interpreter adds to them. */
     static final int MOST_FRAMES = 100;

@@ -61,6 +61,11 @@ public abstract class Lookahead<K, C> {
     /** A pass has met a call that it could not start, so results are worth decoding a second time. */
     private boolean needsResults;
 
+    /** How many long passes in a row have come sooner than the one before took, and when the next is not too soon. */
+    private int costlyPasses;
+
+    private long restUntil = System.nanoTime();
+
     /** Since when, for how many calls and why this thread has waited with no other call under way. */
     private long aloneSince;
 
@@ -156,8 +161,14 @@ public abstract class Lookahead<K, C> {
             complaint = null;
             alonePlaces.clear();
         }
-        if (!isLocked) {
+        if (!isLocked && !forecast.isResting(costlyPasses, restUntil)) {
+            long began = System.nanoTime();
             look();
+            long ended = System.nanoTime();
+            boolean isCostly = ended - began > Limits.COSTLY_PASS_NANOS;
+            costlyPasses =
+                    isCostly && (costlyPasses >= Limits.COSTLY_PASSES || began - restUntil < 0) ? costlyPasses + 1 : 0;
+            restUntil = ended + (ended - began);
         }
         if (aloneCalls - alonePlaces.size() >= Limits.NOTICE_CALLS
                 && System.nanoTime() - aloneSince > Limits.NOTICE_AFTER.toNanos()) {

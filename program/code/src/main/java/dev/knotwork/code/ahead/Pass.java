@@ -5,6 +5,7 @@ import dev.knotwork.code.hooks.TailCall;
 import java.lang.reflect.Array;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One look ahead from where a thread stands. It is of no use once the thread has moved on. */
@@ -39,6 +40,9 @@ final class Pass {
 
     /** The line that the thread stands at. */
     String waitingAt = "";
+
+    long helperNanos;
+    boolean hasSkippedSlowCall;
 
     /** It stopped with more to find. */
     boolean isCutShort;
@@ -96,6 +100,15 @@ final class Pass {
         }
         if (authored != frame && isAuthorsLine(frame)) {
             authored = frame;
+        }
+    }
+
+    /** Counts the time of a helper that was called for real as steps. One that was stopped has used them all up. */
+    void spend(long nanos) {
+        helperNanos += nanos;
+        steps += nanos / Limits.HELPER_STEP_NANOS;
+        if (steps > deadline || nanos >= Limits.MOST_HELPER_TIME.toNanos()) {
+            throw Halt.TOO_LONG;
         }
     }
 
@@ -157,6 +170,8 @@ final class Pass {
             hold(Obstacle.CONDITION);
         } else if (function.mayReadOutside()) {
             hold(Obstacle.OUTSIDE);
+        } else if (Objects.requireNonNull(program).handlesFiles(function)) {
+            hold(Obstacle.FILES);
         } else {
             @Nullable Object[] arguments = new Object[Array.getLength(array)];
             for (int i = 0; i < arguments.length; i++) {
@@ -182,7 +197,7 @@ final class Pass {
             boolean atCall = obstacle == Obstacle.ARGUMENTS || obstacle == Obstacle.CONDITION;
             complaint = complaint(
                     atCall && frame != null && !frame.hasReturned() ? frame.code.place(frame.position) : waitingAt,
-                    obstacle);
+                    atCall && hasSkippedSlowCall ? Obstacle.LONG : obstacle);
         }
     }
 

@@ -10,9 +10,11 @@ import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** How the interpreter deals with a method, which depends only on the method. */
 enum Treatment {
@@ -24,6 +26,9 @@ enum Treatment {
 
     /** A static method that touches nothing but numbers and arrays of its own, and has no loop. It is called for real too. */
     NUMERIC,
+
+    /** The same with a loop or a recursion, which may never end for arguments that the program would have rejected. */
+    LOOPING,
 
     /** It writes nothing and makes no call, so with an unknown argument there is nothing to learn from it. */
     READ,
@@ -58,10 +63,11 @@ enum Treatment {
             return VALUE;
         }
         boolean takesNumbers = code.isStatic && code.result != 'L' && new String(code.parameters).indexOf('L') < 0;
-        if (takesNumbers && code.owner.isBundled() && isClosed(code, true, new HashSet<>())) {
-            return NUMERIC;
+        Map<Code, Boolean> reached = new HashMap<>();
+        if (takesNumbers && code.owner.isBundled() && isClosed(code, true, reached)) {
+            return reached.keySet().stream().anyMatch(Treatment::repeats) ? LOOPING : NUMERIC;
         }
-        if (isClosed(code, false, new HashSet<>())) {
+        if (isClosed(code, false, new HashMap<>())) {
             return READ;
         }
         return code.owner.author == Shape.Author.PROGRAM
@@ -71,10 +77,15 @@ enum Treatment {
                 : LIBRARY;
     }
 
-    /** Whether a method and all that it calls are {@link #NUMERIC}, or else whether they are {@link #READ}. */
-    private static boolean isClosed(Code code, boolean numeric, Set<Code> seen) {
-        if (!seen.add(code)) {
-            return !numeric; // A recursion or a loop may never end for arguments that the program would have rejected.
+    /**
+     * Whether a method and all that it calls are numeric, or else whether they are {@link #READ}.
+     *
+     * @param seen the methods so far, and whether the search has left each
+     */
+    private static boolean isClosed(Code code, boolean numeric, Map<Code, Boolean> seen) {
+        Boolean isLeft = seen.putIfAbsent(code, false);
+        if (isLeft != null) {
+            return !numeric || isLeft; // A recursion through several methods has no check.
         }
         if (!code.hasBody || seen.size() > MOST_METHODS || (numeric && !code.owner.isReady())) {
             return false;
@@ -82,27 +93,45 @@ enum Treatment {
         Op[] ops = code.ops();
         try {
             for (int at = 0; at < ops.length; at++) {
-                int from = at;
-                if (numeric && Arrays.stream(ops[at].next).anyMatch(next -> next <= from)) {
-                    return false;
-                }
                 if ((numeric || code.joins().returnsFrom(at)) && !isClosed(code, ops[at], numeric, seen)) {
                     return false;
                 }
             }
-            return true;
+            seen.put(code, true);
+            return !numeric || !repeats(code) || canBeStopped(code);
         } catch (Halt missingClass) {
             return false;
         }
     }
 
-    private static boolean isClosed(Code code, Op op, boolean numeric, Set<Code> seen) {
+    private static boolean repeats(Code code) {
+        Op[] ops = code.ops();
+        return IntStream.range(0, ops.length)
+                        .anyMatch(at -> Arrays.stream(ops[at].next).anyMatch(next -> next <= at))
+                || calls(code).anyMatch(site -> code.equals(site.declared));
+    }
+
+    /** A method that repeats has a check wherever it does so, unless it is too long for any. */
+    private static boolean canBeStopped(Code code) {
+        return calls(code).anyMatch(site -> site.owner.type == StopCheck.class);
+    }
+
+    private static Stream<Site> calls(Code code) {
+        return Arrays.stream(code.ops())
+                .filter(op -> op.source instanceof InvokeInstruction)
+                .map(op -> Site.of(code, op));
+    }
+
+    private static boolean isClosed(Code code, Op op, boolean numeric, Map<Code, Boolean> seen) {
         return switch (op.opcode) {
             case PUTFIELD, PUTSTATIC, MONITORENTER -> false;
             case IASTORE, LASTORE, FASTORE, DASTORE, AASTORE, BASTORE, CASTORE, SASTORE -> numeric;
             case GETSTATIC -> !numeric || isConstant(HeapOps.fieldOf(code, op));
             case INVOKEDYNAMIC -> ((InvokeDynamicInstruction) op.source).name().equalsString("makeConcatWithConstants");
-            default -> !(op.source instanceof InvokeInstruction) || isClosed(Site.of(code, op), numeric, seen);
+            default ->
+                !(op.source instanceof InvokeInstruction)
+                        || (numeric && code.equals(Site.of(code, op).declared))
+                        || isClosed(Site.of(code, op), numeric, seen);
         };
     }
 
@@ -112,10 +141,11 @@ enum Treatment {
                 && field.owner().isReady();
     }
 
-    private static boolean isClosed(Site site, boolean numeric, Set<Code> seen) {
+    private static boolean isClosed(Site site, boolean numeric, Map<Code, Boolean> seen) {
         Class<?> owner = site.owner.type;
         if (owner == StopCheck.class
                 || owner == TurnCheck.class
+                || Closure.isStartCheck(owner.getName(), site.name)
                 || owner == CodeCheck.class
                 || owner == Barrier.class) {
             return true;

@@ -39,6 +39,9 @@ public interface Batch {
     /** An item of an ordered batch took longer than {@link Limits#SLOW_ITEM_NANOS}. */
     default void slow() {}
 
+    /** An item was stopped in the middle, because plain Java turned out never to reach it. */
+    default void cutShort() {}
+
     /** The items that have not started never will, because nobody wants their parent's result. */
     default void abandoned() {}
 }

@@ -1,15 +1,18 @@
 package dev.knotwork.code.branch;
 
 import dev.knotwork.Fork;
-import dev.knotwork.Knotwork;
 import dev.knotwork.guard.runtime.StaticState;
+import dev.knotwork.guard.runtime.ThreadWait;
 import dev.knotwork.values.call.Traces;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,14 +45,26 @@ public final class Branching {
 
     final Runner runner;
 
+    /** Whether what a lambda has returned is a call that handles files. */
+    final Predicate<@Nullable Object> handlesFiles;
+
     private final StaticState statics;
+    private final Map<Class<?>, Site> sites = new ConcurrentHashMap<>();
 
     /** The thread of {@code main} that has marks on. Another's would rely on them, and they could come off at any time. */
     private @Nullable Sequence marker;
 
-    public Branching(Runner runner, StaticState statics) {
+    public Branching(Runner runner, StaticState statics, Predicate<@Nullable Object> handlesFiles) {
+        this.handlesFiles = handlesFiles;
         this.runner = runner;
         this.statics = statics;
+    }
+
+    Site siteOf(Object lambda) {
+        Site known = sites.get(lambda.getClass());
+        return known != null
+                ? known
+                : sites.computeIfAbsent(lambda.getClass(), _ -> runner.lessons().here());
     }
 
     static boolean hasHiddenState(Object object) {
@@ -57,7 +72,14 @@ public final class Branching {
     }
 
     public List<@Nullable Object> map(Collection<?> items, Function<@Nullable Object, ?> lambda, Style style) {
-        return map(items, lambda, style, runner.mayBranch() && !Site.of(lambda).conflicted ? Items.of(items) : null);
+        boolean mayRunAhead = runner.mayBranch() && !siteOf(lambda).conflicted && !isUnderMonitorInMain();
+        return map(items, lambda, style, mayRunAhead ? Items.of(items) : null);
+    }
+
+    /** Only the JVM knows of those that the JDK takes. Asking is dear, and a worker can recover from a deadlock instead. */
+    private boolean isUnderMonitorInMain() {
+        ThreadWait here = runner.canStartOver() ? null : ThreadWait.of(Thread.currentThread());
+        return here != null && !here.monitors().isEmpty();
     }
 
     /** A {@code map} whose items, with their calls, go one after another on the calling thread. */
@@ -83,11 +105,11 @@ public final class Branching {
         if (!runner.mayBranch()) {
             return forkHere(lambda);
         }
-        Site site = Site.of(lambda);
+        Site site = siteOf(lambda);
         if (runner.canStartOver() && !site.conflicted && (style != Style.ONLY_CALL || site.waits)) {
             Sequence parent = Sequence.of(runner);
             parent.makeRoom();
-            TriedFork fork = new TriedFork(runner, parent, lambda, style != Style.PLAIN);
+            TriedFork fork = new TriedFork(this, parent, site, lambda, style != Style.PLAIN);
             mark(fork.trial, lambda);
             if (!fork.trial.loan.holdsAny(object -> LOCKS_ITSELF.get(object.getClass()) || hasHiddenState(object))) {
                 parent.add(fork);
@@ -106,7 +128,13 @@ public final class Branching {
     /** Sends the call that a fork's lambda has ended with. One that can read a file must end before its parent goes on. */
     Fork<?> send(@Nullable Object result) {
         if (result != null && runner.isCall(result) && !runner.mayReadOutside(result)) {
-            return runner.fork(new LastCall(result));
+            Fork<?> fork = runner.fork(new LastCall(result));
+            if (!handlesFiles.test(result)) {
+                return fork;
+            }
+            FileForks unjoined = Sequence.of(runner).fileForks();
+            unjoined.add(fork);
+            return () -> unjoined.join(fork);
         }
         Object value = runner.complete(result);
         return () -> value;
@@ -141,7 +169,7 @@ public final class Branching {
 
     /** A {@code fork} that runs to its end on the calling thread. */
     public Fork<?> forkHere(Supplier<?> lambda) {
-        return shareable(Knotwork.<@Nullable Object>fork(() -> runner.complete(lambda.get())));
+        return shareable(InOrder.fork(this, () -> runner.complete(lambda.get())));
     }
 
     /** Marking does not look inside a fork, so a tried item that has captured one must not get its result to change. */

@@ -1,6 +1,7 @@
 package dev.knotwork.code.branch;
 
 import dev.knotwork.Fork;
+import dev.knotwork.KnotworkException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
@@ -23,11 +24,20 @@ public final class InOrder {
         return results;
     }
 
-    /** Runs the lambda now, but does not wait for a call that it ends with. */
+    /**
+     * Runs the lambda now, but does not wait for a call that it ends with. A refusal that cuts the lambda short may have
+     * kept it from a change. That fails a function anyway, and {@code main} gets it now, since it may never join.
+     */
     static Fork<?> fork(Branching branching, Supplier<?> lambda) {
+        boolean hasEnded = false;
         try {
-            return branching.send(lambda.get());
+            Object result = lambda.get();
+            hasEnded = true;
+            return branching.send(result);
         } catch (RuntimeException | Error thrown) {
+            if (thrown instanceof KnotworkException && !hasEnded && !branching.runner.canStartOver()) {
+                throw thrown;
+            }
             return () -> {
                 throw thrown;
             };

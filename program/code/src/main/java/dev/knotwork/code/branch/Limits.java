@@ -13,6 +13,9 @@ public final class Limits {
     /** How often one map is tried. A lambda that fills a lazy field is stopped only the first time. */
     static final int MOST_TRIALS = 3;
 
+    /** So many more trials are given to a map whose items are stopped only to start classes, each of which starts once. */
+    static final int MOST_CLASS_STARTS = 64;
+
     /** Once an item is stopped, the later ones only warm the cache. They are given up if none ends for at least this long. */
     private static final long LEAST_PATIENCE_NANOS = 1_000_000_000;
 

@@ -2,8 +2,10 @@ package dev.knotwork.code.branch;
 
 import dev.knotwork.code.branch.OrderedRun.Until;
 import dev.knotwork.values.call.Outcomes;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +44,7 @@ final class MapRun {
         this.results = results;
         parent = Sequence.of(runner);
         size = items.forecast.size();
-        site = Site.of(lambda);
+        site = branching.siteOf(lambda);
     }
 
     List<@Nullable Object> run() {
@@ -60,6 +62,7 @@ final class MapRun {
         } else if (site.dearMarkingNanos > 0) {
             runInOrder(Until.MARKING_PAYS);
         }
+        Set<String> classes = new HashSet<>(0);
         for (int trials = 1; results.size() < size; trials++) {
             if (tried == null) {
                 startTrial(results.size());
@@ -72,10 +75,12 @@ final class MapRun {
             endTrial();
             started.trial.awaitIdle();
             parent.release();
-            if (trials == Limits.MOST_TRIALS || results.size() == size || !items.iterator.hasNext()) {
+            String unstarted = started.trial.unstarted.get(results.size() - started.first);
+            boolean isNew = unstarted != null && classes.size() < Limits.MOST_CLASS_STARTS && classes.add(unstarted);
+            if (trials == Limits.MOST_TRIALS + classes.size() || results.size() == size || !items.iterator.hasNext()) {
                 return;
             }
-            runInOrder(Until.WAITING);
+            runInOrder(isNew ? Until.ONE_ITEM : Until.WAITING);
         }
     }
 

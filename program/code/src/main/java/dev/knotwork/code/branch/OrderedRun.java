@@ -20,6 +20,9 @@ final class OrderedRun implements Batch {
         WAITING_OR_SLOW,
         WAITING,
 
+        /** The next trial need not wait for a call that this item ends with. */
+        ONE_ITEM,
+
         /** It has taken as long as marking would have. */
         MARKING_PAYS
     }
@@ -67,6 +70,7 @@ final class OrderedRun implements Batch {
         parent = Sequence.of(runner);
         outer = parent.ordered;
         deferring = until == Until.WAITING_OR_SLOW
+                || until == Until.ONE_ITEM
                 || (until == Until.MARKING_PAYS && runner.canStartOver() && !site.careful);
         this.until = until;
         this.startRest = startRest;
@@ -134,7 +138,7 @@ final class OrderedRun implements Batch {
         isRunning = true;
         try {
             Object result = lambda.apply(items.iterator.next());
-            return deferring ? result : runner.complete(result);
+            return deferring && !runner.takesFirstAnswer(result) ? result : runner.complete(result);
         } finally {
             isRunning = false;
         }
@@ -160,6 +164,7 @@ final class OrderedRun implements Batch {
                 || switch (until) {
                     case WAITING_OR_SLOW -> waits > 0 || isSlow;
                     case WAITING -> waits > 0;
+                    case ONE_ITEM -> true;
                     case MARKING_PAYS -> System.nanoTime() - began > site.dearMarkingNanos;
                 };
     }
@@ -173,6 +178,12 @@ final class OrderedRun implements Batch {
     public void waiting() {
         waits++;
         site.waits = true;
+    }
+
+    /** That may cost the body its copy of the program, so it must not recur. */
+    @Override
+    public void cutShort() {
+        site.careful = true;
     }
 
     @Override

@@ -5,4 +5,6 @@ public interface ProgramClasses {
     boolean isAuthored(Class<?> type);
 
     boolean hasNativeMethods(Class<?> type);
+
+    ClassInitializers initializers();
 }

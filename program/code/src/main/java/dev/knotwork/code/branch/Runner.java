@@ -1,6 +1,7 @@
 package dev.knotwork.code.branch;
 
 import dev.knotwork.Fork;
+import dev.knotwork.KnotworkException;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,9 @@ public interface Runner {
 
     /** Whether it has returned one that can read files, the network or the date. */
     boolean mayReadOutside(@Nullable Object result);
+
+    /** Whether that call would itself be answered for good, and so must wait until the earlier items' calls have returned. */
+    boolean takesFirstAnswer(@Nullable Object result);
 
     /** One more (+1) or one fewer (-1) trial needs the program's loops to check whether they are to stop. */
     void needChecks(int change);
@@ -60,6 +64,19 @@ public interface Runner {
 
     /** Returns what to throw after a conflict, to start the body over. */
     RuntimeException conflict(String message);
+
+    /** Only a runner that loads its program more than once need keep them. */
+    default Lessons lessons() {
+        return new Lessons();
+    }
+
+    /** Gives up this copy of the program, since a cache may have been left half made. Only one that can start over does. */
+    default void spoil() {}
+
+    /** Ends the run, since the program's state is no longer what plain Java's would be. Only for one that cannot start over. */
+    default void abort(String message) {
+        throw new KnotworkException(message);
+    }
 
     /** Tells the user what is holding the program back. */
     void notice(String message);

@@ -39,6 +39,11 @@ public final class Sequence {
     /** The forks on trial and the output, in plain Java's order, from the first that cannot be passed on yet. */
     private final Deque<Object> pending = new ArrayDeque<>(2);
 
+    /** Whether it has a fork that it has not yet seen succeed. One that was stopped can have given back its marks. */
+    private boolean awaitsForks;
+
+    private volatile @Nullable FileForks fileForks;
+
     /** Its thread is doing the work of a branch, so a write is not the program's. */
     boolean suspended;
 
@@ -47,6 +52,14 @@ public final class Sequence {
 
     /** A fork of its own that was stopped, and that it has therefore run ahead of. */
     private volatile @Nullable TriedFork overtaken;
+
+    /** If it is tried: whether it has used a cache, and whether something of Knotwork's has been thrown through it. */
+    private volatile boolean usesCaches;
+
+    private volatile boolean isDisturbed;
+
+    /** Whether the same would be thrown if it were tried again. */
+    private volatile boolean wouldRecur;
 
     private final Thread thread = Thread.currentThread();
 
@@ -70,7 +83,7 @@ public final class Sequence {
         return sequence;
     }
 
-    boolean isTried() {
+    public boolean isTried() {
         return tried;
     }
 
@@ -86,10 +99,15 @@ public final class Sequence {
     /**
      * The write barrier calls this before a write to a marked object, and it may wait or throw.
      *
-     * @param target null for static state, and {@link Effects#ANY} for an effect outside the heap
+     * @param target null for static state, {@link Effects#ANY} for an effect outside the heap, or {@link Effects#FILE}
      */
     public void beforeWrite(@Nullable Object target) {
-        if (suspended || (!tried && open.isEmpty() && ordered == null)) {
+        if (target == Effects.FILE) {
+            beforeFile();
+            return;
+        }
+        boolean isAlone = !tried && isSettled() && ordered == null;
+        if (suspended || (isAlone && (target != Effects.ANY || !hasFileForks()))) {
             return;
         }
         if (target == Effects.ANY) {
@@ -104,6 +122,39 @@ public final class Sequence {
         } else if (tried && target != null && Loan.isLent(target)) {
             throw stop("changes a shared " + target.getClass().getTypeName());
         }
+    }
+
+    private void beforeFile() {
+        if (!suspended && (awaitsForks || hasFileForks() || followsFileForks()) && Effects.isPrograms()) {
+            if (followsFileForks()) {
+                throw stop("uses a file while an earlier fork may");
+            }
+            if (awaitsForks) {
+                settle(); // Only then is it known in which calls their lambdas end.
+            }
+            joinFileForks();
+        }
+    }
+
+    private boolean hasFileForks() {
+        return fileForks != null && !fileForks.isEmpty();
+    }
+
+    private boolean followsFileForks() {
+        return trial != null && (trial.parent.hasFileForks() || trial.parent.followsFileForks());
+    }
+
+    void joinFileForks() {
+        if (hasFileForks()) {
+            fileForks().joinAll(runner.canStartOver());
+        }
+    }
+
+    synchronized FileForks fileForks() {
+        if (fileForks == null) {
+            fileForks = new FileForks();
+        }
+        return fileForks;
     }
 
     /** Comes before the program waits for a call. One that can read a file is made only in its turn. */
@@ -121,6 +172,7 @@ public final class Sequence {
             throw stop(what);
         }
         settle();
+        joinFileForks();
         if (ordered != null) {
             ordered.beforeEffect();
             if (ordered.isAhead()) {
@@ -133,6 +185,52 @@ public final class Sequence {
     public void beforeUse(ThreadLocal<?> local, boolean byAuthors) {
         if (tried && (byAuthors || parentsLocals.contains(local))) {
             throw stop("uses a thread-local");
+        }
+    }
+
+    /**
+     * Comes before each use of a {@code @Cache}. An item that is stopped afterwards may leave it half made, and only a
+     * worker can put that right.
+     */
+    public void beforeCacheUse() {
+        if (trial == null || usesCaches) {
+            return;
+        }
+        if (runner.canStartOver()) {
+            usesCaches = true;
+            trial.parent.beforeCacheUse();
+            spoilIfLeftHalfMade();
+        } else if (Scope.current() instanceof ItemScope) {
+            throw stop("uses a field that has @Cache");
+        }
+    }
+
+    /** Comes before a write to a listed library's cache. Those withstand an error, unless they store what comes of it. */
+    public void beforeLibraryCacheWrite() {
+        if (isDisturbed) {
+            beforeCacheUse();
+        }
+    }
+
+    /** Notes that something of Knotwork's is about to be thrown through this tried item. */
+    public void disturb(boolean recurs) {
+        if (recurs) {
+            wouldRecur = true;
+        }
+        isDisturbed = true;
+        spoilIfLeftHalfMade();
+    }
+
+    boolean isDisturbed() {
+        return isDisturbed;
+    }
+
+    private void spoilIfLeftHalfMade() {
+        if (trial != null && usesCaches && isDisturbed) {
+            if (wouldRecur) {
+                trial.site.conflicted = true;
+            }
+            runner.spoil();
         }
     }
 
@@ -201,6 +299,7 @@ public final class Sequence {
             pending.add(fork);
         }
         open.add(fork.trial);
+        awaitsForks = true;
     }
 
     /** Takes off the marks that nothing relies on. */
@@ -213,9 +312,13 @@ public final class Sequence {
         }
     }
 
+    private boolean isSettled() {
+        return open.isEmpty() && !awaitsForks;
+    }
+
     /** Waits for every lambda that it has started, and takes off all its marks. */
     void settle() {
-        if (open.isEmpty()) {
+        if (isSettled()) {
             return;
         }
         suspended = true;
@@ -239,6 +342,7 @@ public final class Sequence {
                 throw conflict(fork.site, fork.trouble());
             }
         }
+        awaitsForks = false;
         flush();
     }
 

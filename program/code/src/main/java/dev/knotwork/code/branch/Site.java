@@ -1,14 +1,9 @@
 package dev.knotwork.code.branch;
 
+import java.util.List;
+
 /** What this process has learned about one lambda of the program's source. It changes speed, and never an answer. */
 final class Site {
-    private static final ClassValue<Site> OF_CLASS = new ClassValue<>() {
-        @Override
-        protected Site computeValue(Class<?> type) {
-            return new Site();
-        }
-    };
-
     /** It waited for a call although it ends in one, so running it in order would hold its calls up. */
     volatile boolean waits;
 
@@ -21,17 +16,17 @@ final class Site {
     /** It has been in a conflict, so it never runs ahead again. */
     volatile boolean conflicted;
 
-    static Site of(Object lambda) {
-        return OF_CLASS.get(lambda.getClass());
-    }
-
     /** The innermost line of the program on this thread's stack, such as {@code Model.total(Model.java:21)}. */
     static String place() {
+        return places(1).stream().findFirst().orElse("an unknown place");
+    }
+
+    static List<String> places(int most) {
         return StackWalker.getInstance()
                 .walk(frames -> frames.filter(frame -> !frame.getClassName().matches("(java|dev\\.knotwork)\\..*"))
-                        .findFirst()
+                        .limit(most)
                         .map(frame -> frame.getClassName() + "." + frame.getMethodName() + "(" + frame.getFileName()
-                                + ":" + frame.getLineNumber() + ")"))
-                .orElse("an unknown place");
+                                + ":" + frame.getLineNumber() + ")")
+                        .toList());
     }
 }

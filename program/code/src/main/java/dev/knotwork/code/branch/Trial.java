@@ -27,9 +27,10 @@ final class Trial {
     /** What it has marked. Its parent's {@link Sequence} decides when the marks come off. */
     final Loan loan = new Loan();
 
+    final Sequence parent;
+    final Site site;
+
     private final Runner runner;
-    private final Sequence parent;
-    private final Site site;
     private final Set<Object> parentsLocals;
     private final IntFunction<?> lambda;
     private final AtomicInteger running = new AtomicInteger();
@@ -45,6 +46,12 @@ final class Trial {
 
     /** The first item whose lambda was stopped or threw. */
     private volatile int firstFailed = Integer.MAX_VALUE;
+
+    /** The items that were stopped before they started a class, with its name. */
+    final Map<Integer, String> unstarted = new ConcurrentHashMap<>(0);
+
+    /** Whether something of Knotwork's, such as a callee's failure, has been thrown through an item. */
+    private volatile boolean isDisturbed;
 
     private volatile boolean withdrawn;
     private boolean isChecking;
@@ -85,7 +92,8 @@ final class Trial {
     private @Nullable Object attempt(int index) {
         Sequence outer = runner.sequence();
         Sequence item = new Sequence(runner, this, parentsLocals);
-        Scope scope = new ItemScope(this);
+        ItemScope scope = new ItemScope(item, !runner.canStartOver());
+        Throwable ending = null;
         runner.setSequence(item);
         scope.enter();
         try {
@@ -94,9 +102,13 @@ final class Trial {
                 result = lambda.apply(index);
             } finally {
                 item.settle();
+                if (scope.refusal() == null) {
+                    item.joinFileForks(); // Its parent does not know of them.
+                }
             }
             return wasStopped(scope) || !isInTime(index, result) ? STOPPED : prepare(result);
         } catch (Throwable thrown) {
+            ending = thrown;
             // In main, the items beside it may have taken the memory. A worker tries the whole call again by itself.
             if (wasStopped(scope) || (thrown instanceof OutOfMemoryError && !runner.canStartOver())) {
                 return STOPPED;
@@ -105,6 +117,18 @@ final class Trial {
         } finally {
             scope.exit();
             runner.setSequence(outer);
+            String kept = scope.fallback() == null ? null : scope.fallback().keptAt(ending);
+            if (kept != null) {
+                runner.abort("A map in main stopped an item that ran ahead of its turn, because " + reason
+                        + ". The loader of a cache caught that, and the cache has kept its fallback, at " + kept
+                        + ". Fill that cache before the map, or let the loader pass an Error on.");
+            }
+            if (item.isDisturbed()) {
+                isDisturbed = true;
+            }
+            if (scope.unstarted != null) {
+                unstarted.put(index, scope.unstarted);
+            }
             List<Runnable> printed = scope.refusal() == null ? item.takeOutput() : List.of();
             if (!printed.isEmpty()) {
                 output.put(index, printed);
@@ -117,7 +141,7 @@ final class Trial {
         if (!runner.mayReadOutside(result)) {
             return true;
         }
-        if (parent.isTried() || threads.length() == 1) {
+        if (parent.isTried() || threads.length() == 1 || runner.takesFirstAnswer(result)) {
             throw Sequence.stop(Sequence.READS_OUTSIDE);
         }
         synchronized (this) {
@@ -193,6 +217,10 @@ final class Trial {
             reason = refusal.getMessage();
         }
         return refusal != null;
+    }
+
+    boolean isDisturbed() {
+        return isDisturbed;
     }
 
     @Nullable

@@ -2,6 +2,8 @@ package dev.knotwork.code.branch;
 
 import dev.knotwork.Fork;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,22 +16,27 @@ final class TriedFork implements Batch {
     final Site site;
 
     private final Runner runner;
+    private final Predicate<@Nullable Object> handlesFiles;
+    private final Fork<?> joined = this::join;
     private final Sequence parent;
     private final boolean deferring;
     private volatile List<Runnable> output = List.of();
     private volatile boolean returned;
+    private volatile boolean endsInFiles;
+    private volatile @Nullable Fork<?> started;
 
-    TriedFork(Runner runner, Sequence parent, Supplier<?> lambda, boolean deferring) {
-        this.runner = runner;
+    TriedFork(Branching branching, Sequence parent, Site site, Supplier<?> lambda, boolean deferring) {
+        this.runner = branching.runner;
+        this.handlesFiles = branching.handlesFiles;
         this.parent = parent;
         this.deferring = deferring;
-        site = Site.of(lambda);
+        this.site = site;
         trial = new Trial(runner, parent, site, 1, _ -> lambda.get());
     }
 
-    /** Whether its lambda has returned or thrown without being stopped. */
+    /** Whether its lambda has returned or thrown without being stopped, or cut short of a change by a failure. */
     boolean hasSucceeded() {
-        return returned && trial.reason() == null;
+        return returned && trial.reason() == null && !trial.isDisturbed();
     }
 
     List<Runnable> output() {
@@ -37,22 +44,31 @@ final class TriedFork implements Batch {
     }
 
     String trouble() {
-        return "A fork could not run beside its parent, because " + trial.reason() + ".";
+        return "A fork could not run beside its parent, because "
+                + Objects.requireNonNullElse(trial.reason(), "a call in its lambda failed") + ".";
     }
 
     /** Starts it. */
     Fork<?> start() {
         parent.suspended = true;
         try {
-            Fork<?> started = runner.fork(this);
-            return () -> join(started);
+            started = runner.fork(this);
+            return () -> {
+                try {
+                    return join();
+                } finally {
+                    if (endsInFiles) {
+                        parent.fileForks().remove(joined);
+                    }
+                }
+            };
         } finally {
             parent.suspended = false;
         }
     }
 
-    private @Nullable Object join(Fork<?> started) {
-        Object result = started.join();
+    private @Nullable Object join() {
+        Object result = Objects.requireNonNull(started).join();
         Sequence joiner = Sequence.of(runner);
         if (result == STOPPED) {
             throw joiner.conflict(site, trouble());
@@ -66,7 +82,12 @@ final class TriedFork implements Batch {
     @Override
     public @Nullable Object run(int index) {
         try {
-            return trial.run(index);
+            Object result = trial.run(index);
+            if (handlesFiles.test(result)) {
+                endsInFiles = true;
+                parent.fileForks().add(joined);
+            }
+            return result;
         } finally {
             output = trial.takeOutput(index);
             returned = true;

@@ -53,6 +53,36 @@ public final class BusyLocks {
                         && retry(nanos -> semaphore.tryAcquire(permits, nanos, TimeUnit.NANOSECONDS) ? 1 : 0) != 0);
     }
 
+    /** Whether other calls may hold a semaphore or a stamped lock that a function's own thread is about to try. */
+    public boolean isContested(Object lock) {
+        Scope scope = Scope.current();
+        return scope != null
+                && (scope.kind() == Scope.Kind.TRIAL
+                        || (scope.kind() == Scope.Kind.FUNCTION && dispatcher.runsBesideOthers()))
+                && (!(lock instanceof Semaphore semaphore) || mayBeShared(semaphore));
+    }
+
+    public boolean tryAcquire(Semaphore semaphore, long time, TimeUnit unit) throws InterruptedException {
+        return tryFor(time, unit, nanos -> semaphore.tryAcquire(nanos, TimeUnit.NANOSECONDS) ? 1 : 0) != 0;
+    }
+
+    public boolean tryAcquire(Semaphore semaphore, int permits, long time, TimeUnit unit) throws InterruptedException {
+        return tryFor(time, unit, nanos -> semaphore.tryAcquire(permits, nanos, TimeUnit.NANOSECONDS) ? 1 : 0) != 0;
+    }
+
+    public long tryWriteLock(StampedLock lock, long time, TimeUnit unit) throws InterruptedException {
+        return tryFor(time, unit, nanos -> lock.tryWriteLock(nanos, TimeUnit.NANOSECONDS));
+    }
+
+    public long tryReadLock(StampedLock lock, long time, TimeUnit unit) throws InterruptedException {
+        return tryFor(time, unit, nanos -> lock.tryReadLock(nanos, TimeUnit.NANOSECONDS));
+    }
+
+    private long tryFor(long time, TimeUnit unit, Wait wait) throws InterruptedException {
+        long result = wait.atMost(unit.toNanos(time));
+        return result != 0 ? result : retry(wait);
+    }
+
     /** The code is about to learn how busy a semaphore is. */
     public void counting(Semaphore semaphore) {
         if (mayBeShared(semaphore)) {
@@ -86,9 +116,21 @@ public final class BusyLocks {
             Thread.currentThread().interrupt();
         }
         if (result == 0) {
+            runAloneFromNowOn();
+            if (dispatcher.mustStop()) {
+                dispatcher.stop();
+            }
             foundBusy();
         }
         return result;
+    }
+
+    /** Calls that keep trying for each other's locks are never at rest, so the search for deadlocks cannot see them. */
+    private synchronized void runAloneFromNowOn() {
+        Routine routine = dispatcher.running();
+        if (routine != null && dispatcher.lessons().runAlone(routine.name())) {
+            dispatcher.spoil();
+        }
     }
 
     /** A lambda that has run ahead of its turn is stopped here, to run again in order. */

@@ -27,6 +27,11 @@ public interface Dispatcher extends Runner, RunningCall {
     /** This thread is about to use a field that has {@code @Cache}, or that the program lists as a cache. */
     default void usingCache() {}
 
+    /** Stands for {@code locking(-1)} where the lock has surely been released, so that the thread may be held up. */
+    default void unlocked() {
+        locking(-1);
+    }
+
     /** Whether this thread's call may have used such a field. */
     default boolean mayUseCaches() {
         return false;
@@ -35,6 +40,11 @@ public interface Dispatcher extends Runner, RunningCall {
     /** Whether other calls may be running in this program meanwhile, as they never would in plain Java. */
     default boolean runsBesideOthers() {
         return false;
+    }
+
+    /** What this thread's call will fail with, whatever its code does from now on. */
+    default @Nullable Throwable doom() {
+        return null;
     }
 
     /** Stands for {@code System.exit}, {@code Runtime.exit} and {@code Runtime.halt}. It does not return. */
@@ -48,6 +58,12 @@ public interface Dispatcher extends Runner, RunningCall {
     @Override
     default boolean mayReadOutside(@Nullable Object result) {
         return result instanceof TailCall call && call.function().mayReadOutside();
+    }
+
+    /** A tree of such functions would have no parallel calls at all, so those that one of them makes do not wait. */
+    @Override
+    default boolean takesFirstAnswer(@Nullable Object result) {
+        return result instanceof TailCall call && call.function().acceptsFirstAnswer() && !acceptsFirstAnswer();
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.knotwork.code.hooks;
 import dev.knotwork.Fork;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.branch.Branching;
+import dev.knotwork.code.branch.ItemScope;
 import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.code.branch.Style;
 import dev.knotwork.code.inputs.InputHandler;
@@ -12,6 +13,7 @@ import java.lang.invoke.CallSite;
 import java.lang.invoke.ConstantCallSite;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.Field;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -139,10 +141,11 @@ public final class Hooks {
         local.remove();
     }
 
-    private static void using(ThreadLocal<?> local, boolean byAuthors) {
+    /** Comes before a use of a thread-local, which throws if that is null. */
+    public static void using(@Nullable ThreadLocal<?> local, boolean byAuthors) {
         Scope scope = Scope.current();
         Sequence item = scope != null && scope.kind() == Scope.Kind.TRIAL ? DISPATCHER.sequence() : null;
-        if (item != null) {
+        if (item != null && local != null) {
             item.beforeUse(local, byAuthors);
         }
     }
@@ -165,6 +168,11 @@ public final class Hooks {
         var _ = System.identityHashCode(iterator);
     }
 
+    /** Comes before a use of a class that would run an initializer. */
+    public static void starting(String className) {
+        StartCheck.check(Hooks.class.getClassLoader(), className);
+    }
+
     public static void initializing(int change) {
         DISPATCHER.initializing(change);
     }
@@ -180,18 +188,42 @@ public final class Hooks {
         }
     }
 
-    /** Begins each handler, which could hide the JVM's want of memory or stack, or a passing fault. */
-    public static void caught(Throwable thrown) {
+    /** Comes as the authors' code takes a monitor. Lambdas of {@code main} that deadlocked there could not be run again. */
+    public static void synchronizing() {
+        if (!DISPATCHER.canStartOver() && Scope.current() instanceof ItemScope) {
+            throw Scope.refuse("its lambda takes a lock");
+        }
+    }
+
+    /** Begins each handler, which could hide the JVM's want of memory or stack, or a passing fault, or retry what is refused. */
+    public static void caught(Throwable thrown) throws Throwable {
         if (thrown instanceof VirtualMachineError) {
             DISPATCHER.mishap(thrown);
         } else {
             InputHandler.caught(thrown);
+        }
+        Scope scope = Scope.current();
+        if (scope != null) {
+            if (scope.fallback() != null) {
+                scope.fallback().caught(thrown);
+            }
+            Throwable doom = scope.refusal() != null ? scope.refusal() : DISPATCHER.doom();
+            if (doom != null && scope.keepsTrying()) {
+                throw doom;
+            }
         }
     }
 
     /** Comes before each use of a field that the program vouches for as a cache. */
     public static void usingCache() {
         DISPATCHER.usingCache();
+    }
+
+    /** Comes before {@link Field#get}, as {@link #reading} does before a direct read. */
+    public static void readingByReflection(@Nullable Field field, @Nullable Object owner) {
+        if (field != null && owner instanceof Throwable exception) {
+            reading(exception, field.getName());
+        }
     }
 
     /** Comes before a read of an exception's field, whose value may have been left behind on another machine. */
@@ -247,6 +279,28 @@ public final class Hooks {
         return BUSY.tryAcquire(semaphore, permits);
     }
 
+    /** Comes before a try with a time limit. The next four stand for that only if this is true. */
+    public static boolean isContested(@Nullable Object lock) {
+        return lock != null && BUSY.isContested(lock);
+    }
+
+    public static boolean tryAcquire(Semaphore semaphore, long time, TimeUnit unit) throws InterruptedException {
+        return BUSY.tryAcquire(semaphore, time, unit);
+    }
+
+    public static boolean tryAcquire(Semaphore semaphore, int permits, long time, TimeUnit unit)
+            throws InterruptedException {
+        return BUSY.tryAcquire(semaphore, permits, time, unit);
+    }
+
+    public static long tryWriteLock(StampedLock lock, long time, TimeUnit unit) throws InterruptedException {
+        return BUSY.tryWriteLock(lock, time, unit);
+    }
+
+    public static long tryReadLock(StampedLock lock, long time, TimeUnit unit) throws InterruptedException {
+        return BUSY.tryReadLock(lock, time, unit);
+    }
+
     public static int availablePermits(Semaphore semaphore) {
         BUSY.counting(semaphore);
         return semaphore.availablePermits();
@@ -276,7 +330,7 @@ public final class Hooks {
 
     public static void unlock(Lock lock) {
         lock.unlock();
-        DISPATCHER.locking(-1);
+        DISPATCHER.unlocked();
     }
 
     public static <K, V> @Nullable V compute(Map<K, V> map, K key, BiFunction<K, @Nullable V, V> function) {
@@ -284,7 +338,7 @@ public final class Hooks {
         try {
             return map.compute(key, function);
         } finally {
-            DISPATCHER.locking(-1);
+            DISPATCHER.unlocked();
         }
     }
 
@@ -293,7 +347,7 @@ public final class Hooks {
         try {
             return map.computeIfAbsent(key, function);
         } finally {
-            DISPATCHER.locking(-1);
+            DISPATCHER.unlocked();
         }
     }
 
@@ -302,7 +356,7 @@ public final class Hooks {
         try {
             return map.computeIfPresent(key, function);
         } finally {
-            DISPATCHER.locking(-1);
+            DISPATCHER.unlocked();
         }
     }
 
@@ -311,7 +365,7 @@ public final class Hooks {
         try {
             return map.merge(key, value, function);
         } finally {
-            DISPATCHER.locking(-1);
+            DISPATCHER.unlocked();
         }
     }
 

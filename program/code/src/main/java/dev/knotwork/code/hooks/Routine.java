@@ -1,6 +1,7 @@
 package dev.knotwork.code.hooks;
 
 import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.statics.Doubts;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Signature;
 import java.lang.reflect.Method;
@@ -33,11 +34,31 @@ public interface Routine {
     /** A digest of all the code that it can reach. */
     Key identity();
 
+    Step step();
+
+    /**
+     * The step that answers for this one, or null if its own body is to run. It throws a {@code KnotworkException} for a
+     * first answer that might call a dropped function, until an operator has decided about it.
+     */
+    @Nullable
+    Routine earlier();
+
+    /** The same function at the step {@link Step#COPYING}. */
+    Routine copying();
+
     /** Throws a {@code KnotworkException} if its caller has changed static state that it reads. */
     void checkStatics();
 
     /** Its {@link #name} for a call from {@code main}, with which a worker refuses it if its own static state differs. */
     String nameWithFingerprint();
+
+    /**
+     * On a worker: throws if the fingerprint in a task's name for it shows that the caller has other static state.
+     *
+     * @return what is left to be settled before that caller gets the outcome, if anything
+     */
+    @Nullable
+    Doubts compareStatics(String sent);
 
     Signature signature();
 

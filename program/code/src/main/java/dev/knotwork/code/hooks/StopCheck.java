@@ -35,7 +35,7 @@ public final class StopCheck {
         needed(0);
     }
 
-    /** Changes how many trials have withdrawn items that still run. */
+    /** Changes how many trials have withdrawn items that still run, or time limits have passed. */
     static synchronized void needed(int change) {
         trials += change;
         MethodHandle target = isEnabled || trials > 0 ? ON : OFF;
@@ -48,6 +48,7 @@ public final class StopCheck {
     public static void check() {
         if (SITE.getTarget() != OFF) {
             ItemScope.stopIfWithdrawn();
+            TimeLimit.stopIfPast();
             action.run();
         }
     }

@@ -100,6 +100,15 @@ record Asker(
                 .allMatch(name -> classes.test(name) || REFLECTION.stream().anyMatch(name::startsWith));
     }
 
+    /** The name of the JDK's method that the program has called. */
+    String jdkMethod() {
+        return jdk.reversed().stream()
+                .filter(each -> REFLECTION.stream().noneMatch(each.getClassName()::startsWith))
+                .map(StackFrame::getMethodName)
+                .findFirst()
+                .orElse("");
+    }
+
     /** Where it is, as in {@code "at Model.rate(Model.java:12)"}. */
     String place() {
         StackFrame shown = ownFrame == null ? frame : ownFrame;
@@ -117,7 +126,7 @@ record Asker(
         return frame.getMethodName().equals("<clinit>");
     }
 
-    private static boolean isLogger(StackFrame frame) {
+    static boolean isLogger(StackFrame frame) {
         return LOGGERS.stream().anyMatch(frame.getClassName()::contains);
     }
 }

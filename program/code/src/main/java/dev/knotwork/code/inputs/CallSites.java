@@ -61,6 +61,9 @@ public final class CallSites {
             if (constant instanceof MethodRefEntry method) {
                 String name = method.name().stringValue();
                 usesStopwatch |= name.equals(ClockFlow.STOPWATCH) || (readingsEscape && ClockFlow.isJdkDate(method));
+                if (name.equals("desiredAssertionStatus")) {
+                    machine.note(Environment.ASSERTIONS);
+                }
                 MathFunction function = method.owner().matches(MATH) ? MathFunction.named(name) : null;
                 if (function != null) {
                     machine.note(function.entry());

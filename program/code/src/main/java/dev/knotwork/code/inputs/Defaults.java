@@ -39,12 +39,14 @@ final class Defaults {
                 : switch (source) {
                     case ZONE -> zone(asker);
                     case ZONE_RULES -> zoneRules(asker);
-                    case LOCALE -> keep(keyOf(source, argument), Locale.forLanguageTag(entry(localeEntry(argument))));
+                    case LOCALE ->
+                        keep(keyOf(source, argument), EnvironmentProbe.localeNamed(entry(localeEntry(argument))));
                     case CHARSET -> charset(asker);
                     case LINE_SEPARATOR -> keep(source, entry(Environment.LINE_SEPARATOR));
                     // These are not kept, since the JDK's initializers must go on seeing the real cores.
                     case CORES -> Integer.valueOf(entry(Environment.CORES));
                     case PARALLELISM -> Integer.valueOf(entry(Environment.PARALLELISM));
+                    case HEAP -> Long.valueOf(entry(Environment.HEAP));
                     case STREAM_PARTS -> streamParts();
                     default -> throw new IllegalArgumentException(source + " is no default");
                 };
@@ -68,7 +70,7 @@ final class Defaults {
     }
 
     private boolean isLocale(@Nullable Object value, String entry) {
-        return value instanceof Locale locale && locale.toLanguageTag().equals(entry(entry));
+        return value instanceof Locale locale && EnvironmentProbe.nameOf(locale).equals(entry(entry));
     }
 
     private Object zone(Asker asker) {
@@ -87,7 +89,7 @@ final class Defaults {
         if (theirs.equals(ours)) {
             return keep(Source.ZONE_RULES, PROCEED);
         }
-        if (machine.call.acceptsFirstAnswer()) {
+        if (machine.givesWorkersOwn()) {
             return PROCEED;
         }
         throw machine.refuse(

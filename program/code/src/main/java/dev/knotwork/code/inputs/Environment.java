@@ -29,6 +29,20 @@ public record Environment(SortedMap<String, String> entries) {
     static final String YEAR = "year";
     static final String PROVIDERS = "security providers";
 
+    /** The names of the entries that were added after 0.2.0 begin with this. See {@link Stamps}. */
+    static final String ADDED = "+";
+
+    static final String HEAP = ADDED + "heap";
+    static final String USER = ADDED + "user";
+
+    /** These two are there only if the caller has enabled assertions, or has set a property of the JDK's. */
+    static final String ASSERTIONS = ADDED + "assertions";
+
+    static final String JDK_PROPERTIES = ADDED + "properties of the JDK";
+
+    /** Begins the names of the caller's answers to {@link Question}s. They are no part of any stamp. */
+    static final String CORRECTED = "corrected ";
+
     /** These three begin the names of a family of entries. */
     static final String MATH = "Math.";
 
@@ -40,6 +54,9 @@ public record Environment(SortedMap<String, String> entries) {
 
     /** The value of an entry that is set, and of which nothing more is told. */
     static final String UNTOLD = "?";
+
+    /** A property of the JDK's has a second entry, with its digest, or with this and then its value. */
+    static final String TOLD = "=";
 
     public static Environment read(DataInput in) throws IOException {
         SortedMap<String, String> entries = new TreeMap<>();
@@ -57,6 +74,16 @@ public record Environment(SortedMap<String, String> entries) {
         }
     }
 
+    public Environment with(Map<String, String> more) {
+        SortedMap<String, String> all = new TreeMap<>(entries);
+        all.putAll(more);
+        return new Environment(all);
+    }
+
+    public boolean enablesAssertions() {
+        return has(ASSERTIONS);
+    }
+
     /** An entry that every environment has. */
     String get(String name) {
         return Objects.requireNonNull(entries.get(name), name);
@@ -68,7 +95,18 @@ public record Environment(SortedMap<String, String> entries) {
 
     /** Whether a property or variable is known to have this value, where null means that it is not set. */
     boolean agrees(String name, @Nullable String value) {
-        return value == null ? !has(name) : digest(name, value).equals(entries.get(name));
+        if (value == null) {
+            return !has(name);
+        }
+        String digest = digest(name, value);
+        return digest.equals(entries.get(name)) || digest.equals(entries.get(ADDED + name)) || value.equals(told(name));
+    }
+
+    /** A property's value, if that has travelled. */
+    @Nullable
+    String told(String name) {
+        String value = entries.get(ADDED + name);
+        return value != null && value.startsWith(TOLD) ? value.substring(TOLD.length()) : null;
     }
 
     static String digest(String name, String value) {

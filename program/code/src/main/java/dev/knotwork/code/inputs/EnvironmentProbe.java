@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TimeZone;
@@ -30,10 +31,18 @@ public final class EnvironmentProbe {
     static final String UNNAMED_ZONE = "";
 
     /** Variables that libraries often read, and that hold no secret. */
-    private static final Set<String> USUAL_VARIABLES = Set.of("HOME", "LANG", "LC_ALL", "PATH", "TMPDIR", "TZ", "USER");
+    static final Set<String> USUAL_VARIABLES = Set.of("HOME", "LANG", "LC_ALL", "PATH", "TMPDIR", "TZ", "USER");
 
-    private static final Pattern SECRET = Pattern.compile("(?i)pass|secret|token|key|credential");
+    static final Pattern SECRET = Pattern.compile("(?i)pass|secret|token|key|credential");
     private static final String PARALLELISM = "java.util.concurrent.ForkJoinPool.common.parallelism";
+
+    /** A switch or a limit of the JDK's is no secret. */
+    private static final Pattern PLAIN_VALUE = Pattern.compile("true|false|-?\\d{1,10}");
+
+    private static final long HEAP = Runtime.getRuntime().maxMemory();
+
+    /** Comes before each part of a locale that no language tag brings back. */
+    private static final String PARTS = "\0";
 
     /** The strings in the program's own code, among which are the names of the settings that it reads. */
     private final Set<String> named = new HashSet<>();
@@ -86,13 +95,9 @@ public final class EnvironmentProbe {
         TimeZone zone = TimeZone.getDefault();
         entries.put(Environment.ZONE, nameOf(zone));
         entries.put(Environment.ZONE_RULES, zoneRulesHere());
-        entries.put(Environment.LOCALE, Locale.getDefault().toLanguageTag());
-        entries.put(
-                Environment.FORMAT_LOCALE,
-                Locale.getDefault(Locale.Category.FORMAT).toLanguageTag());
-        entries.put(
-                Environment.DISPLAY_LOCALE,
-                Locale.getDefault(Locale.Category.DISPLAY).toLanguageTag());
+        entries.put(Environment.LOCALE, nameOf(Locale.getDefault()));
+        entries.put(Environment.FORMAT_LOCALE, nameOf(Locale.getDefault(Locale.Category.FORMAT)));
+        entries.put(Environment.DISPLAY_LOCALE, nameOf(Locale.getDefault(Locale.Category.DISPLAY)));
         entries.put(Environment.YEAR, yearsNow());
         entries.put(Environment.CHARSET, Charset.defaultCharset().name());
         entries.put(Environment.LINE_SEPARATOR, System.lineSeparator());
@@ -100,6 +105,11 @@ public final class EnvironmentProbe {
         entries.put(Environment.CORES, Integer.toString(cores));
         // Asking the common pool would build it, and main may yet want to set the property.
         entries.put(Environment.PARALLELISM, Integer.toString(Math.max(1, Integer.getInteger(PARALLELISM, cores - 1))));
+        entries.put(Environment.HEAP, Long.toString(HEAP));
+        entries.put(Environment.USER, System.getProperty("user.name", ""));
+        if (EnvironmentProbe.class.desiredAssertionStatus()) {
+            entries.put(Environment.ASSERTIONS, "");
+        }
         entries.put(Environment.PROVIDERS, namesOf(Security.getProviders()));
         for (MathFunction function : MathFunction.values()) {
             entries.put(function.entry(), function.fingerprint());
@@ -115,6 +125,7 @@ public final class EnvironmentProbe {
 
     private void captureProperties(SortedMap<String, String> entries) {
         Digest all = new Digest();
+        SortedMap<String, String> ofJdk = new TreeMap<>();
         for (String name :
                 System.getProperties().stringPropertyNames().stream().sorted().toList()) {
             String value = System.getProperty(name);
@@ -128,14 +139,39 @@ public final class EnvironmentProbe {
                 boolean told = named.contains(name)
                         || Settings.isStartUp(name)
                         || !(Settings.describesMachine(name)
+                                || Settings.configuresJdk(name)
                                 || SECRET.matcher(name).find());
                 entries.put(entry, told ? Environment.digest(entry, value) : Environment.UNTOLD);
             }
-            if (!Settings.describesMachine(name)) {
+            if (Settings.configuresJdk(name)) {
+                String second = SECRET.matcher(name).find()
+                        ? Objects.requireNonNull(entries.get(entry))
+                        : PLAIN_VALUE.matcher(value).matches()
+                                ? Environment.TOLD + value
+                                : Environment.digest(entry, value);
+                entries.put(Environment.ADDED + entry, second);
+                ofJdk.put(name, second);
+            } else if (!Settings.describesMachine(name)) {
                 all.add(name, entries.get(entry));
             }
         }
+        if (!ofJdk.isEmpty()) {
+            entries.put(Environment.JDK_PROPERTIES, Environment.digest("", ofJdk.toString()));
+        }
         entries.put(Environment.ALL_PROPERTIES, all.finish().toString());
+    }
+
+    static String nameOf(Locale locale) {
+        String tag = locale.toLanguageTag();
+        return Locale.forLanguageTag(tag).equals(locale)
+                ? tag
+                : String.join(PARTS, "", locale.getLanguage(), locale.getCountry(), locale.getVariant());
+    }
+
+    /** One that no tag brings back was made by {@code Locale.of}, since a builder accepts only what a tag can say. */
+    static Locale localeNamed(String name) {
+        String[] parts = name.split(PARTS, 4);
+        return parts.length == 1 ? Locale.forLanguageTag(name) : Locale.of(parts[1], parts[2], parts[3]);
     }
 
     static String nameOf(TimeZone zone) {

@@ -5,17 +5,21 @@ import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.inputs.CallInputs.Deed;
 import dev.knotwork.code.library.CodeCache;
 import dev.knotwork.code.library.Library;
-import dev.knotwork.code.library.WorkingFolder;
 import dev.knotwork.guard.inputs.Source;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -34,6 +38,11 @@ final class FileAccess {
 
     private static final Pattern FILE_CLASSES = Pattern.compile("(java|sun)\\.n?io\\..*|java\\.util\\.Scanner");
     private static final Pattern MAKES_ABSOLUTE = Pattern.compile("(to|get)(Absolute|Canonical|Real|Uri|URI).*");
+
+    private static final Set<String> MAKES_PARENTS = Set.of("mkdirs", "createDirectories");
+
+    private static final Set<Source> CHANGES =
+            Set.of(Source.WRITE_FILE, Source.DELETE_FILE, Source.MOVE_FILE, Source.LINK_FILE);
 
     static final Path JDK = Path.of(System.getProperty("java.home"));
 
@@ -70,61 +79,109 @@ final class FileAccess {
 
     private final Machine machine;
 
-    /** The files and folders that the program has made or emptied, each with the id of the thread that did. */
-    private final Cache<Path, Long> made = Caffeine.newBuilder()
+    private final FileTests tests;
+
+    /** The files of the threads that functions have started, by their ids. */
+    private final Cache<Long, CallInputs> ofThreads = Caffeine.newBuilder()
             .maximumSize(MOST_REMEMBERED)
             .executor(Runnable::run)
             .build();
 
     FileAccess(Machine machine) {
         this.machine = machine;
+        this.tests = new FileTests(machine);
     }
 
     /** @param file a name, a {@code File} or a {@code Path} */
     Object check(Asker asker, Source source, Object file, @Nullable Object mode) {
+        Path given;
         Path path;
         try {
-            path = Path.of(file instanceof File named ? named.getPath() : file.toString())
-                    .toAbsolutePath()
-                    .normalize();
+            given = pathOf(file);
+            path = given.toAbsolutePath().normalize();
         } catch (InvalidPathException _) {
             return PROCEED; // The JDK will say so in its own way.
         }
         if (path.startsWith(CodeCache.shared().root())) {
-            mend(asker, path);
+            mend(asker, source, path);
         }
         if (asker.inLogger()
-                || (file instanceof Path given && !given.getFileSystem().equals(path.getFileSystem()))) {
+                || (file instanceof Path other && !other.getFileSystem().equals(path.getFileSystem()))) {
             return PROCEED;
         }
         if (path.startsWith(CodeCache.shared().root()) && onlyReads(source, mode) && source != Source.CREATE_FILE) {
             requireCopied(asker, source, path);
         }
-        if (source == Source.TEST_FILE) {
-            return PROCEED;
+        Path real = realPath(given, source != Source.DELETE_FILE && source != Source.MOVE_FILE);
+        checkAgainstAnswers(asker, source, path, mode);
+        switch (source) {
+            case TEST_FILE -> {
+                if (own().deedAt(real) == Deed.MADE && !Files.exists(real)) {
+                    own().reading(real); // If it wrote this file, then somebody else has removed it.
+                }
+                return isOpen(asker, path, real) || isUnpacked(asker, path) || own().deedAt(real) != null
+                        ? PROCEED
+                        : tests.answer(asker, given, mode);
+            }
+            case DELETE_FILE -> {
+                change(Deed.REMOVED, path, real);
+                return PROCEED;
+            }
+            case MOVE_FILE, LINK_FILE -> {
+                return mode == null ? PROCEED : carry(source, given, pathOf(mode));
+            }
+            default -> {}
         }
         if (source == Source.CREATE_FILE || !onlyReads(source, mode)) {
-            boolean fresh = empties(source, mode) || !Files.exists(path);
-            if (fresh && !appends(mode)) {
-                made.put(path, Thread.currentThread().threadId());
+            boolean exists = Files.exists(real);
+            if (source == Source.CREATE_FILE && exists) {
+                return PROCEED;
             }
-            if (fresh || !alsoReads(mode) || path.toFile().length() == 0) {
+            boolean fresh = !exists || empties(source, mode);
+            if (source != Source.CREATE_FILE && machine.call.inputs() != null) {
+                own().writing(real);
+            }
+            if (fresh) {
+                change(appends(mode) ? Deed.BROUGHT : Deed.MADE, path, real);
+            }
+            if (!alsoReads(mode)) {
+                return PROCEED;
+            }
+            if (fresh || real.toFile().length() == 0) {
+                own().reading(real);
                 return PROCEED;
             }
         }
-        if (mayRead(asker, source, path)) {
+        if (mayRead(asker, source, given, real)) {
             return PROCEED;
         }
         return machine.outside(asker, (source == Source.LIST_FOLDER ? "lists the folder " : "reads the file ") + path);
     }
 
+    /** A change is made on the worker's disk, which must not contradict what the call has been told of the caller's. */
+    private void checkAgainstAnswers(Asker asker, Source source, Path path, @Nullable Object mode) {
+        boolean makesParents = MAKES_PARENTS.contains(asker.jdkMethod());
+        if (makesParents
+                || source == Source.CREATE_FILE
+                || (mode instanceof Set<?> options && options.contains(StandardOpenOption.CREATE_NEW))) {
+            tests.beforeMaking(path);
+        }
+        if (!makesParents && (source == Source.CREATE_FILE || !onlyReads(source, mode))) {
+            boolean removes = source == Source.DELETE_FILE || source == Source.MOVE_FILE;
+            tests.requireOnWorker(asker, removes ? path : Objects.requireNonNullElse(path.getParent(), path));
+        }
+    }
+
     /** Resources' URLs and code sources lead into the cache, which has nothing of what lies around them for the user. */
     private void requireCopied(Asker asker, Source source, Path path) {
-        Library.Place place = Library.placeOf(path);
-        boolean lacking = source == Source.LIST_FOLDER || !Files.exists(path);
-        if (lacking && place == Library.Place.WITHHELD) {
-            throw machine.refuse(WorkingFolder.refusal(path.getFileName()));
-        } else if (lacking && place == Library.Place.ELSEWHERE && (asker.own() || !asker.inInitializer())) {
+        // The patched JDK lies in the cache too, and looks for optional files of its own.
+        if (path.startsWith(JDK) || (source != Source.LIST_FOLDER && Files.exists(path))) {
+            return;
+        }
+        Optional<String> withheld = Library.refusalAt(path);
+        if (withheld.isPresent()) {
+            throw machine.refuse(withheld.get());
+        } else if (!Library.isInAny(path) && (asker.own() || !asker.inInitializer())) {
             throw machine.refuse(
                     asker,
                     "looks for " + path.getFileName() + " beside its code",
@@ -132,9 +189,13 @@ final class FileAccess {
         }
     }
 
-    private void mend(Asker asker, Path path) {
+    private void mend(Asker asker, Source source, Path path) {
         try {
-            Library.mend(path);
+            if (source == Source.READ_FILE || source == Source.OPEN_FILE) {
+                Library.recheck(path);
+            } else {
+                Library.mend(path);
+            }
         } catch (IOException | KnotworkException e) {
             machine.call.mishap(PassingFaults.of(e, ", " + asker.place()));
         }
@@ -148,38 +209,110 @@ final class FileAccess {
         return told ? machine.differing(asker, "the working folder") : PROCEED;
     }
 
-    private boolean mayRead(Asker asker, Source source, Path path) {
-        if (OPEN_TO_ALL.stream().anyMatch(path::startsWith)
-                || path.startsWith(CodeCache.shared().root())
-                || isJustMade(path)) {
-            return true;
-        }
-        boolean ownCall = asker.own() && asker.isDirect(FILE_CLASSES.asMatchPredicate());
-        if (source == Source.MEASURE_FILE) {
-            return !ownCall || asker.jdk().size() > MEASURE_FRAMES;
-        }
-        // A library may look for a file of settings that is not there, or for native code that it once unpacked.
-        return !ownCall
-                && (SYSTEM.stream().anyMatch(path::startsWith)
-                        || (!asker.own()
-                                && (path.equals(TEMPORARY)
-                                        || CLASS_PATH.contains(path)
-                                        || (asker.inInitializer() && !Files.exists(path)))));
+    private static Path pathOf(Object file) {
+        return Path.of(file instanceof File named ? named.getPath() : file.toString());
     }
 
-    private boolean isJustMade(Path path) {
-        Long thread = Thread.currentThread().threadId();
-        for (Path part = path; part != null; part = part.getParent()) {
-            if (thread.equals(made.getIfPresent(part))) {
-                return true;
+    /** Where a file is or would be, once links have been followed. */
+    private static Path realPath(Path given, boolean followLast) {
+        Path path = given.toAbsolutePath();
+        Path parent = path.getParent();
+        try {
+            if (followLast || parent == null) {
+                return path.toRealPath();
             }
+        } catch (NoSuchFileException _) {
+            if (parent != null && Files.isSymbolicLink(path)) {
+                return realPath(targetOf(path, parent), true);
+            }
+        } catch (IOException _) {
+            // The JDK will meet the same error.
         }
-        return false;
+        return parent == null
+                ? path
+                : realPath(parent, true).resolve(path.getFileName()).normalize();
+    }
+
+    private static Path targetOf(Path link, Path parent) {
+        try {
+            return parent.resolve(Files.readSymbolicLink(link));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private CallInputs own() {
+        CallInputs inputs = machine.call.inputs();
+        return inputs != null ? inputs : ofThreads.get(Thread.currentThread().threadId(), _ -> new CallInputs());
+    }
+
+    private void change(Deed deed, Path path, Path real) {
+        own().did(deed, real);
+        Stream.of(path, real).distinct().forEach(name -> FileChanges.note(name, deed == Deed.REMOVED));
+        machine.retract(question -> FileTests.isAbout(question, path));
+    }
+
+    /** A file that is moved or linked is the call's own under its new name only if it was under the old. */
+    private Object carry(Source source, Path first, Path second) {
+        Path from = source == Source.MOVE_FILE ? first : second;
+        Path to = source == Source.MOVE_FILE ? second : first;
+        Path realFrom = realPath(from, false);
+        Path realTo = realPath(to, false);
+        boolean isOwn = own().deedAt(realFrom) == Deed.MADE && !own().hasBroughtUnder(realFrom);
+        if (machine.call.inputs() != null) {
+            own().writing(realTo);
+            own().moving(realFrom, realTo);
+        }
+        change(isOwn ? Deed.MADE : Deed.BROUGHT, to.toAbsolutePath().normalize(), realTo);
+        if (source == Source.MOVE_FILE) {
+            change(Deed.REMOVED, from.toAbsolutePath().normalize(), realFrom);
+        }
+        return PROCEED;
+    }
+
+    /** Whether a file belongs to the JDK or the program, or to the kind of machine that a library fits itself to. */
+    private static boolean isOpen(Asker asker, Path path, Path real) {
+        if (Stream.of(path, real)
+                .anyMatch(each -> OPEN_TO_ALL.stream().anyMatch(each::startsWith)
+                        || each.startsWith(CodeCache.shared().root()))) {
+            return true;
+        }
+        return !isOwnCall(asker)
+                && (SYSTEM.stream().anyMatch(path::startsWith)
+                        || (!asker.own() && (path.equals(TEMPORARY) || CLASS_PATH.contains(path))));
+    }
+
+    /** A library may test and measure what it finds in the temporary folder, where it unpacks its native code. */
+    private static boolean isUnpacked(Asker asker, Path path) {
+        return !asker.own() && TEMPORARY.equals(path.getParent());
+    }
+
+    private static boolean isOwnCall(Asker asker) {
+        return asker.own() && asker.isDirect(FILE_CLASSES.asMatchPredicate());
+    }
+
+    private boolean mayRead(Asker asker, Source source, Path given, Path real) {
+        if (isOpen(asker, given.toAbsolutePath().normalize(), real)) {
+            return true;
+        }
+        Deed deed = own().deedAt(real);
+        if (deed == Deed.MADE || (deed == Deed.REMOVED && !Files.exists(real))) {
+            own().reading(real);
+            return true;
+        }
+        if (source == Source.MEASURE_FILE
+                && (!asker.isDirect(FILE_CLASSES.asMatchPredicate())
+                        || asker.jdk().size() > MEASURE_FRAMES
+                        || isUnpacked(asker, given.toAbsolutePath()))) {
+            return true;
+        }
+        // A library may look for a file of settings, and do without it for as long as the caller has none either.
+        return !asker.own() && !Files.exists(real) && !tests.holds(asker, Question.Kind.EXISTS, given);
     }
 
     private static boolean onlyReads(Source source, @Nullable Object mode) {
         if (source != Source.OPEN_FILE) {
-            return source != Source.WRITE_FILE;
+            return !CHANGES.contains(source);
         }
         return mode instanceof Set<?> options
                 ? !options.contains(StandardOpenOption.WRITE) && !options.contains(StandardOpenOption.APPEND)

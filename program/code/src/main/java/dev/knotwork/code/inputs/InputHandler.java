@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinPool;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the patched JDK's reports on a worker, and passes each to the machine of the program that caused it. */
@@ -64,6 +65,10 @@ public final class InputHandler implements Inputs.Handler {
         return type != null && machine != null && machine.call.traversing(type);
     }
 
+    private static boolean isNamedByWorker(@Nullable Object thread, @Nullable Object name) {
+        return Thread.currentThread().equals(thread) && RunningCall.THREAD_NAME.equals(name);
+    }
+
     @Override
     public @Nullable Object report(int ordinal, @Nullable Object first, @Nullable Object second) {
         Source source = sources[ordinal];
@@ -86,6 +91,10 @@ public final class InputHandler implements Inputs.Handler {
         }
         Throwable fault = source == Source.CAUGHT ? PassingFaults.in(first) : null;
         if (source == Source.CAUGHT ? fault == null : source == Source.TIMED_WAIT && !PassingFaults.hasRunOut(first)) {
+            return PROCEED;
+        }
+        if ((source == Source.POOL_PARALLELISM && !ForkJoinPool.commonPool().equals(first))
+                || (source == Source.THREAD_NAME && (likely == null || !isNamedByWorker(first, second)))) {
             return PROCEED;
         }
         Object known = likely == null ? null : likely.defaults.known(source, first);

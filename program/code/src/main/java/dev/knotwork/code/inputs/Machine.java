@@ -6,6 +6,8 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.Scope;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,10 @@ public final class Machine {
     private final Predicate<String> isOwn;
     private final Stamps stamps;
     private final Settings settings = new Settings(this);
+
+    /** What initializers, caches and other threads have been told, on which any later call may rely. */
+    private final Assumptions kept = new Assumptions();
+
     private final FileAccess files = new FileAccess(this);
 
     /**
@@ -74,16 +80,36 @@ public final class Machine {
     @Nullable
     Object answer(Asker asker, Source source, @Nullable Object first, @Nullable Object second) {
         return switch (source) {
-            case ZONE, ZONE_RULES, LOCALE, CHARSET, LINE_SEPARATOR, CORES, PARALLELISM, STREAM_PARTS ->
+            case ZONE, ZONE_RULES, LOCALE, CHARSET, LINE_SEPARATOR, CORES, PARALLELISM, STREAM_PARTS, HEAP ->
                 asker.inLogger() ? PROCEED : defaults.read(asker, source, first);
+            case POOL_PARALLELISM ->
+                asker.isDirect(ForkJoinPool.class.getName()::equals)
+                        ? answer(asker, Source.PARALLELISM, null, null)
+                        : PROCEED;
+            case THREAD_NAME -> threadName(asker);
+            // A library may fit its buffers to these, which have no one value in plain Java either.
+            case MEMORY_IN_USE ->
+                asker.own() && asker.isDirect("java.lang.Runtime"::equals)
+                        ? differing(asker, "how much memory is in use")
+                        : PROCEED;
+            case UNLISTED -> unlisted(asker);
+            case SECURITY_PROPERTY -> first == null ? PROCEED : securityProperty(asker, (String) first);
             case SET_ZONE, SET_LOCALE -> defaults.set(asker, source, first, second);
             case PROPERTY -> settings.property(asker, (String) first, (String) second);
             case PROPERTIES -> settings.properties(asker);
             case SET_PROPERTY -> settings.setProperty(asker, (String) first, (String) second);
             case VARIABLE -> settings.variable(asker, (String) first);
             case VARIABLES -> settings.variables(asker);
-            case READ_FILE, WRITE_FILE, OPEN_FILE, CREATE_FILE, LIST_FOLDER, MEASURE_FILE, TEST_FILE ->
-                first == null ? PROCEED : files.check(asker, source, first, second);
+            case READ_FILE,
+                    WRITE_FILE,
+                    OPEN_FILE,
+                    CREATE_FILE,
+                    LIST_FOLDER,
+                    MEASURE_FILE,
+                    TEST_FILE,
+                    DELETE_FILE,
+                    MOVE_FILE,
+                    LINK_FILE -> first == null ? PROCEED : files.check(asker, source, first, second);
             case WORKING_FOLDER -> files.checkWorkingFolder(asker, first);
             case NETWORK -> outside(asker, "uses the network");
             case HOST_NAME -> asker.inInitializer() && !asker.own() ? PROCEED : outside(asker, "reads the host's name");
@@ -124,6 +150,112 @@ public final class Machine {
         };
     }
 
+    private Object threadName(Asker asker) {
+        return asker.inLogger() || !asker.isDirect("java.lang.Thread"::equals) || call.inputs() == null
+                ? PROCEED
+                : ask(asker, new Question(Question.Kind.THREAD_NAME, ""), false);
+    }
+
+    private Object securityProperty(Asker asker, String name) {
+        if (!asker.inLogger()) {
+            ask(asker, new Question(Question.Kind.SECURITY_PROPERTY, name), true);
+        }
+        return PROCEED;
+    }
+
+    /** As it starts, a library may look the machine over to choose its native code, and may register its beans. */
+    private Object unlisted(Asker asker) {
+        boolean setUp = asker.inInitializer() || asker.jdkMethod().equals("getPlatformMBeanServer");
+        return asker.inLogger() || (setUp && !asker.own())
+                ? PROCEED
+                : differing(asker, "the state of its machine or JVM, by " + asker.jdkMethod());
+    }
+
+    /**
+     * The caller's answer if it has given one, and otherwise this worker's. It becomes one of the {@link Assumptions}.
+     *
+     * @param mustAgree whether to refuse if those two differ
+     */
+    String ask(Asker asker, Question question, boolean mustAgree) {
+        String here = question.answerHere(Assumptions.MAIN_THREAD);
+        Scope scope = Scope.current();
+        CallInputs inputs = call.inputs();
+        boolean inInitializer = asker.inInitializer() || (scope != null && scope.kind() == Scope.Kind.INITIALIZER);
+        boolean isKept = inputs == null || inInitializer || (!asker.own() && call.hasUsedCache());
+        if (!isKept && call.acceptsFirstAnswer()) {
+            return here;
+        }
+        FileChanges.Change change = FileTests.lastChange(question);
+        boolean isMade = change != null && !change.isRemoval() && FileTests.isThere(question);
+        String answer;
+        if (isMade) {
+            retract(question::equals);
+            answer = question.answerHere(Assumptions.MAIN_THREAD); // It may have been made only just now.
+        } else {
+            answer = environment.entries().getOrDefault(question.entry(), here);
+            // The caller may have a file only because a function has removed the worker's in its place.
+            if ((mustAgree || change != null) && !answer.equals(here)) {
+                differing(asker, question + ", of which your process and the worker say different things");
+            }
+        }
+        var assumption = new Assumptions.Assumption(question, answer, inInitializer && question.isAboutFile(), isMade);
+        if (isKept) {
+            kept.add(assumption, Thread.currentThread().threadId());
+        }
+        if (inputs != null) {
+            inputs.assumptions.add(assumption, 0);
+        }
+        return answer;
+    }
+
+    /** What a call asked before it made or removed a file was about its own work, and is no input. */
+    void retract(Predicate<Question> touched) {
+        kept.retract(touched);
+        CallInputs inputs = call.inputs();
+        if (inputs != null) {
+            inputs.assumptions.retract(touched);
+        }
+    }
+
+    /**
+     * Why a first answer may not rest on these assumptions, or null if it may. Nobody checks those of a first answer
+     * later. A failure has them, though, so its caller corrects them and makes the call again.
+     */
+    public @Nullable KnotworkException faultInFirstAnswer(byte @Nullable [] assumptions) {
+        return Optional.ofNullable(assumptions)
+                .flatMap(some -> Assumptions.outdated(environment, some))
+                .map(question ->
+                        new KnotworkException("A first answer would rest on what a callee or a class initializer"
+                                + " was told about " + question + ", of which the worker now says otherwise."
+                                + " Ask in main, and pass the answer as an argument."))
+                .orElse(null);
+    }
+
+    /**
+     * Why a first answer may not be saved until the caller has been asked, or null if it may. That is so if a callee or an
+     * initializer was told of a file by the worker alone. The failure has the caller answer, and make the call again.
+     */
+    public @Nullable KnotworkException askCallerFirst(CallInputs inputs) {
+        return kept.askCaller(inputs, environment)
+                .map(question ->
+                        new KnotworkException("A first answer would rest on what a callee or a class initializer"
+                                + " was told about "
+                                + question
+                                + ", which your process has not confirmed. Ask in main, and pass the answer as an"
+                                + " argument."))
+                .orElse(null);
+    }
+
+    /** A call is about to fill a cache, through which later calls may rely on all that it has assumed so far. */
+    public void fillingCache(CallInputs inputs) {
+        inputs.assumptions.copyTo(kept);
+    }
+
+    /** What a call's result has assumed, as it is saved, or null if nothing. */
+    public byte @Nullable [] assumptionsOf(@Nullable CallInputs inputs) {
+        return kept.encodeWith(inputs, environment);
+    }
+
     /** Whether the program's authors wrote a class. A lambda's is named after the one that it is written in. */
     boolean isOwn(String className) {
         int lambda = className.indexOf("$$Lambda");
@@ -152,10 +284,19 @@ public final class Machine {
         if (isAccepted(asker, "reads " + what)) {
             return PROCEED;
         }
-        throw refuse(
+        throw unseen(asker, what);
+    }
+
+    KnotworkException unseen(Asker asker, String what) {
+        return refuse(
                 asker,
                 "reads " + what,
                 "The worker cannot see there what your process sees. Read it in main, and pass it as an argument.");
+    }
+
+    /** Whether a setting may be the worker's own. That is so for a first answer, but not for a class that it initializes. */
+    boolean givesWorkersOwn() {
+        return call.acceptsFirstAnswer() && !Scope.isKeptByInitializer();
     }
 
     private boolean isAccepted(Asker asker, String deed) {

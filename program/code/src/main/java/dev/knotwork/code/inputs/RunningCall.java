@@ -1,5 +1,7 @@
 package dev.knotwork.code.inputs;
 
+import org.jspecify.annotations.Nullable;
+
 /** The call that the current thread works for, as far as a {@link Machine} needs it. */
 public interface RunningCall {
     /** This thread has met a failure of circumstance that no call threw, and the program may catch it. */
@@ -12,6 +14,19 @@ public interface RunningCall {
 
     /** Unwinds this thread's call. */
     default void stop() {}
+
+    /** The name that a worker gives to the threads of calls. */
+    String THREAD_NAME = "knot";
+
+    /** Null on a thread that a function has started. */
+    default @Nullable CallInputs inputs() {
+        return null;
+    }
+
+    /** Whether it may be filling a cache, from which other calls will take what it has read. */
+    default boolean hasUsedCache() {
+        return false;
+    }
 
     /** Whether its function may read files, the network and the date. */
     default boolean acceptsFirstAnswer() {

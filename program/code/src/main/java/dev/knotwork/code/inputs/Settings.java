@@ -20,12 +20,19 @@ import org.jspecify.annotations.Nullable;
  * <p>Their values may be secrets, so they stay in the user's process. One that is not set there is not set here. One
  * that is set there is given if the worker's own has the same digest, and is refused if not.
  *
- * <p>Third parties are trusted with the properties that describe a machine, and get the worker's. They read those to
+ * <p>Third parties get the worker's values of the properties that every JVM sets to describe itself. They read those to
  * find a temporary folder or to choose native code, and some read them all at start-up, the working folder included.
  */
 final class Settings {
-    private static final Pattern MACHINE = Pattern.compile("(java|jdk|sun|com\\.sun|native|std(in|out|err)|io\\.netty"
-            + "|knotwork|picocli)\\..*|os\\.(name|arch|version)|user\\.(name|home|dir)|(file|path)\\.separator");
+    private static final Pattern MACHINE = Pattern.compile(String.join(
+            "|",
+            "java\\.(home|io\\.tmpdir|class\\.(path|version)|library\\.path|(runtime|specification|vendor|version|vm)(\\..*)?)",
+            "jdk\\.(debug|module\\..*)|os\\.(name|arch|version)|user\\.(name|home|dir)|(file|path)\\.separator",
+            "sun\\.(arch|boot|cpu|java|jnu|management|os|io\\.unicode)\\..*|(native|(sun\\.)?std(in|out|err))\\..*",
+            // Knotwork's own processes set these.
+            "(io\\.netty|knotwork|picocli)\\..*|jdk\\.trackAllThreads"));
+
+    private static final Pattern JDK = Pattern.compile("(java|jdk|sun|com\\.sun)\\..*");
 
     /** These hold no secret, so their values travel. */
     private static final Pattern PUBLIC = Pattern.compile(
@@ -55,6 +62,11 @@ final class Settings {
 
     static boolean describesMachine(String property) {
         return MACHINE.matcher(property).matches();
+    }
+
+    /** Whether a property is one of the JDK's own switches, limits and the like, which only a user sets. */
+    static boolean configuresJdk(String property) {
+        return JDK.matcher(property).matches() && !describesMachine(property);
     }
 
     static boolean isPublic(String property) {
@@ -88,12 +100,30 @@ final class Settings {
         if (set != null && !own) {
             return set.orElse(fallback);
         }
-        // The JDK looks for dozens of properties that nobody sets.
-        boolean forItself = !direct && (isPublic(name) || !machine.environment.has(entry));
-        if (asker.inLogger() || forItself || (!own && describesMachine(name))) {
+        if (asker.inLogger()) {
             return PROCEED;
         }
-        machine.note(entry);
+        if (direct && !own && name.equals("user.name")) {
+            machine.note(Environment.USER);
+            return machine.environment.get(Environment.USER);
+        }
+        // A function that may use the network does so with the worker's proxies and trust stores.
+        boolean forItself =
+                !direct && (isPublic(name) || (!machine.environment.has(entry) && machine.givesWorkersOwn()));
+        if (forItself || (!own && describesMachine(name))) {
+            return PROCEED;
+        }
+        // The JDK looks for dozens of properties that nobody sets, which would not fit in a stamp one by one.
+        if (own || !configuresJdk(name)) {
+            machine.stamps().note(entry, direct || machine.environment.has(entry));
+        }
+        if (configuresJdk(name)) {
+            machine.note(Environment.JDK_PROPERTIES);
+        }
+        String told = machine.environment.told(entry);
+        if (set == null && told != null) {
+            return told;
+        }
         String value;
         if (set != null) {
             value = set.orElse(null);
@@ -103,9 +133,24 @@ final class Settings {
             value = System.getProperty(name);
         }
         if (!machine.environment.agrees(entry, value)) {
-            machine.differing(asker, "the " + entry);
+            disagree(asker, entry, value, direct && machine.environment.has(entry) && !describesMachine(name));
         }
         return value == null ? fallback : value;
+    }
+
+    /**
+     * Refuses a setting of which the worker may have another value. A first answer's library may use the worker's if the
+     * two cannot be compared, as with a secret.
+     *
+     * @param isChosen whether the user has set it for the program, so that a first answer may not pass over it either
+     */
+    private void disagree(Asker asker, String entry, @Nullable String here, boolean isChosen) {
+        boolean isUnknown = here != null
+                && Environment.UNTOLD.equals(machine.environment.entries().get(entry));
+        if (isChosen && (asker.own() || !isUnknown)) {
+            throw machine.unseen(asker, "the " + entry);
+        }
+        machine.differing(asker, "the " + entry);
     }
 
     /** A library may set a property for itself. The authors' code may set one only in a class initializer. */
@@ -136,6 +181,7 @@ final class Settings {
         }
         if (!asker.inLogger()) {
             machine.note(Environment.ALL_PROPERTIES);
+            machine.note(Environment.JDK_PROPERTIES);
         }
         Properties copy = new ProgramProperties();
         for (String name : System.getProperties().stringPropertyNames()) {
@@ -147,7 +193,10 @@ final class Settings {
         for (String entry : machine.environment.entries().keySet()) {
             String name =
                     entry.startsWith(Environment.PROPERTY) ? entry.substring(Environment.PROPERTY.length()) : null;
-            if (name != null && !describesMachine(name) && !asker.inLogger()) {
+            // A library that lists them all at start-up would be refused for any switch of the JDK's that the user has.
+            boolean isWithheld =
+                    name != null && configuresJdk(name) && !asker.own() && machine.environment.told(entry) == null;
+            if (name != null && !describesMachine(name) && !isWithheld && !asker.inLogger()) {
                 if (property(asker, name, null) instanceof String value) {
                     copy.putIfAbsent(name, value);
                 }
@@ -164,18 +213,21 @@ final class Settings {
         String entry = Environment.VARIABLE + name;
         machine.note(entry);
         if (!machine.environment.has(entry)) {
-            return machine.call.acceptsFirstAnswer() ? PROCEED : null;
+            return machine.givesWorkersOwn() ? PROCEED : null;
         }
-        return machine.environment.agrees(entry, System.getenv(name))
-                ? PROCEED
-                : machine.differing(asker, "the " + entry);
+        String here = System.getenv(name);
+        if (!machine.environment.agrees(entry, here)) {
+            disagree(asker, entry, here, asker.own() || !EnvironmentProbe.USUAL_VARIABLES.contains(name));
+        }
+        return PROCEED;
     }
 
     /** A map whose look-ups go through {@code System}. No worker has all the variables of a user's shell. */
     Object variables(Asker asker) {
-        if (asker.inLogger() || machine.call.acceptsFirstAnswer() || !asker.isDirect(ACCESSORS::contains)) {
+        if (asker.inLogger() || !asker.isDirect(ACCESSORS::contains)) {
             return PROCEED;
         }
+        Map<String, String> workers = System.getenv();
         return new AbstractMap<String, String>() {
             @Override
             public @Nullable String get(Object name) {
@@ -195,6 +247,9 @@ final class Settings {
 
             @Override
             public Set<Entry<String, String>> entrySet() {
+                if (machine.givesWorkersOwn()) {
+                    return workers.entrySet();
+                }
                 throw machine.refuse(asker, "lists the environment variables", "Read them in main, and pass them on.");
             }
         };

@@ -4,6 +4,8 @@ import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Stamped;
 import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
@@ -22,14 +24,22 @@ import org.jspecify.annotations.Nullable;
  * <p>Initializers and caches keep what they have read, and nothing says which later call relies on that. So a stamp
  * lists all that the program has read on this worker, with all that the results which it received had read. A program
  * that reads nothing has no stamps. An entry is listed by a 16-bit code, and entries that share a code count together.
+ *
+ * <p>A first answer cannot be computed again, so its stamp leaves out what was read in passing: the entries that tell how
+ * a JVM is tuned, and the properties that the JDK has looked for in vain. Other stamps list those codes last, and end
+ * with a byte that counts them.
  */
 public final class Stamps {
     private static final int CODES = 1 << Character.SIZE;
     private static final int MOST_CODES = (Stamped.MAX_STAMP_BYTES - Long.BYTES) / Character.BYTES;
+    private static final int ALL_BYTES = Long.BYTES + 1;
     private static final int MOST_REMEMBERED = 1024;
 
     private final Environment environment;
     private final BitSet read = new BitSet();
+
+    /** Those of {@link #read} that were not only read in passing. */
+    private final BitSet binding = new BitSet();
 
     /** For each stamp that has been seen, the one that this environment gives to the same entries. */
     private final Map<ByteBuffer, byte[]> counterparts = new ConcurrentHashMap<>();
@@ -41,18 +51,41 @@ public final class Stamps {
     }
 
     /** Notes that the program has read an entry, or found that there is none. */
-    synchronized void note(String entry) {
+    public void note(String entry) {
+        note(entry, !entry.startsWith(Environment.ADDED));
+    }
+
+    /** @param binds whether callers who differ in this entry may get different first answers */
+    synchronized void note(String entry, boolean binds) {
         int code = codeOf(entry);
-        if (!read.get(code)) {
+        if (!(binds ? binding : read).get(code)) {
             read.set(code);
-            current = stampOf(read);
+            if (binds) {
+                binding.set(code);
+            }
+            current = stampOf(read, binding, false);
         }
+    }
+
+    /** Whether an entry may have been noted, here or for a result that the program has received. */
+    public synchronized boolean hasNoted(String entry) {
+        return read.get(codeOf(entry));
+    }
+
+    /** It grows whenever an answer of {@link #hasNoted} changes. */
+    public synchronized int count() {
+        return read.cardinality();
     }
 
     /** An outcome as it is to be saved. */
     public byte[] apply(byte[] outcome) {
         byte[] stamp = current;
         return stamp == null ? outcome : Stamped.wrap(outcome, stamp);
+    }
+
+    /** A first answer as it is to be saved. */
+    public synchronized byte[] applyToFirstAnswer(byte[] outcome) {
+        return binding.isEmpty() ? outcome : Stamped.wrap(outcome, stampOf(binding, binding, true));
     }
 
     /** Returns null if the program may use a result that has this key and stamp, and otherwise the key to ask for. */
@@ -67,17 +100,34 @@ public final class Stamps {
         return Arrays.equals(stamp, own) ? null : Key.ofCall(key, own);
     }
 
+    /** Returns null unless the caller or a function has contradicted a result's {@link Assumptions}, and then the key to ask for. */
+    public @Nullable Key keyIfContradicted(Key key, byte[] assumptions) {
+        Map<String, String> corrected = Assumptions.contradictedBy(environment, assumptions);
+        if (corrected.isEmpty()) {
+            return null;
+        }
+        Digest digest = new Digest();
+        corrected.forEach((entry, value) -> digest.add(entry, value));
+        return Key.ofCall(key, digest.finish().toString().getBytes(StandardCharsets.UTF_8));
+    }
+
     private synchronized byte[] learn(byte[] stamp) {
         BitSet codes = new BitSet();
-        if (stamp.length == Long.BYTES) {
+        BitSet bound = new BitSet();
+        if (stamp.length <= ALL_BYTES) {
             codes.set(0, CODES);
+            bound.set(0, CODES);
+        } else {
+            CharBuffer listed = ByteBuffer.wrap(stamp).position(Long.BYTES).asCharBuffer();
+            int inPassing = stamp.length % Character.BYTES == 0 ? 0 : stamp[stamp.length - 1];
+            listed.chars().forEach(codes::set);
+            listed.chars().limit((long) listed.length() - inPassing).forEach(bound::set);
         }
-        ByteBuffer.wrap(stamp).position(Long.BYTES).asCharBuffer().chars().forEach(codes::set);
-        byte[] own = stampOf(codes);
-        if (Arrays.equals(stamp, own)) {
-            read.or(codes);
-            current = stampOf(read);
-        }
+        byte[] own = stampOf(codes, bound, stamp.length == Long.BYTES);
+        // Also where they differ, these entries have chosen the result that the program gets.
+        read.or(codes);
+        binding.or(bound);
+        current = stampOf(read, binding, false);
         if (counterparts.size() >= MOST_REMEMBERED) {
             counterparts.clear();
         }
@@ -85,21 +135,33 @@ public final class Stamps {
         return own;
     }
 
-    /** The digest, and then the codes. With too many to list it has none, and stands for every entry. */
-    private byte[] stampOf(BitSet codes) {
+    /**
+     * The digest, and then the codes. With too many to list it has a zero in their place, and stands for every entry.
+     *
+     * @param bound those of the codes that bind a first answer
+     * @param old whether to make such a stamp as earlier builds did, with no zero and of the entries that they knew
+     */
+    private byte[] stampOf(BitSet codes, BitSet bound, boolean old) {
         boolean all = codes.cardinality() > MOST_CODES;
         Digest digest = new Digest();
         environment.entries().forEach((entry, value) -> {
-            if (all || codes.get(codeOf(entry))) {
+            boolean counts =
+                    !entry.startsWith(Environment.CORRECTED) && !(all && old && entry.startsWith(Environment.ADDED));
+            if (counts && (all || codes.get(codeOf(entry)))) {
                 digest.add(entry, value);
             }
         });
-        ByteBuffer stamp = ByteBuffer.allocate(Long.BYTES + (all ? 0 : codes.cardinality() * Character.BYTES));
+        ByteBuffer stamp = ByteBuffer.allocate(Stamped.MAX_STAMP_BYTES);
         stamp.putLong(digest.finish().low());
+        int inPassing = codes.cardinality() - bound.cardinality();
         if (!all) {
-            codes.stream().forEach(code -> stamp.putChar((char) code));
+            bound.stream().forEach(code -> stamp.putChar((char) code));
+            codes.stream().filter(code -> !bound.get(code)).forEach(code -> stamp.putChar((char) code));
         }
-        return stamp.array();
+        if (all ? !old : inPassing > 0) {
+            stamp.put(all ? 0 : (byte) inPassing);
+        }
+        return Arrays.copyOf(stamp.array(), stamp.position());
     }
 
     private static int codeOf(String entry) {

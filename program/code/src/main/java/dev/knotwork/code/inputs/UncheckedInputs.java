@@ -15,7 +15,6 @@ import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
-import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LineNumber;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -23,24 +22,18 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds where a function's own code can use an input that is allowed, although its first answer then stands: whether a
- * file exists, and the time of day. It goes by class files, so the user is told even by a run whose results are all saved.
+ * Finds where a function's own code can use an input that is allowed, although its first answer then stands: the time
+ * of day. It goes by class files, so the user is told even by a run whose results are all saved.
  */
 public final class UncheckedInputs {
-    private static final Pattern FILE_TEST =
-            Pattern.compile("java/(io/File|nio/file/Files)\\.(exists|notExists|can(Read|Write|Execute)"
-                    + "|is(File|RegularFile|Directory|Readable|Writable|Executable|SymbolicLink))");
-
     private static final String ADVICE =
             " in main and pass it as an argument, or write @Knot(acceptFirstAnswer = true) to keep the first result.";
 
     private enum Kind {
-        FILE("asks whether a file exists", "Its saved result will not follow a change there. Find that out"),
         KEPT_TIME(
                 "keeps or passes on System.currentTimeMillis()",
                 "Its saved result will not follow the clock. Time things with System.nanoTime(). Read the time"),
@@ -130,17 +123,11 @@ public final class UncheckedInputs {
 
     private static boolean namesAnInput(ClassModel model) {
         for (PoolEntry entry : model.constantPool()) {
-            if (entry instanceof MemberRefEntry member
-                    && (member.name().equalsString(ClockFlow.STOPWATCH) || isFileTest(Symbol.of(member)))) {
+            if (entry instanceof MemberRefEntry member && member.name().equalsString(ClockFlow.STOPWATCH)) {
                 return true;
             }
         }
         return false;
-    }
-
-    private static boolean isFileTest(Symbol call) {
-        return call.owner().startsWith("java/")
-                && FILE_TEST.matcher(call.owner() + "." + call.name()).matches();
     }
 
     private static void addSites(MethodModel method, List<Site> found) {
@@ -153,10 +140,7 @@ public final class UncheckedInputs {
             } else if (element instanceof Instruction step) {
                 Lambda lambda = Lambda.of(step);
                 ClockFlow.Use use = clock.next(step);
-                if ((step instanceof InvokeInstruction call && isFileTest(Symbol.of(call.method())))
-                        || (lambda != null && isFileTest(lambda.target()))) {
-                    found.add(new Site(name, line, Kind.FILE));
-                } else if (use == ClockFlow.Use.ESCAPE
+                if (use == ClockFlow.Use.ESCAPE
                         || (lambda != null && lambda.target().name().equals(ClockFlow.STOPWATCH))) {
                     found.add(new Site(name, line, Kind.KEPT_TIME));
                 } else if (use == ClockFlow.Use.TEST) {

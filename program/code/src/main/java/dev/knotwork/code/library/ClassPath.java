@@ -1,6 +1,8 @@
 package dev.knotwork.code.library;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.guard.runtime.GuardedLoader;
+import dev.knotwork.values.Key;
 import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.io.IOException;
@@ -10,6 +12,8 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.constantpool.Utf8Entry;
+import java.lang.module.ModuleDescriptor;
+import java.lang.module.ResolvedModule;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URL;
@@ -17,7 +21,9 @@ import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +33,7 @@ import java.util.TreeMap;
 import java.util.jar.Attributes;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
@@ -38,13 +45,20 @@ public final class ClassPath {
 
     static final int MAX_FILE_BYTES = 128 << 20;
 
-    private static final String SOURCE_LAUNCHER = "com.sun.tools.javac.launcher.MemoryClassLoader";
+    static final String SOURCE_LAUNCHER = "com.sun.tools.javac.launcher.MemoryClassLoader";
 
     private final Set<Path> paths = new LinkedHashSet<>();
     private final Map<String, byte[]> compiled = new TreeMap<>();
 
-    /** A library, and where it was read from, if that was a file or folder. */
-    public record Found(Library library, @Nullable Path origin) {}
+    /** The paths, and among them the folders that the JVM ignores. Releases sent those too, so first answers cover them. */
+    private final Set<Path> named = new LinkedHashSet<>();
+
+    private final Map<Path, ModuleDescriptor> modules = new LinkedHashMap<>();
+    private final Unsent unsent = new Unsent();
+    private @Nullable Path sourceRoot;
+
+    /** A snapshot, and where each library was read from, if that was a file or folder. */
+    public record Found(SearchPath path, Map<Library, URL> origins) {}
 
     /** Adds a jar or folder, and after it whatever its manifest names. Like the JVM, it skips what is missing. */
     public void add(Path path) throws IOException {
@@ -55,7 +69,8 @@ public final class ClassPath {
 
     /** The JVM follows the links only in what its command line names. A manifest is read from where its jar was found. */
     private void addAsNamed(Path path) throws IOException {
-        if (Files.exists(path) && paths.add(path.toRealPath()) && !Files.isDirectory(path)) {
+        named.add(path.toRealPath());
+        if (paths.add(path.toRealPath()) && !Files.isDirectory(path)) {
             for (String name : attribute(path, Attributes.Name.CLASS_PATH).split("\\s+", -1)) {
                 if (!name.isEmpty()) {
                     add(path.toUri().resolve(name));
@@ -69,24 +84,80 @@ public final class ClassPath {
             throw new KnotworkException("Cannot send the code at " + location
                     + " to a cluster. Put it on the class path as a plain jar or folder.");
         }
-        addAsNamed(Path.of(location));
+        Path path = Path.of(location);
+        if (Files.exists(path)) {
+            // The JVM takes a URL for a folder if it ends in a slash, and else for a jar.
+            if (Files.isDirectory(path) == location.getPath().endsWith("/")) {
+                addAsNamed(path);
+            } else {
+                named.add(path.toRealPath());
+            }
+        }
     }
 
-    /** Adds everything that a loader can see beyond the JDK. */
-    public void add(@Nullable ClassLoader loader) throws IOException {
-        if (loader == null || loader == ClassLoader.getPlatformClassLoader()) {
-            return;
+    /** A loader and those above it, up to the JDK's, in the order in which they are searched. */
+    public static List<ClassLoader> chainOf(@Nullable ClassLoader loader) {
+        return Stream.iterate(
+                        loader,
+                        next -> next != null && next != ClassLoader.getPlatformClassLoader(),
+                        ClassLoader::getParent)
+                .toList()
+                .reversed();
+    }
+
+    /** Whether a context loader lacks what a program's loader has. Null stands for the system loader. */
+    public static boolean isNarrow(@Nullable ClassLoader context, ClassLoader own) {
+        ClassLoader system = ClassLoader.getSystemClassLoader();
+        List<ClassLoader> chain = chainOf(context == null ? system : context);
+        // A program that Knotwork has loaded is given its own loader in place of the system's.
+        return !chain.contains(own) && !(own instanceof GuardedLoader && chain.contains(system));
+    }
+
+    /** The jars and folders that a loader adds to its parent's. */
+    static Set<Path> ownPathsOf(ClassLoader loader) throws IOException {
+        ClassPath own = new ClassPath();
+        if (!loader.getClass().getName().equals(SOURCE_LAUNCHER)) {
+            own.addOwn(loader);
         }
-        add(loader.getParent());
+        return own.paths;
+    }
+
+    /** A trimmed runtime may lack the module that tells how the JVM was started. */
+    static boolean canManage() {
+        return ModuleLayer.boot().findModule("java.management").isPresent();
+    }
+
+    /** Takes a snapshot of everything that a loader can see beyond the JDK, for a thread with this context loader. */
+    public static Found of(ClassLoader loader, @Nullable ClassLoader context) throws IOException {
+        ClassPath path = new ClassPath();
+        for (ClassLoader next : chainOf(loader)) {
+            path.addOwn(next);
+        }
+        Found found = path.read();
+        Rebuilds.check(loader);
+        OtherLoaders others = new OtherLoaders(path.paths, path.unsent);
+        others.note(loader, context, found.path.libraries());
+        if (path.sourceRoot != null) {
+            others.noteBesideSource(path.sourceRoot);
+        }
+        return found;
+    }
+
+    private void addOwn(ClassLoader loader) throws IOException {
         if (loader instanceof URLClassLoader urls) {
             for (URL url : urls.getURLs()) {
                 add(uri(url));
             }
         } else if (loader == ClassLoader.getSystemClassLoader()) {
-            for (var module : ModuleLayer.boot().configuration().modules()) {
+            // The JVM's own order of modules differs from one start to the next.
+            for (ResolvedModule module : ModuleLayer.boot().configuration().modules().stream()
+                    .sorted(Comparator.comparing(ResolvedModule::name))
+                    .toList()) {
                 URI location = module.reference().location().orElse(null);
                 if (location != null && "file".equals(location.getScheme())) {
-                    add(location);
+                    add(Path.of(location));
+                    modules.put(
+                            Path.of(location).toRealPath(), module.reference().descriptor());
                 }
             }
             // An empty class path is the working folder, but not when a module or a source file was launched.
@@ -105,6 +176,7 @@ public final class ClassPath {
                 throw new KnotworkException("A program that is launched from source must make its first call to a"
                         + " cluster from its own code. Or compile it with javac first.");
             }
+            sourceRoot = sourceRootOf(loader);
             for (Class<?> type : stack) {
                 addCompiled(loader, type.getName().replace('.', '/'));
             }
@@ -113,6 +185,20 @@ public final class ClassPath {
                     "Cannot list the code of a " + loader.getClass().getName()
                             + ", so cannot send it to a cluster. Run the program from jars or folders on the class path.");
         }
+    }
+
+    /** The folder above the launched file's package, from which the launcher finds that file as a resource. */
+    private static @Nullable Path sourceRootOf(ClassLoader launcher) throws IOException {
+        Path file = Path.of(System.getProperty("jdk.launcher.sourcefile", ""))
+                .toAbsolutePath()
+                .normalize();
+        for (Path root = file.getParent(); root != null; root = root.getParent()) {
+            URL found = launcher.getResource(root.relativize(file).toString());
+            if (found != null && found.getProtocol().equals("file") && Files.isSameFile(Path.of(uri(found)), file)) {
+                return root.toRealPath();
+            }
+        }
+        return null;
     }
 
     /** The source launcher cannot list its classes, so this follows the references between them. */
@@ -163,23 +249,49 @@ public final class ClassPath {
         }
     }
 
-    /** Takes a snapshot of each jar and folder. One with nothing in it but a manifest is left out. */
-    public List<Found> read() throws IOException {
-        List<Found> libraries = new ArrayList<>();
+    /** Follows the context loaders of a program that runs here from this snapshot. */
+    public ContextLoaders contextsOver(Found found) {
+        return new ContextLoaders(found.path, paths);
+    }
+
+    /** Takes a snapshot of each jar and folder. One with nothing in it but Knotwork is left out. */
+    public Found read() throws IOException {
+        List<Library> libraries = new ArrayList<>();
+        List<Key> firstAnswerResources = new ArrayList<>();
         if (!compiled.isEmpty()) {
             Snapshots.Opener opener = name -> new ByteArrayInputStream(compiled.get(name));
-            libraries.add(new Found(Snapshots.ofFiles(Path.of("classes"), compiled.keySet(), opener), null));
+            libraries.add(Snapshots.ofFiles(
+                    Path.of("classes"), FolderListing.ofFiles(List.copyOf(compiled.keySet())), opener));
+            firstAnswerResources.add(libraries.getFirst().resources());
         }
-        libraries.addAll(OwnFiles.withoutInstallation(paths).parallelStream()
-                .map(path -> new Found(snapshot(path), path))
-                .filter(found -> found.library.index().hasPayload())
-                .toList());
+        List<Path> own = OwnFiles.withoutInstallation(named);
+        Map<Path, Library> snapshots =
+                own.parallelStream().collect(Collectors.toConcurrentMap(path -> path, this::snapshot));
+        own.stream()
+                .map(path -> Objects.requireNonNull(snapshots.get(path)))
+                .filter(library -> library.index().hasPayload())
+                .forEach(library -> firstAnswerResources.add(library.resources()));
+        Map<Library, URL> origins = new HashMap<>();
+        List<Library> ofModules = new ArrayList<>();
         long size = 0;
-        for (Found found : libraries) {
-            size += found.library.index().size();
-            checkSize(found.library.id().name(), size, 0);
+        for (Path path : paths) {
+            Library library = snapshots.get(path);
+            if (library != null
+                    && (library.index().hasPayload() || !library.index().hasKnotwork())) {
+                libraries.add(library);
+                origins.putIfAbsent(library, path.toUri().toURL());
+                size += library.index().size();
+                checkSize(library.id().name(), size, 0);
+                if (modules.containsKey(path)) {
+                    ofModules.add(library);
+                }
+            } else {
+                modules.remove(path);
+            }
         }
-        return libraries;
+        List<Library> services =
+                modules.isEmpty() ? List.of() : ModuleServices.of(List.copyOf(modules.values()), ofModules, unsent);
+        return new Found(new SearchPath(libraries, services, unsent, firstAnswerResources), origins);
     }
 
     private Library snapshot(Path path) {
@@ -187,12 +299,10 @@ public final class ClassPath {
             if (!Files.isDirectory(path)) {
                 return Snapshots.ofJar(path);
             }
-            List<String> names = new ArrayList<>();
-            list(path, "", new HashSet<>(), names);
+            FolderListing listing = FolderListing.of(path, paths).withoutKnotwork();
             return isWorkingFolder(path)
-                    ? WorkingFolder.snapshot(path, OwnFiles.without(names), OwnFiles.withoutInstallation(paths))
-                    : Snapshots.ofFiles(
-                            path, OwnFiles.without(names), name -> Files.newInputStream(path.resolve(name)));
+                    ? WorkingFolder.snapshot(path, listing, OwnFiles.withoutInstallation(paths))
+                    : Snapshots.ofFiles(path, listing, name -> Files.newInputStream(path.resolve(name)));
         } catch (IOException | UncheckedIOException e) {
             throw unreadable(path, e);
         }
@@ -202,25 +312,6 @@ public final class ClassPath {
     private boolean isWorkingFolder(Path folder) throws IOException {
         return Path.of("").toRealPath().startsWith(folder)
                 || paths.stream().anyMatch(jar -> folder.equals(jar.getParent()) && !Files.isDirectory(jar));
-    }
-
-    /** Hidden folders stay out, and so do a cluster's. */
-    private void list(Path folder, String prefix, Set<Path> above, List<String> names) throws IOException {
-        Path real = folder.toRealPath();
-        if (real.equals(CodeCache.shared().root()) || !above.add(real)) {
-            return;
-        }
-        try (Stream<Path> files = Files.list(folder)) {
-            for (Path file : files.filter(Files::isReadable).toList()) {
-                String name = prefix + file.getFileName();
-                if (Files.isDirectory(file) && !Files.isHidden(file) && !OwnFiles.isPrivate(file)) {
-                    list(file, name + "/", above, names);
-                } else if (Files.isRegularFile(file) && !paths.contains(file)) {
-                    names.add(name);
-                }
-            }
-        }
-        above.remove(real);
     }
 
     static void checkSize(Object what, long total, long file) {

@@ -14,6 +14,7 @@ import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
+import java.lang.reflect.AccessFlag;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,6 +36,9 @@ public final class Classes {
 
     /** The resource that lists the fields which count as having {@code @Cache}. */
     public static final String VOUCHED = "META-INF/knotwork/caches";
+
+    /** The file that lists a program's codecs. */
+    public static final String CODECS = "META-INF/services/dev.knotwork.Codec";
 
     private static final Pattern CLASS_IN_DESCRIPTOR = Pattern.compile("L([^;<>():\\[ ]+)[;<]");
     private static final Set<String> JDK_PACKAGES = jdkPackages();
@@ -99,10 +103,12 @@ public final class Classes {
         return libraries.stream()
                 .map(library -> library.read(resource))
                 .filter(Objects::nonNull)
-                .flatMap(bytes -> new String(bytes, StandardCharsets.UTF_8).lines())
-                .map(line -> line.replaceFirst("#.*", "").strip())
-                .filter(line -> !line.isEmpty())
+                .flatMap(bytes -> entriesOf(new String(bytes, StandardCharsets.UTF_8)))
                 .toList();
+    }
+
+    static Stream<String> entriesOf(String list) {
+        return list.lines().map(line -> line.replaceFirst("#.*", "").strip()).filter(line -> !line.isEmpty());
     }
 
     /** Where a class that is not in the bundle comes from. */
@@ -271,18 +277,24 @@ public final class Classes {
                 .toList();
     }
 
-    /** Whether the program vouches for a field as a cache, by {@code @Cache} or by listing it or its class. */
+    /** Whether the program vouches for a field as a cache, by {@code @Cache} or by a list, and a call could leave it half made. */
     public boolean isCache(Symbol field) {
         Set<String> listed = vouched();
         boolean mayBe = authored().contains(field.owner()) || (!listed.isEmpty() && isBundled(field.owner()));
         FieldModel declared = mayBe ? resolveField(field) : null;
-        if (declared == null) {
+        if (declared == null || isFixed(declared)) {
             return false;
         }
         String owner = Symbol.of(declared).owner().replace('/', '.');
         return listed.contains(owner)
                 || listed.contains(owner + "." + field.name())
                 || annotations(declared).anyMatch(mark -> mark.className().equalsString("Ldev/knotwork/Cache;"));
+    }
+
+    /** Whether a field is final, and holds a string or a primitive. */
+    public static boolean isFixed(FieldModel field) {
+        return field.flags().has(AccessFlag.FINAL)
+                && field.fieldType().stringValue().matches(".|Ljava/lang/String;");
     }
 
     /** The fields and classes that the program lists as caches. */

@@ -4,7 +4,9 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.guard.jdk.CacheFolder;
 import dev.knotwork.values.Key;
 import java.io.File;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.ref.Cleaner;
 import java.nio.channels.FileChannel;
@@ -23,7 +25,11 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +57,17 @@ public final class CodeCache {
     private static final String DRAFT = "draft-";
     private static final Cleaner CLEANER = Cleaner.create();
 
+    /** Room to spare, for the folders and small files around a write. */
+    private static final long SPARE_BYTES = 1 << 20;
+
+    private static final int WRITE_TRIES = 3;
+
     private static @Nullable CodeCache shared;
+    private static volatile BiConsumer<Long, IOException> unusable = (_, _) -> {};
+
+    private interface Write<T> {
+        T run() throws IOException;
+    }
 
     private static final class Hold {
         final FileLock lock;
@@ -93,12 +109,75 @@ public final class CodeCache {
             Path root = CacheFolder.chosen();
             try {
                 shared = new CodeCache(root);
+                CheckedEntries.install(shared.root);
             } catch (IOException e) {
+                unusable.accept(SPARE_BYTES, e);
                 throw new KnotworkException(
                         "Cannot keep jars in " + root + ": " + e + ". Set KNOTWORK_CACHE to a folder of your own.", e);
             }
         }
         return shared;
+    }
+
+    /** Sets who is told the bytes that the folder cannot take, and why, before a write fails. It need not return. */
+    public static void whenUnusable(BiConsumer<Long, IOException> listener) {
+        unusable = listener;
+    }
+
+    /** Fails unless so many bytes can be written to this process's cache, once all that is not in use has gone. */
+    public static void requireRoom(long bytes) throws IOException {
+        try {
+            shared().makeRoom(bytes);
+        } catch (KnotworkException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    private void makeRoom(long bytes) throws IOException {
+        try {
+            tryWriting(bytes);
+        } catch (IOException full) {
+            trim(0);
+            tryWriting(bytes);
+        }
+    }
+
+    private void tryWriting(long bytes) throws IOException {
+        Path draft = newDraft();
+        try (OutputStream out = new FileOutputStream(draft.resolve("trial").toFile())) {
+            byte[] block = new byte[1 << 16];
+            for (long left = bytes; left > 0; left -= block.length) {
+                ThreadLocalRandom.current().nextBytes(block); // A file system may compress.
+                out.write(block);
+            }
+        } finally {
+            delete(draft);
+        }
+    }
+
+    /** A write can also fail for what it writes. So the folder is to blame only if a plain file of that size fails too. */
+    private <T> T withRoom(LongSupplier written, Write<T> write) throws IOException {
+        for (int tries = 1; ; tries++) {
+            try {
+                return write.run();
+            } catch (IOException failure) {
+                long bytes = written.getAsLong() + SPARE_BYTES;
+                try {
+                    makeRoom(bytes);
+                } catch (IOException lacking) {
+                    unusable.accept(bytes, lacking);
+                    throw failure;
+                }
+                if (tries == WRITE_TRIES) {
+                    throw failure;
+                }
+            }
+        }
+    }
+
+    /** Makes a folder in the cache, with those above it. */
+    Path createFolder(Path folder) throws IOException {
+        return withRoom(() -> 0, () -> Files.createDirectories(folder));
     }
 
     /** Every file of every program's jars and resources lies under this. */
@@ -118,7 +197,7 @@ public final class CodeCache {
             LockSupport.parkNanos(1_000_000);
         }
         CLEANER.register(user, () -> release(entry));
-        remakeRoot();
+        withRoom(() -> 0, this::remakeRoot);
         var _ = folder(entry).toFile().setLastModified(System.currentTimeMillis());
         return folder(entry);
     }
@@ -155,34 +234,41 @@ public final class CodeCache {
 
     /** A new, empty folder, which the caller must {@link #delete}. */
     Path draft() throws IOException {
-        remakeRoot();
-        return Files.createTempDirectory(root, DRAFT);
+        return withRoom(() -> 0, this::newDraft);
+    }
+
+    private Path newDraft() throws IOException {
+        return Files.createTempDirectory(remakeRoot(), DRAFT);
     }
 
     /** Somebody may have cleared the cache. */
-    private void remakeRoot() throws IOException {
-        if (!Files.isDirectory(root)) {
-            CacheFolder.open(root);
-        }
+    private Path remakeRoot() throws IOException {
+        return Files.isDirectory(root) ? root : CacheFolder.open(root);
     }
 
     /** Makes a file appear whole. If processes race, they make equal files. */
     void replace(Path file, Filler filler) throws IOException {
-        Path draft = draft();
-        try {
+        AtomicLong written = new AtomicLong();
+        withRoom(written::get, () -> {
+            Path draft = newDraft();
             Path made = draft.resolve("new");
-            filler.fill(made);
-            Files.createDirectories(file.getParent());
-            Files.move(made, file, StandardCopyOption.ATOMIC_MOVE);
-        } finally {
-            delete(draft);
-        }
-        trimSoon();
+            try {
+                filler.fill(made);
+                Files.createDirectories(file.getParent());
+                return Files.move(made, file, StandardCopyOption.ATOMIC_MOVE);
+            } finally {
+                written.set(made.toFile().length());
+                delete(draft);
+            }
+        });
+        withRoom(() -> 0, this::trimSoon);
     }
 
-    private synchronized void trimSoon() throws IOException {
+    /** Returns whether it has begun. */
+    private synchronized boolean trimSoon() throws IOException {
         Path mark = root.resolve("trimmed");
-        if (isOlder(mark.toFile(), TRIM_EVERY)) {
+        boolean due = isOlder(mark.toFile(), TRIM_EVERY);
+        if (due) {
             Files.setLastModifiedTime(Files.write(mark, new byte[0]), FileTime.from(Instant.now()));
             Thread trimmer = Thread.ofPlatform()
                     .name("knotwork-cache")
@@ -192,6 +278,7 @@ public final class CodeCache {
             trimmer.setContextClassLoader(null);
             trimmer.start();
         }
+        return due;
     }
 
     /** Removes the least recently used entries beyond a size, except those that any process holds. */
@@ -223,12 +310,14 @@ public final class CodeCache {
     }
 
     private void remove(Key entry) throws IOException {
-        Path trash = draft();
+        // A full disk has no room for a new folder.
+        Path trash = root.resolve(
+                DRAFT + Long.toHexString(ThreadLocalRandom.current().nextLong()));
         try {
             synchronized (this) {
                 try (FileLock lock = holds.containsKey(entry) ? null : lock(entry, false)) {
                     if (lock != null) {
-                        Files.move(folder(entry), trash.resolve("old"));
+                        Files.move(folder(entry), trash);
                     }
                 }
             }

@@ -23,13 +23,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
-import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,10 +58,14 @@ public final class Library {
             }
         }
 
-        /** The JDK's version picks among the files of a multi-release jar. */
+        /** The JVM takes versioned files only from a jar, whatever a folder's manifest says. */
+        Runtime.Version version() {
+            return isFolder ? JarFile.baseVersion() : Runtime.version();
+        }
+
         Key entry() {
             return new Digest()
-                    .add("library", LibraryIndex.VERSION, Runtime.version().feature(), name, isFolder, archive)
+                    .add("library", LibraryIndex.VERSION, version().feature(), name, isFolder, archive)
                     .finish();
         }
 
@@ -141,29 +145,76 @@ public final class Library {
         }
     }
 
-    /** What a path in the cache stands for on the user's machine. */
-    public enum Place {
-        /** A library, or a name within one, where the copy answers as the original would. */
-        COPIED,
-        /** A file of a {@link WorkingFolder} that stayed behind, or a folder that has one. */
-        WITHHELD,
-        /** No part of any library. */
-        ELSEWHERE
-    }
-
-    public static Place placeOf(Path path) {
+    /** The same for a file whose content is about to be read, which a disk can damage and leave the attributes alone. */
+    public static void recheck(Path path) throws IOException {
         for (Library library : IN_USE.asMap().values()) {
             UnpackedFolder folder = library.unpacked;
             if (path.equals(library.archive.path)) {
-                return Place.COPIED;
-            } else if (folder != null && path.startsWith(folder.root)) {
-                return WorkingFolder.withholds(
-                                library, folder.root.relativize(path).toString())
-                        ? Place.WITHHELD
-                        : Place.COPIED;
+                library.archive.distrust();
+            } else if (folder != null) {
+                folder.distrust(path);
             }
         }
-        return Place.ELSEWHERE;
+        mend(path);
+    }
+
+    /** Whether a path in the cache is a library, or a name within one. */
+    public static boolean isInAny(Path path) {
+        return IN_USE.asMap().values().stream().anyMatch(library -> {
+            UnpackedFolder folder = library.unpacked;
+            return path.equals(library.archive.path) || (folder != null && path.startsWith(folder.root));
+        });
+    }
+
+    /** The {@link #refusal} for a path in the cache. */
+    public static Optional<String> refusalAt(Path path) {
+        for (Library library : IN_USE.asMap().values()) {
+            UnpackedFolder folder = library.unpacked;
+            if (folder != null && path.startsWith(folder.root)) {
+                return library.refusal(folder.root.relativize(path).toString());
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** What to tell a user who asks for this name, if the folder that this was may have more there than was sent. */
+    public Optional<String> refusal(String name) {
+        if (!id.isFolder) {
+            return Optional.empty();
+        }
+        String plain = Unsent.plain(name);
+        JarFile file = jar();
+        for (String above = plain; !above.isEmpty(); above = Classes.packageOf(above)) {
+            if (isClosed(file.getJarEntry(above + "/"))) {
+                return Optional.of("The resource \"" + name + "\" was not sent to the cluster, because \"" + above
+                        + "\" is a hidden folder, holds a cluster's files, or cannot be read. Keep the program's"
+                        + " resources in plain folders, or in a jar.");
+            }
+        }
+        return WorkingFolder.refusal(this, name);
+    }
+
+    private static boolean isClosed(@Nullable JarEntry entry) {
+        return entry != null && Snapshots.CLOSED.equals(entry.getComment());
+    }
+
+    /** The folders that have an entry of their own. */
+    List<String> folderEntries() {
+        return jar().stream()
+                .filter(JarEntry::isDirectory)
+                .map(JarEntry::getName)
+                .toList();
+    }
+
+    /** Stands for the empty and closed folders of one that was a folder, which {@link #resources} leaves out. */
+    List<Object> bareFolders() {
+        return id.isFolder
+                ? List.of(
+                        folderEntries().stream()
+                                .map(name -> name + isClosed(jar().getJarEntry(name)))
+                                .toList(),
+                        WorkingFolder.bareFolders(this))
+                : List.of();
     }
 
     /** The JDK may have a damaged file open, for the URLs in it. One that has only been removed still reads well. */
@@ -293,6 +344,19 @@ public final class Library {
 
     /** The bytes of a file, or null if it has none of that name. */
     public byte @Nullable [] read(String name) {
+        try {
+            try {
+                return readChecked(name);
+            } catch (IOException damage) {
+                archive.distrust();
+                return readChecked(name);
+            }
+        } catch (IOException e) {
+            throw ClassPath.unreadable(id.name, e);
+        }
+    }
+
+    private byte @Nullable [] readChecked(String name) throws IOException {
         JarEntry found = find(name);
         if (found == null) {
             return null;
@@ -303,8 +367,6 @@ public final class Library {
                 throw damaged();
             }
             return bytes;
-        } catch (IOException e) {
-            throw ClassPath.unreadable(id.name, e);
         }
     }
 
@@ -385,8 +447,7 @@ public final class Library {
             CheckedFile.Stamp stamp = archive.mend();
             OpenJar known = jar;
             if (known == null || !known.stamp.equals(stamp)) {
-                jar = known = new OpenJar(
-                        new JarFile(archive.path.toFile(), false, ZipFile.OPEN_READ, Runtime.version()), stamp);
+                jar = known = new OpenJar(new CheckedEntries.OwnJar(archive.path, id.version()), stamp);
             }
             return known.file;
         } catch (IOException e) {

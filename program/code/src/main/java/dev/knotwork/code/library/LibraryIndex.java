@@ -33,6 +33,7 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,12 +72,7 @@ record LibraryIndex(
             }
         }
         AtomicLong size = new AtomicLong();
-        List<Scanned> files = visible.parallelStream()
-                .filter(name -> !name.endsWith("/"))
-                .sorted()
-                .distinct()
-                .map(name -> scan(name, read(file -> jar.getInputStream(jar.getJarEntry(file)), name, size, origin)))
-                .toList();
+        List<Scanned> files = scan(jar, visible.parallelStream(), size, origin);
         Map<String, List<Scanned>> classes = new TreeMap<>();
         for (Scanned file : files) {
             if (file.header != null) {
@@ -105,9 +101,34 @@ record LibraryIndex(
     }
 
     private static Key resourcesOf(List<Scanned> files) {
-        Digest resources = new Digest();
-        files.stream().filter(file -> file.header == null).forEach(file -> resources.add(file.file, file.digest));
-        return resources.finish();
+        return digestOf(resourcesAmong(files));
+    }
+
+    /** The digest of each file that {@link #resources} stands for. */
+    static SortedMap<String, Key> resourcesIn(Library library) {
+        JarFile jar = library.jar();
+        Path origin = Path.of(library.id().name());
+        return resourcesAmong(scan(jar, library.files().stream(), new AtomicLong(), origin));
+    }
+
+    private static SortedMap<String, Key> resourcesAmong(List<Scanned> files) {
+        SortedMap<String, Key> resources = new TreeMap<>();
+        files.stream().filter(file -> file.header == null).forEach(file -> resources.put(file.file, file.digest));
+        return resources;
+    }
+
+    static Key digestOf(SortedMap<String, Key> resources) {
+        Digest digest = new Digest();
+        resources.forEach(digest::add);
+        return digest.finish();
+    }
+
+    private static List<Scanned> scan(JarFile jar, Stream<String> names, AtomicLong size, Path origin) {
+        return names.filter(name -> !name.endsWith("/"))
+                .sorted()
+                .distinct()
+                .map(name -> scan(name, read(file -> jar.getInputStream(jar.getJarEntry(file)), name, size, origin)))
+                .toList();
     }
 
     private static byte[] read(Snapshots.Opener opener, String name, AtomicLong size, Path origin) {

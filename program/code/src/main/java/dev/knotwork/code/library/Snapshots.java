@@ -14,7 +14,6 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
-import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -31,6 +30,9 @@ final class Snapshots {
 
     private static final LocalDateTime NO_TIME = LocalDateTime.of(2000, 1, 1, 0, 0);
     private static final String DIGEST = "digest";
+
+    /** The comment on the entry that stands for something whose content stayed behind. */
+    static final String CLOSED = "closed";
 
     interface Opener {
         InputStream open(String name) throws IOException;
@@ -49,16 +51,26 @@ final class Snapshots {
     static Library ofJar(Path jar) throws IOException {
         ClassPath.checkSize(jar, Files.size(jar), 0);
         Archiver copier = archive -> Files.copy(jar, archive);
+        Key known = rememberedKeyOf(jar);
+        return known != null ? open(jar, false, known, copier) : take(jar, false, copier);
+    }
+
+    /** The key of a jar's bytes, without a copy. */
+    static Key keyOfJar(Path jar) throws IOException {
+        Key known = rememberedKeyOf(jar);
+        return known != null ? known : keyOf(jar);
+    }
+
+    private static @Nullable Key rememberedKeyOf(Path jar) throws IOException {
         Key stamp = stampOf(jar);
-        if (stamp != null) {
-            // If the jar changes while it is hashed, this stamp is never seen again.
-            byte[] digest =
-                    new WovenCache(stamp).get(DIGEST, () -> Stored.bytes(out -> Stored.writeKey(out, keyOf(jar))));
-            if (stamp.equals(stampOf(jar))) {
-                return open(jar, false, Stored.readKey(new DataInputStream(new ByteArrayInputStream(digest))), copier);
-            }
+        if (stamp == null) {
+            return null;
         }
-        return take(jar, false, copier);
+        // If the jar changes while it is hashed, this stamp is never seen again.
+        byte[] digest = new WovenCache(stamp).get(DIGEST, () -> Stored.bytes(out -> Stored.writeKey(out, keyOf(jar))));
+        return stamp.equals(stampOf(jar))
+                ? Stored.readKey(new DataInputStream(new ByteArrayInputStream(digest)))
+                : null;
     }
 
     /** Null if the file's attributes cannot be trusted to show a change. */
@@ -74,16 +86,20 @@ final class Snapshots {
                 : null;
     }
 
-    /** The files of a folder, packed so that the same files give the same bytes. */
-    static Library ofFiles(Path folder, Collection<String> names, Opener opener) throws IOException {
+    /** A folder, packed so that the same files give the same bytes. Only empty and closed folders get an entry. */
+    static Library ofFiles(Path folder, FolderListing listing, Opener opener) throws IOException {
         return take(folder, true, archive -> {
             long size = 0;
             try (ZipOutputStream out = new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(archive)))) {
                 out.setLevel(Deflater.BEST_SPEED);
-                for (String name : new TreeSet<>(names)) {
-                    ZipEntry entry = new ZipEntry(name);
-                    entry.setTimeLocal(NO_TIME);
-                    out.putNextEntry(entry);
+                for (String name : new TreeSet<>(listing.empty())) {
+                    out.putNextEntry(entry(name + "/", null));
+                }
+                for (String name : new TreeSet<>(listing.closed())) {
+                    out.putNextEntry(entry(name + "/", CLOSED));
+                }
+                for (String name : new TreeSet<>(listing.files())) {
+                    out.putNextEntry(entry(name, null));
                     try (InputStream in = opener.open(name)) {
                         byte[] bytes = in.readNBytes(ClassPath.MAX_FILE_BYTES + 1);
                         size += bytes.length;
@@ -93,6 +109,13 @@ final class Snapshots {
                 }
             }
         });
+    }
+
+    private static ZipEntry entry(String name, @Nullable String comment) {
+        ZipEntry entry = new ZipEntry(name);
+        entry.setTimeLocal(NO_TIME);
+        entry.setComment(comment);
+        return entry;
     }
 
     /** The copy is made first, so that its digest and its index are of the same bytes. */

@@ -2,7 +2,6 @@ package dev.knotwork.code.library;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,14 +17,21 @@ final class UnpackedFolder {
     /** For each file or folder, the files at or under it. */
     private final Map<Path, List<CheckedFile>> files = new HashMap<>();
 
+    /** For each folder, the empty ones at or under it. */
+    private final Map<Path, List<Path>> empty = new HashMap<>();
+
     UnpackedFolder(Path root, Library library) throws IOException {
         this.root = root;
         files.put(root, new ArrayList<>());
-        for (String name : library.files()) {
-            Path path = root.resolve(name).normalize();
-            if (!path.startsWith(root)) {
-                throw new IOException(name + " is outside its folder");
+        for (String name : library.folderEntries()) {
+            Path path = pathOf(name);
+            for (Path above = path; above != null && above.startsWith(root); above = above.getParent()) {
+                files.computeIfAbsent(above, _ -> new ArrayList<>());
+                empty.computeIfAbsent(above, _ -> new ArrayList<>()).add(path);
             }
+        }
+        for (String name : library.files()) {
+            Path path = pathOf(name);
             CheckedFile file = new CheckedFile(
                     path,
                     in -> Arrays.equals(in.readAllBytes(), library.read(name)),
@@ -37,6 +43,21 @@ final class UnpackedFolder {
         mend(root);
     }
 
+    private Path pathOf(String name) throws IOException {
+        Path path = root.resolve(name).normalize();
+        if (!path.startsWith(root)) {
+            throw new IOException(name + " is outside its folder");
+        }
+        return path;
+    }
+
+    /** Has the next {@link #mend} check the content of this file, if it is one. */
+    void distrust(Path path) {
+        files.getOrDefault(path, List.of()).stream()
+                .filter(file -> file.path.equals(path))
+                .forEach(CheckedFile::distrust);
+    }
+
     /** Mends a file, or all in a folder. Returns false if the library has no such thing. */
     boolean mend(Path path) throws IOException {
         List<CheckedFile> found = files.get(path);
@@ -46,8 +67,8 @@ final class UnpackedFolder {
         for (CheckedFile file : found) {
             file.mend();
         }
-        if (found.isEmpty()) {
-            Files.createDirectories(path);
+        for (Path folder : empty.getOrDefault(path, found.isEmpty() ? List.of(path) : List.of())) {
+            CodeCache.shared().createFolder(folder);
         }
         return true;
     }

@@ -20,10 +20,13 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -38,20 +41,28 @@ public final class ValueClasses implements ProgramClasses {
     private static final Pattern CONTAINER = Pattern.compile(
             "\\[+L(?!java/lang/String;).*|L(java/util|com/google/common/collect)/\\w*(List|Set|Map|Collection|Optional);");
 
-    /** The static fields that functions may read. */
-    private record Read(List<StaticField> own, List<StaticField> roots) {}
+    /** The static fields that functions may read, and the names of the methods that they may call. */
+    private record Read(
+            List<StaticField> own,
+            List<StaticField> roots,
+            Set<String> called,
+            boolean usesParallelStreams,
+            boolean hasFirstAnswers) {}
 
     private final Classes classes;
-    private final Set<String> caches;
+    private final SequencedSet<String> caches;
     private final CalledNames called;
     private final LibraryConstants constants;
     private final @Nullable FieldAccess fields;
+    private final Consumer<Class<?>> copied;
     private volatile @Nullable Read read;
 
-    public ValueClasses(Classes classes, Collection<String> caches, @Nullable FieldAccess fields) {
+    public ValueClasses(
+            Classes classes, Collection<String> caches, @Nullable FieldAccess fields, Consumer<Class<?>> copied) {
+        this.copied = copied;
         this.fields = fields;
         this.constants = new LibraryConstants(classes);
-        this.caches = Set.copyOf(caches);
+        this.caches = new LinkedHashSet<>(caches);
         this.classes = classes;
         this.called = new CalledNames(classes);
     }
@@ -66,13 +77,49 @@ public final class ValueClasses implements ProgramClasses {
     }
 
     @Override
+    public void copying(Class<?> type) {
+        copied.accept(type);
+    }
+
+    @Override
     public boolean isCalled(String method) {
         return called.contains(method);
     }
 
     @Override
+    public boolean isCalledByFunctions(String method) {
+        return read().called.contains(method);
+    }
+
+    @Override
+    public boolean usesParallelStreams() {
+        return read().usesParallelStreams;
+    }
+
+    @Override
+    public boolean hasFirstAnswers() {
+        return read().hasFirstAnswers;
+    }
+
+    @Override
     public boolean isListedAsCache(String field) {
         return caches.contains(field);
+    }
+
+    @Override
+    public List<String> listedCaches() {
+        return List.copyOf(caches);
+    }
+
+    @Override
+    public ProgramClasses beforeListing(String field) {
+        ValueClasses earlier = new ValueClasses(
+                classes,
+                caches.stream().takeWhile(entry -> !entry.equals(field)).toList(),
+                fields,
+                copied);
+        earlier.read = read();
+        return earlier;
     }
 
     @Override
@@ -143,6 +190,7 @@ public final class ValueClasses implements ProgramClasses {
         Set<Symbol> seen = new HashSet<>();
         Set<StaticField> own = new HashSet<>();
         Set<StaticField> roots = new HashSet<>();
+        Set<String> names = new HashSet<>();
         Queue<MethodModel> open = classes.authored().stream()
                 .flatMap(type -> classes.methods(type).stream())
                 .filter(ValueClasses::isEntry)
@@ -168,6 +216,7 @@ public final class ValueClasses implements ProgramClasses {
                                 .forEach(open::add);
                     }
                 }
+                callees(element).forEach(callee -> names.add(callee.name().stringValue()));
                 callees(element)
                         .filter(this::isOwn)
                         .map(callee -> classes.resolve(symbol(callee)))
@@ -183,7 +232,10 @@ public final class ValueClasses implements ProgramClasses {
                 .forEach(constant -> roots.add(named(constant)));
         return new Read(
                 own.stream().sorted(BY_NAME).toList(),
-                roots.stream().sorted(BY_NAME).toList());
+                roots.stream().sorted(BY_NAME).toList(),
+                names,
+                names.contains("parallel") || names.contains("parallelStream"),
+                classes.functions().stream().anyMatch(Classes::acceptsFirstAnswer));
     }
 
     private static boolean isEntry(MethodModel method) {

@@ -31,10 +31,15 @@ import java.util.jar.JarFile;
 public final class WorkingFolder {
     private static final String WITHHELD = "META-INF/knotwork/withheld";
 
+    /** These begin the lines of that list which stand for an empty folder, and for one that was not opened. */
+    private static final String EMPTY = "=";
+
+    private static final String CLOSED = "/";
+
     private WorkingFolder() {}
 
-    /** @param names all the files in it */
-    static Library snapshot(Path folder, List<String> names, Collection<Path> classPath) throws IOException {
+    static Library snapshot(Path folder, FolderListing listing, Collection<Path> classPath) throws IOException {
+        List<String> names = listing.files();
         Set<String> sent = new TreeSet<>();
         List<ClassModel> classes = new ArrayList<>();
         for (String name : names) {
@@ -63,25 +68,38 @@ public final class WorkingFolder {
             if (name.startsWith("META-INF/") || named.test(name)) {
                 sent.add(name);
             } else if (!sent.contains(name)) {
-                // The folders above it count too, since a listing of one would lack it.
-                String path = name;
-                while (withheld.add(digest(path))) {
-                    path = Classes.packageOf(path);
-                }
+                withhold(name, withheld);
             }
         }
-        ByteArrayOutputStream list = new ByteArrayOutputStream();
-        if (!withheld.isEmpty()) {
-            Stored.writeKey(new DataOutputStream(list), LibraryIndex.resourcesOf(folder, names));
-            list.writeBytes(String.join("\n", withheld).getBytes(US_ASCII));
-            sent.add(WITHHELD);
+        if (withheld.isEmpty()) {
+            return Snapshots.ofFiles(folder, listing, name -> Files.newInputStream(folder.resolve(name)));
         }
+        for (String name : listing.empty()) {
+            withhold(name, withheld);
+            withheld.add(EMPTY + digest(name));
+        }
+        for (String name : listing.closed()) {
+            withhold(name, withheld);
+            withheld.add(CLOSED + digest(name));
+        }
+        ByteArrayOutputStream list = new ByteArrayOutputStream();
+        Stored.writeKey(new DataOutputStream(list), LibraryIndex.resourcesOf(folder, names));
+        list.writeBytes(String.join("\n", withheld).getBytes(US_ASCII));
+        sent.add(WITHHELD);
         return Snapshots.ofFiles(
                 folder,
-                sent,
+                FolderListing.ofFiles(List.copyOf(sent)),
                 name -> name.equals(WITHHELD)
                         ? new ByteArrayInputStream(list.toByteArray())
                         : Files.newInputStream(folder.resolve(name)));
+    }
+
+    /** The folders above it count too, since a listing of one would lack it. */
+    private static void withhold(String name, Set<String> withheld) {
+        String path = name;
+        while (withheld.add(digest(path))) {
+            path = Classes.packageOf(path);
+        }
     }
 
     /** The digest of all the folder's resources, if this archive of it lacks some. */
@@ -95,19 +113,37 @@ public final class WorkingFolder {
         }
     }
 
-    /** What to tell a user whose function has asked for a file that stayed behind. */
-    public static String refusal(Object name) {
+    private static String refusal(Object name) {
         return "The resource \"" + name + "\" was not sent to the cluster. A class path of `.` sends only the resources"
                 + " that the code names literally, since it may hold private files. Move the program's resources to a"
                 + " folder of their own, and put that on the class path.";
     }
 
-    /** Whether a library's folder has a file or folder of this name, which was not sent whole. */
-    public static boolean withholds(Library library, String name) {
-        byte[] list = library.id().isFolder() ? library.read(WITHHELD) : null;
-        return list != null
-                && new String(list, US_ASCII)
-                        .contains(digest(Path.of(name).normalize().toString()));
+    /** What to tell a user whose function asks for this name, if the library's folder has it and it was not sent whole. */
+    static Optional<String> refusal(Library library, String name) {
+        String list = listIn(library);
+        if (list.isEmpty()) {
+            return Optional.empty();
+        }
+        String plain = Unsent.plain(name);
+        boolean withheld = list.contains(digest(plain));
+        for (String above = plain; !withheld && !above.isEmpty(); above = Classes.packageOf(above)) {
+            withheld = list.contains(CLOSED + digest(above));
+        }
+        return withheld ? Optional.of(refusal(name)) : Optional.empty();
+    }
+
+    /** Stands for the empty and closed folders that stayed behind. */
+    static List<String> bareFolders(Library library) {
+        return listIn(library)
+                .lines()
+                .filter(line -> line.startsWith(EMPTY) || line.startsWith(CLOSED))
+                .toList();
+    }
+
+    private static String listIn(Library library) {
+        byte[] list = library.read(WITHHELD);
+        return list == null ? "" : new String(list, 2 * Long.BYTES, list.length - 2 * Long.BYTES, US_ASCII);
     }
 
     private static String digest(String name) {

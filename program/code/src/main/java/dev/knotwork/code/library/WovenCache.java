@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
@@ -26,7 +25,9 @@ public final class WovenCache {
 
     /** @param key a digest of all that weaving depends on, but for the name of the class */
     public WovenCache(Key key) throws IOException {
-        folder = Files.createDirectories(CodeCache.shared().hold(key, this)).toFile();
+        folder = CodeCache.shared()
+                .createFolder(CodeCache.shared().hold(key, this))
+                .toFile();
     }
 
     public byte[] get(String className, Supplier<byte[]> weave) {

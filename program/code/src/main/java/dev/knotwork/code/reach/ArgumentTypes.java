@@ -64,7 +64,12 @@ final class ArgumentTypes {
         add(signature(method).result(), false, false);
     }
 
-    private static MethodSignature signature(MethodModel method) {
+    static Signature signature(FieldModel field) {
+        String generic = Shapes.genericType(field);
+        return generic.isEmpty() ? Signature.of(field.fieldTypeSymbol()) : Signature.parseFrom(generic);
+    }
+
+    static MethodSignature signature(MethodModel method) {
         String generic = Shapes.genericType(method);
         return generic.isEmpty() ? MethodSignature.of(method.methodTypeSymbol()) : MethodSignature.parseFrom(generic);
     }
@@ -209,11 +214,7 @@ final class ArgumentTypes {
             ClassModel model = classes.isBundled(type) ? classes.model(type) : null;
             for (FieldModel field : model == null ? List.<FieldModel>of() : model.fields()) {
                 if (!field.flags().has(AccessFlag.STATIC)) {
-                    String generic = Shapes.genericType(field);
-                    add(
-                            generic.isEmpty() ? Signature.of(field.fieldTypeSymbol()) : Signature.parseFrom(generic),
-                            incoming,
-                            bound && type.equals(name));
+                    add(signature(field), incoming, bound && type.equals(name));
                 }
             }
             if (!classes.isBundled(type) && !type.equals("java/lang/Object") && isOpenToAnything(type, name)) {
@@ -238,7 +239,7 @@ final class ArgumentTypes {
     }
 
     private void addAnything(boolean really) {
-        if (!really || !seen.add("anything")) {
+        if (!really || !reach.takesAnything || !seen.add("anything")) {
             return;
         }
         if (hasLibraries()) {

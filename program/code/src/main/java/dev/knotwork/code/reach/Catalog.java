@@ -1,5 +1,7 @@
 package dev.knotwork.code.reach;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Domain;
@@ -13,10 +15,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What the analyses of one bundle's functions have in common. Making one reads nothing, and any thread may use it. */
 public final class Catalog {
+    /** About how many methods the reaches that are kept may have in all. */
+    private static final int KEPT_METHODS = 20_000;
+
     public final Classes classes;
 
     /** The classes of the program's authors, as opposed to their libraries, in order of name. */
@@ -26,14 +33,25 @@ public final class Catalog {
 
     final boolean stopsAtLibraries;
 
-    private final Map<Symbol, Facts> facts = new ConcurrentHashMap<>();
-    private final Map<String, WholeClass> wholes = new ConcurrentHashMap<>();
+    /** See {@link #lasting}. */
+    final boolean isLasting;
+
+    private final Map<Symbol, Facts> facts;
+    private final Map<String, WholeClass> wholes;
+    private final Map<Symbol, List<Symbol>> statics = new ConcurrentHashMap<>();
+    private final Cache<Symbol, Reach> reaches = Caffeine.newBuilder()
+            .maximumWeight(KEPT_METHODS)
+            .weigher((Symbol _, Reach reach) -> reach.methods.size())
+            .executor(Runnable::run)
+            .build();
 
     // Made on first use.
     private @Nullable Map<String, List<String>> descendants;
     private @Nullable List<String> codecs;
+    private Set<String> unlisted = Set.of();
     private @Nullable Set<String> loadable;
     private @Nullable List<String> providers;
+    private @Nullable Catalog lasting;
 
     /** One whose analyses stop at {@link OpaqueLibraries}. */
     public Catalog(Classes classes) {
@@ -45,11 +63,41 @@ public final class Catalog {
         this.authored = classes.authored();
         this.stopsAtLibraries = opaque;
         this.libraries = new OpaqueLibraries(classes, opaque);
+        this.isLasting = false;
+        this.facts = new ConcurrentHashMap<>();
+        this.wholes = new ConcurrentHashMap<>();
+    }
+
+    private Catalog(Catalog other, boolean isLasting) {
+        this.classes = other.classes;
+        this.authored = other.authored;
+        this.stopsAtLibraries = other.stopsAtLibraries;
+        this.libraries = other.libraries;
+        this.isLasting = isLasting;
+        this.facts = other.facts;
+        this.wholes = other.wholes;
+    }
+
+    /** One for the lasting identities of first answers, in which it does not matter how the program is started. */
+    public synchronized Catalog lasting() {
+        if (lasting == null) {
+            lasting = new Catalog(this, true);
+        }
+        return lasting;
     }
 
     /** One in which the libraries are read too, which takes seconds for each function if they are large. */
     public Catalog readingLibraries() {
         return new Catalog(classes, false);
+    }
+
+    /** One in which only these of the codecs are listed, and nothing names the others. */
+    Catalog withCodecs(List<String> kept) {
+        Catalog fewer = new Catalog(this, isLasting);
+        fewer.codecs = codecs().stream().filter(kept::contains).toList();
+        fewer.unlisted =
+                codecs().stream().filter(codec -> !kept.contains(codec)).collect(Collectors.toSet());
+        return fewer;
     }
 
     /** Whether a class is the bundle's, and its code is read. */
@@ -75,6 +123,16 @@ public final class Catalog {
         return facts.computeIfAbsent(Symbol.of(method), _ -> new Facts(classes, method));
     }
 
+    /** A function's reach, found once for the threads that ask together and for the checks that follow one another. */
+    public Reach reachOf(Symbol function, Function<Symbol, Reach> search) {
+        return reaches.get(function, search);
+    }
+
+    /** The same for the static fields that it names. */
+    public List<Symbol> staticsOf(Symbol function, Function<Symbol, List<Symbol>> search) {
+        return statics.computeIfAbsent(function, search);
+    }
+
     public WholeClass whole(String name) {
         return wholes.computeIfAbsent(name, _ -> WholeClass.of(classes, name));
     }
@@ -82,7 +140,7 @@ public final class Catalog {
     /** The codecs that are registered as services, in order. */
     synchronized List<String> codecs() {
         if (codecs == null) {
-            codecs = classes.listedIn("META-INF/services/dev.knotwork.Codec").stream()
+            codecs = classes.listedIn(Classes.CODECS).stream()
                     .map(name -> name.replace('.', '/'))
                     .toList();
         }
@@ -106,6 +164,7 @@ public final class Catalog {
     public synchronized Set<String> loadableByName() {
         if (loadable == null) {
             loadable = new NamedClasses(this).find();
+            loadable.removeAll(unlisted);
         }
         return loadable;
     }
@@ -123,8 +182,7 @@ public final class Catalog {
                 && !field.flags().has(AccessFlag.ENUM)
                 && (field.flags().has(AccessFlag.STATIC)
                         || classes.ancestors(reference.owner()).contains("java/lang/Enum"))
-                && !(field.flags().has(AccessFlag.FINAL)
-                        && reference.descriptor().matches(".|Ljava/lang/String;"));
+                && !Classes.isFixed(field);
     }
 
     /** A type, and all that extend it among the classes that are read. */

@@ -2,22 +2,30 @@ package dev.knotwork.code.reach;
 
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.flatMapping;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toCollection;
 
 import dev.knotwork.code.classfile.Header;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Library;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeModel;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.constantpool.StringEntry;
+import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.reflect.AccessFlag;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Finds the program's own classes that a library may load by name, whichever function is running. A name can come from
@@ -45,8 +53,9 @@ final class NamedClasses {
             if (looksLikePlugin(name)) {
                 found.add(name);
             }
+            Set<String> generated = catalog.isLasting ? namesOfLambdas(name) : Set.of();
             for (PoolEntry entry : model.constantPool()) {
-                if (entry instanceof StringEntry text) {
+                if (entry instanceof StringEntry text && !generated.contains(text.stringValue())) {
                     addStartedBy(text.stringValue());
                     addMentionedIn(text.stringValue());
                 }
@@ -57,8 +66,34 @@ final class NamedClasses {
         }
         catalog.libraries.ownJars().forEach(this::addNamedInResources);
         // Usage texts and manifests name it, and it is the class that changes most.
-        found.remove(classes.mainClass().replace('.', '/'));
+        found.removeIf(catalog.isLasting ? this::hasMain : classes.mainClass().replace('.', '/')::equals);
         return found;
+    }
+
+    private boolean hasMain(String name) {
+        return classes.ancestors(name).stream()
+                .anyMatch(type -> classes.declared(type, "main", "([Ljava/lang/String;)V") != null
+                        || classes.declared(type, "main", "()V") != null);
+    }
+
+    /** The strings that a class has only because the compiler names its serializable lambdas, such as a client's. */
+    private Set<String> namesOfLambdas(String name) {
+        Map<Boolean, Set<String>> strings = classes.methods(name).stream()
+                .collect(partitioningBy(
+                        method -> method.methodName().equalsString("$deserializeLambda$"),
+                        flatMapping(NamedClasses::stringsIn, toCollection(HashSet::new))));
+        Set<String> generated = Objects.requireNonNull(strings.get(true));
+        generated.removeAll(Objects.requireNonNull(strings.get(false)));
+        return generated;
+    }
+
+    private static Stream<String> stringsIn(MethodModel method) {
+        return method.code().stream()
+                .flatMap(CodeModel::elementStream)
+                .flatMap(step ->
+                        step instanceof ConstantInstruction constant && constant.constantValue() instanceof String text
+                                ? Stream.of(text)
+                                : Stream.empty());
     }
 
     /** A public class that anyone can make, and that fits a type from elsewhere. */

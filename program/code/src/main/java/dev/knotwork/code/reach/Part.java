@@ -32,7 +32,9 @@ public record Part(Kind kind, String subject) implements Comparable<Part> {
         /** A {@code @Cache} on a field, or an {@code acceptFirstAnswer} on a function that is called. */
         PROMISE,
         /** The list of providers that the JDK may load. */
-        PROVIDERS
+        PROVIDERS,
+        /** The identity of a function that accepts its first answer, in that of a caller. */
+        FIRST_ANSWER
     }
 
     private static final Comparator<Part> ORDER =

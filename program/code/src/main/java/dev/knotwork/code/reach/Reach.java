@@ -25,6 +25,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +76,9 @@ public final class Reach {
 
     private final boolean followsReflection;
 
+    /** Whether a parameter that can hold anything brings every class. */
+    final boolean takesAnything;
+
     /**
      * Whether it is the reach of a function that accepts its first answer, whose identity no release may change. That
      * one does without the rules that later releases added, and is refused where it runs code that they would find.
@@ -87,6 +91,11 @@ public final class Reach {
 
     /** @param followsReflection whether all that a library's reflection could run counts, which may include {@code main} */
     public Reach(Catalog catalog, List<MethodModel> functions, boolean followsReflection) {
+        this(catalog, functions, followsReflection, true);
+    }
+
+    public Reach(Catalog catalog, List<MethodModel> functions, boolean followsReflection, boolean takesAnything) {
+        this.takesAnything = takesAnything;
         this.followsReflection = followsReflection;
         this.isFrozen = functions.stream().anyMatch(Classes::acceptsFirstAnswer);
         this.catalog = catalog;
@@ -388,6 +397,12 @@ public final class Reach {
                 reach(initializer);
             }
         }
+    }
+
+    /** The classes that can have objects, but for those that only the JDK or a large library makes. */
+    public Stream<String> instantiated() {
+        Stream<String> made = methods.values().stream().flatMap(method -> catalog.facts(method).made.stream());
+        return Stream.concat(live.stream(), made).distinct();
     }
 
     /** Objects of this class can exist. */

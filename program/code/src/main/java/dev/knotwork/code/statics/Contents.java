@@ -4,6 +4,8 @@ import static dev.knotwork.code.statics.JdkContents.parts;
 
 import dev.knotwork.Ref;
 import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.guard.runtime.ClassStarts;
+import dev.knotwork.guard.runtime.SharedCaches;
 import dev.knotwork.guard.runtime.TrustedTypes;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.form.Inspection;
@@ -19,7 +21,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -76,6 +77,13 @@ final class Contents {
     /** The fields of those that a program can observe. A table counts by its size, which decides the order. */
     private static final Set<String> TRAITS = Set.of("accessOrder", "loadFactor", "table");
 
+    private static final ClassValue<Boolean> IS_CACHE = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+            return TrustedTypes.isContainer(type);
+        }
+    };
+
     private enum Elements {
         NONE,
         ORDERED,
@@ -93,11 +101,16 @@ final class Contents {
     private final ClassLoader loader;
     private final Exempt exempt;
     private final Scrutiny scrutiny;
+    private final String home;
     private final Map<Class<?>, Shape> shapes = new ConcurrentHashMap<>();
     private final Set<Class<?>> unencoded = ConcurrentHashMap.newKeySet();
 
-    /** @param loader the program's, which stands for itself in every process */
-    Contents(Catalog catalog, ClassLoader loader, Exempt exempt, Scrutiny scrutiny) {
+    /**
+     * @param loader the program's, which stands for itself in every process
+     * @param home the package of the static fields that lead to the objects
+     */
+    Contents(Catalog catalog, ClassLoader loader, Exempt exempt, Scrutiny scrutiny, String home) {
+        this.home = home;
         this.loader = loader;
         this.catalog = catalog;
         this.exempt = exempt;
@@ -124,6 +137,10 @@ final class Contents {
             case Class<?> _, Comparator<?> _, Record _ -> true;
             default -> false;
         };
+    }
+
+    static boolean isCache(Object object) {
+        return IS_CACHE.get(object.getClass());
     }
 
     String kindOf(Object object) {
@@ -167,7 +184,7 @@ final class Contents {
         }
         Shape shape = shapeOf(type);
         if (shape.isContainer) {
-            return isClient && exempt.storesIn(type) ? entriesOfCache(object) : parts();
+            return isClient && exempt.storesIn(type, home) ? entriesOfCache(object) : parts();
         }
         List<@Nullable Object> parts = new ArrayList<>();
         for (MethodHandle field : shape.fields) {
@@ -218,9 +235,12 @@ final class Contents {
 
     /** Guava's and Caffeine's caches show their entries through {@code asMap}. */
     private static List<@Nullable Object> entriesOfCache(Object cache) throws ReflectiveOperationException {
+        if (cache instanceof Map<?, ?> entries) {
+            return parts(SharedCaches.entriesToCompare(entries));
+        }
         var view = cache.getClass().getMethod("asMap");
         view.setAccessible(true);
-        return parts(new HashMap<>((Map<?, ?>) view.invoke(cache)));
+        return entriesOfCache(view.invoke(cache));
     }
 
     private Shape shapeOf(Class<?> type) {
@@ -265,7 +285,7 @@ final class Contents {
         return new Shape(kind, fields, traits, elements, TrustedTypes.isContainer(type));
     }
 
-    private static List<Field> declaredBy(Class<?> owner) {
+    static List<Field> declaredBy(Class<?> owner) {
         try {
             return Arrays.stream(owner.getDeclaredFields())
                     .filter(field -> !Modifier.isStatic(field.getModifiers()))
@@ -307,6 +327,9 @@ final class Contents {
     private String nameOfLambda(Class<?> type) {
         return Inspection.calledBy(type).stream()
                 .filter(member -> !member.getFirst().contains("$$Lambda"))
+                // Only main's lambdas call this hook.
+                .filter(member -> !(member.getFirst().startsWith("dev/knotwork/")
+                        && member.get(1).equals(ClassStarts.HOOK)))
                 .map(member -> member.getFirst().matches("java/lang/(Strict)?Math|dev/knotwork/.*")
                         ? member.get(1)
                         : String.join(" ", member))

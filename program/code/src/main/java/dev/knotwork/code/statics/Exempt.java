@@ -3,30 +3,45 @@ package dev.knotwork.code.statics;
 import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
 
 import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.library.Classes;
+import dev.knotwork.code.library.Domain;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.guard.runtime.Trust;
 import dev.knotwork.guard.runtime.TrustedTypes;
 import dev.knotwork.guard.weave.LazyConstants;
 import java.lang.classfile.Attributes;
+import java.lang.classfile.CodeModel;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Field;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The fields that may differ between two processes. They are those that the barrier lets a function write. */
 final class Exempt {
     /** They count changes for iterators, or keep what was worked out from other fields. */
-    private static final Set<String> JDK_BOOKKEEPING = Set.of("modCount", "expectedModCount", "lastRulesCache");
+    private static final Set<String> JDK_BOOKKEEPING = Set.of(
+            "modCount",
+            "expectedModCount",
+            "lastRulesCache",
+            "numberPrinterParser",
+            "cachedTree",
+            "cachedTreeCI",
+            "parsable");
 
     /**
-     * Libraries fill these from the clock or an identity hash code. Jackson's only spread the keys of its tables, or are
-     * set before each use. Guava's is read only for constants that are compared. The rest
+     * Libraries fill these from the clock, an identity hash code or the JVM's flags. Jackson's only spread the keys of its tables, or are
+     * set before each use. Guava's seed is read only for constants that are compared, and its two comparators give one order. Netty's
+     * place and limit its memory, and report leaks. The rest
      * are generators, and the barrier refuses a function that steps one.
      */
     private static final Set<String> SEEDS = Set.of(
@@ -36,6 +51,11 @@ final class Exempt {
             "com.fasterxml.jackson.databind.type.TypeBindings._hashCode",
             "com.fasterxml.jackson.databind.util.StdDateFormat.CALENDAR",
             "com.google.common.hash.Hashing.GOOD_FAST_HASH_SEED",
+            "com.google.common.primitives.UnsignedBytes$LexicographicalComparatorHolder.BEST_COMPARATOR",
+            "io.netty.buffer.EmptyByteBuf.EMPTY_BYTE_BUFFER_ADDRESS",
+            "io.netty.util.ResourceLeakDetector.level",
+            "io.netty.util.internal.PlatformDependent.BYTE_ARRAY_BASE_OFFSET",
+            "io.netty.util.internal.PlatformDependent.DIRECT_MEMORY_LIMIT",
             "com.opengamma.strata.math.impl.cern.AbstractDistribution.randomGenerator",
             "org.apache.commons.math3.distribution.AbstractIntegerDistribution.random",
             "org.apache.commons.math3.distribution.AbstractIntegerDistribution.randomData",
@@ -44,9 +64,22 @@ final class Exempt {
             "org.apache.commons.math3.distribution.AbstractRealDistribution.randomData",
             "org.apache.commons.math3.distribution.EnumeratedDistribution.random");
 
+    /** Classes that describe the machine or hold its threads, which differ between workers too, and one that a library fills from its own resource. */
+    private static final Set<String> OF_THE_PROCESS = Set.of(
+            "org.ojalgo.machine.VirtualMachine",
+            "org.ojalgo.concurrent.DaemonPoolExecutor",
+            "freemarker.ext.beans.DefaultMemberAccessPolicy");
+
+    /** These change an object that BeanUtils keeps in a listed cache. The barrier sees that, but a client has none. */
+    private static final String BEAN_UTILS_SETTERS =
+            "org/apache/commons/beanutils/(locale/)?\\w*Utils(Bean2?)?\\.((de)?register|set(Instance|Resolver|Default)|addBean).*";
+
+    private static final String UNSAFE = "sun/misc/Unsafe";
+
     private final Catalog catalog;
     private final Set<String> vouched;
     private final Map<String, Map<String, String>> lazy = new ConcurrentHashMap<>();
+    private final Map<String, Set<Symbol>> packagesCalls = new ConcurrentHashMap<>();
     private volatile @Nullable Set<Symbol> authorsCalls;
 
     Exempt(Catalog catalog) {
@@ -55,7 +88,7 @@ final class Exempt {
     }
 
     boolean covers(Class<?> type) {
-        return vouched.contains(type.getName());
+        return vouched.contains(type.getName()) || OF_THE_PROCESS.contains(type.getName());
     }
 
     boolean covers(Symbol field, Scrutiny scrutiny) {
@@ -81,10 +114,32 @@ final class Exempt {
                 && model.flags().has(AccessFlag.FINAL)
                 && field.descriptor().matches("[IJ]")
                 && !catalog.authored.contains(field.owner())
-                && catalog.facts(initializer)
-                        .calls()
-                        .anyMatch(call -> call.owner().equals("sun/misc/Unsafe")
-                                && call.name().endsWith("Offset"));
+                && asksForOffset(initializer, new HashSet<>());
+    }
+
+    /** Whether a method asks {@code Unsafe} for an offset, itself or through helpers that return a number. */
+    private boolean asksForOffset(MethodModel method, Set<Symbol> seen) {
+        return method.code().stream().flatMap(CodeModel::elementStream).anyMatch(element -> switch (element) {
+            case FieldInstruction read ->
+                read.owner().name().equalsString(UNSAFE)
+                        && read.name().stringValue().endsWith("_OFFSET");
+            case InvokeInstruction call
+            when call.owner().name().equalsString(UNSAFE) ->
+                call.name().stringValue().endsWith("Offset");
+            case InvokeInstruction call -> {
+                Symbol callee = new Symbol(
+                        call.owner().asInternalName(),
+                        call.name().stringValue(),
+                        call.type().stringValue());
+                MethodModel helper = callee.descriptor().matches(".*[)][IJ]")
+                                && catalog.classes.isBundled(callee.owner())
+                                && seen.add(callee)
+                        ? catalog.classes.resolve(callee)
+                        : null;
+                yield helper != null && asksForOffset(helper, seen);
+            }
+            default -> false;
+        });
     }
 
     /** A client may change what a lazy constant holds, so that counts unless it is a number or a text. */
@@ -118,6 +173,10 @@ final class Exempt {
 
     /** Whether the authors' code may have put a setting in one of this class's caches. */
     private boolean callsSetterOf(String type) {
+        if (type.equals("org/apache/commons/beanutils/ContextClassLoaderLocal")
+                && authorsCalls().stream().anyMatch(call -> call.toString().matches(BEAN_UTILS_SETTERS))) {
+            return true;
+        }
         String outermost = type.split("\\$", -1)[0];
         return authorsCalls().stream()
                 .filter(call -> catalog.classes.isBundled(call.owner()))
@@ -131,23 +190,33 @@ final class Exempt {
         return authorsCalls().stream().anyMatch(call -> call.name().equals("setSeed"));
     }
 
-    /** Whether the authors' code may store entries of its own choice in a library's cache of this class. */
-    boolean storesIn(Class<?> type) {
+    /** Whether the authors' code, or that of the package which keeps it, may store entries of its own choice in a cache. */
+    boolean storesIn(Class<?> type, String keeper) {
+        if (Map.class.isAssignableFrom(type)) {
+            return true; // Somebody keeps the cache's view, which any code can fill through the JDK's interfaces.
+        }
         String name = type.getName().replace('.', '/');
+        Set<Symbol> keepers = packagesCalls.computeIfAbsent(
+                keeper,
+                _ -> callsIn(catalog.classes.inDomains(Set.of(Domain.of(keeper.isEmpty() ? "" : keeper + "/"))).stream()
+                        .filter(each -> Classes.packageOf(each).equals(keeper))));
         return catalog.classes.isBundled(name)
-                && authorsCalls().stream()
+                && Stream.concat(authorsCalls().stream(), keepers.stream())
                         .anyMatch(call -> call.name().matches("put.*|asMap")
                                 && catalog.classes.isBundled(call.owner())
                                 && catalog.classes.ancestors(name).contains(call.owner()));
     }
 
+    private Set<Symbol> callsIn(Stream<String> types) {
+        return types.flatMap(type -> catalog.classes.methods(type).stream())
+                .flatMap(method -> catalog.facts(method).calls())
+                .collect(Collectors.toSet());
+    }
+
     private Set<Symbol> authorsCalls() {
         Set<Symbol> known = authorsCalls;
         if (known == null) {
-            known = catalog.authored.stream()
-                    .flatMap(type -> catalog.classes.methods(type).stream())
-                    .flatMap(method -> catalog.facts(method).calls())
-                    .collect(Collectors.toSet());
+            known = callsIn(catalog.authored.stream());
             authorsCalls = known;
         }
         return known;

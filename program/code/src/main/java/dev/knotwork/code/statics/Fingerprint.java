@@ -34,6 +34,13 @@ final class Fingerprint {
     /** What is still to be written, last first. */
     private final List<@Nullable Object> open = new ArrayList<>();
 
+    private final List<Object> memos = new ArrayList<>();
+
+    private boolean hasCaches;
+
+    /** A digest, the memoized suppliers whose values it leaves out, and whether it has met a library's cache. */
+    record Taken(Key digest, Memos memos, boolean hasCaches) {}
+
     private Fingerprint(Contents contents, boolean isRank) {
         this.contents = contents;
         this.isRank = isRank;
@@ -47,8 +54,9 @@ final class Fingerprint {
     }
 
     /** @throws Contents.Unreadable if the value leads to an object that cannot be told from another */
-    static Key of(Contents contents, @Nullable Object value) {
-        return Key.ofContent(new Fingerprint(contents, false).walk(value));
+    static Taken of(Contents contents, @Nullable Object value) {
+        Fingerprint print = new Fingerprint(contents, false);
+        return new Taken(Key.ofContent(print.walk(value)), new Memos(print.memos), print.hasCaches);
     }
 
     private byte[] walk(@Nullable Object root) {
@@ -94,6 +102,10 @@ final class Fingerprint {
             out.writeLong(encoded.low());
         } else {
             numbers.put(object, numbers.size());
+            if (Memos.isOne(object)) {
+                memos.add(object);
+            }
+            hasCaches |= Contents.isCache(object);
             out.writeByte(12);
             writeText(contents.kindOf(object));
             if (object.getClass().isArray() && !(object instanceof Object[])) {

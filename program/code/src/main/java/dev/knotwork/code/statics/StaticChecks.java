@@ -10,21 +10,30 @@ import dev.knotwork.values.form.Inspection;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.BitSet;
-import java.util.EnumMap;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The checks of one program's static state, in one class loader. Any thread may use it.
  *
- * <p>A fingerprint follows a routine's name, as in {@code name#scrutiny:fields:digests}. Both sides list the fields
+ * <p>A fingerprint follows a routine's name, as in {@code name#scrutiny:fields:digests:strictness}. Both sides list the fields
  * that the routine can read, from the bundle alone. The fingerprint says which of them the caller has values for, and
- * has the digests of those values.
+ * has the digests of those values. A difference refuses the call at once if the field is one of {@link Foresight}'s, and
+ * is otherwise left to {@link Doubts}.
  */
 public final class StaticChecks {
     /** The resource that lists the fields which count as having {@code @Cache}. */
@@ -35,6 +44,22 @@ public final class StaticChecks {
     /** Further fields share one digest, so that a name always fits a message. */
     private static final int MOST_SEPARATE = 512;
 
+    /** Stands for the digest of a value that has changed or cannot be read, and equals none. */
+    private static final String UNKNOWN = "?";
+
+    private static final int MOST_REMEMBERED = 1024;
+
+    /** Follows a field's digest if memoized suppliers are filled, as in {@code digest~which~digest}. */
+    static final String MEMOS = "~";
+
+    /** Follows those if entries of loading caches count, as in {@code digest!keys!digest}. */
+    private static final String ENTRIES = "!";
+
+    /** A name takes no more keys once it is this long. */
+    private static final int MOST_CHARS = 8192;
+
+    private static final String STRICT = "strict";
+
     private static final String ADVICE = " Workers do not share static state with your process, so they would not see"
             + " the change. Pass the value as an argument (in a Ref if it is large), or set it only in its class's"
             + " initializer. If it is a cache that never changes an answer, mark it @Cache, or list a library's field"
@@ -44,13 +69,13 @@ public final class StaticChecks {
 
     private record Reader(Symbol routine, boolean inLibraries) {}
 
-    /** A name that holds until one of these fields gets a value. */
-    private record Named(String name, List<StaticField> awaited) {}
+    /** A name that holds until an awaited field, memoized supplier or cache has something new to compare, or more have changed. */
+    private record Named(String name, List<BooleanSupplier> awaited, Map<String, String> changed) {}
 
     private final Catalog catalog;
     private final ClassLoader loader;
     private final Exempt exempt;
-    private final Map<Scrutiny, Contents> contents = new EnumMap<>(Scrutiny.class);
+    private final Map<Map.Entry<String, Scrutiny>, Contents> contents = new ConcurrentHashMap<>();
     private final Map<Symbol, StaticField> fields = new ConcurrentHashMap<>();
     private final Map<Reader, List<Symbol>> reads = new ConcurrentHashMap<>();
     private final Map<Map.Entry<String, Scrutiny>, List<StaticField>> compared = new ConcurrentHashMap<>();
@@ -60,21 +85,23 @@ public final class StaticChecks {
     private final Map<Symbol, Map<String, String>> passed = new ConcurrentHashMap<>();
 
     /** Kept only where the barrier stops or reports every change. */
-    private final Map<Map.Entry<Symbol, Scrutiny>, Key> digests = new ConcurrentHashMap<>();
+    private final Map<Map.Entry<Symbol, Scrutiny>, Fingerprint.Taken> digests = new ConcurrentHashMap<>();
 
-    private final Set<String> verified = ConcurrentHashMap.newKeySet();
+    private final Map<Reader, Set<Symbol>> foreseen = new ConcurrentHashMap<>();
+    private final Map<Symbol, Boolean> givesFirstAnswers = new ConcurrentHashMap<>();
+    private final Map<Map.Entry<Symbol, SequencedMap<Symbol, String>>, Doubts> doubts = new ConcurrentHashMap<>();
+    private final Map<String, Optional<Doubts>> verified = new ConcurrentHashMap<>();
+
+    private @Nullable LoadedEntries entries;
 
     public StaticChecks(Catalog catalog, ClassLoader loader) {
         this.catalog = catalog;
         this.loader = loader;
         this.exempt = new Exempt(catalog);
-        for (Scrutiny scrutiny : Scrutiny.values()) {
-            contents.put(scrutiny, new Contents(catalog, loader, exempt, scrutiny));
-        }
     }
 
     /**
-     * Throws if a function reads a field that has changed.
+     * Throws if a function reads a field that has changed, unless its fingerprint leaves that to be seen.
      *
      * @param changed the fields, such as {@code com.acme.Config.rate}, each with the place of a write
      */
@@ -90,11 +117,19 @@ public final class StaticChecks {
         boolean isHidden = !inLibraries.isEmpty() && StaticReads.entersLibraryOf(inLibraries, catalog, function);
         for (Symbol field : readsOf(function, isHidden)) {
             String place = changed.get(StaticReads.nameOf(field));
-            if (place != null) {
+            if (place != null
+                    && (isForeseen(function, field)
+                            || !comparedFor(function.toString(), Scrutiny.WATCHED)
+                                    .contains(field(field)))) {
                 throw refusal(function, field, "your process has changed at " + place);
             }
         }
         passed.put(function, changed);
+    }
+
+    /** Whether a function can read a field, such as {@code com.acme.Config.rate}. */
+    public boolean reads(Symbol function, String field) {
+        return readsOf(function, false).stream().map(StaticReads::nameOf).anyMatch(field::equals);
     }
 
     /** Throws if a function reads a scoped value that is bound on this thread, as it would not be on the callee's. */
@@ -112,7 +147,7 @@ public final class StaticChecks {
 
     /** In a client: a routine's name, with a fingerprint of the fields that it reads, if there are any. */
     public String withFingerprint(String routine) {
-        return fingerprint(routine, Scrutiny.UNWATCHED).name;
+        return fingerprint(routine, Scrutiny.UNWATCHED, Map.of()).name;
     }
 
     /**
@@ -120,43 +155,80 @@ public final class StaticChecks {
      *
      * @param isReconfigured whether {@code main} has changed a property or a default
      */
-    public String withFingerprint(String routine, BooleanSupplier isReconfigured) {
+    @SuppressWarnings("ReferenceEquality") // The barrier gives the same map until more has changed.
+    public String withFingerprint(String routine, BooleanSupplier isReconfigured, Map<String, String> changed) {
         if (comparedFor(routine, Scrutiny.RECONFIGURED).isEmpty()) {
             return routine;
         }
         Scrutiny scrutiny = isReconfigured.getAsBoolean() ? Scrutiny.RECONFIGURED : Scrutiny.WATCHED;
         Named known = named.get(Map.entry(routine, scrutiny));
-        if (known == null || known.awaited.stream().anyMatch(StaticField::hasValue)) {
-            known = fingerprint(routine, scrutiny);
+        if (known == null
+                || known.changed != changed
+                || known.awaited.stream().anyMatch(BooleanSupplier::getAsBoolean)) {
+            known = fingerprint(routine, scrutiny, changed);
             named.put(Map.entry(routine, scrutiny), known);
         }
         return known.name;
     }
 
-    private Named fingerprint(String routine, Scrutiny scrutiny) {
+    private Named fingerprint(String routine, Scrutiny scrutiny, Map<String, String> changed) {
         List<StaticField> all = comparedFor(routine, scrutiny);
-        List<StaticField> awaited = new ArrayList<>();
-        List<Key> found = new ArrayList<>();
+        List<BooleanSupplier> awaited = new ArrayList<>();
+        List<String> found = new ArrayList<>();
         BitSet present = new BitSet();
         for (int i = 0; i < all.size(); i++) {
             StaticField field = all.get(i);
             if (!Inspection.isAvailable()) {
                 field.readWith(() -> PlainAccess.getter(catalog, loader, Symbol.parse(routine), field.symbol));
             }
-            if (field.hasValue()) {
+            if (!changed.isEmpty() && changed.containsKey(StaticReads.nameOf(field.symbol))) {
                 present.set(i);
-                found.add(digestOf(routine, field, scrutiny, scrutiny != Scrutiny.UNWATCHED));
+                found.add(UNKNOWN);
+            } else if (field.hasValue()) {
+                present.set(i);
+                boolean withMemos = scrutiny != Scrutiny.WATCHED && found.size() < MOST_SEPARATE;
+                Function<List<Object>, LoadedEntries.Picked> picked = caches -> {
+                    boolean isClient = scrutiny == Scrutiny.UNWATCHED;
+                    List<Object> own = found.size() < MOST_SEPARATE
+                                    && catalog.authored.contains(field.symbol.owner())
+                                    && isForeseen(Symbol.parse(routine), field.symbol)
+                            ? caches
+                            : List.of();
+                    int room =
+                            MOST_CHARS - found.stream().mapToInt(String::length).sum();
+                    LoadedEntries.Picked some = entries().pick(own, isClient, room);
+                    own.forEach(cache -> awaited.add(() -> !some.keys().isEmpty()
+                            || !LoadedEntries.underOtherDefaults(cache).isEmpty()));
+                    return some;
+                };
+                found.add(digestOf(routine, field, scrutiny, scrutiny != Scrutiny.UNWATCHED, picked, (memos, _) -> {
+                    if (!withMemos || !isForeseen(Symbol.parse(routine), field.symbol)) {
+                        return new BitSet();
+                    }
+                    BitSet filled = memos.filled();
+                    IntStream.range(0, memos.all().size())
+                            .filter(each -> !filled.get(each))
+                            .forEach(each ->
+                                    awaited.add(() -> Memos.isFilled(memos.all().get(each))));
+                    return filled;
+                }));
             } else {
-                awaited.add(field);
+                awaited.add(field::hasValue);
             }
         }
         if (found.isEmpty()) {
-            return new Named(routine, awaited);
+            return new Named(routine, awaited, changed);
         }
         String which = Base64.getEncoder().encodeToString(present.toByteArray());
         return new Named(
-                routine + SEPARATOR + String.join(":", scrutiny.name(), which, String.join(",", shorten(found))),
-                awaited);
+                routine + SEPARATOR + String.join(":", scrutiny.name(), which, String.join(",", shorten(found)), ""),
+                awaited,
+                changed);
+    }
+
+    /** The same name, for a call that is to vouch for others. It is refused for any difference, read or not. */
+    public static String strict(String routine) {
+        return hasFingerprint(routine) ? routine + STRICT : routine;
     }
 
     /** Whether a later name of a routine has all the digests of an earlier one. It has more if classes were initialized. */
@@ -171,7 +243,8 @@ public final class StaticChecks {
             String[] print = routine.substring(routine.indexOf(SEPARATOR)).split(":", -1);
             String[] texts = print[2].split(",", -1);
             BitSet.valueOf(Base64.getDecoder().decode(print[1])).stream()
-                    .forEach(field -> found.put(field, texts[Math.min(found.size(), MOST_SEPARATE)]));
+                    .forEach(field -> found.put(
+                            field, texts[Math.min(found.size(), MOST_SEPARATE)].split(MEMOS + "|" + ENTRIES, -1)[0]));
         }
         return found;
     }
@@ -184,56 +257,127 @@ public final class StaticChecks {
         return hasFingerprint(routine) ? routine.substring(0, routine.indexOf(SEPARATOR)) : routine;
     }
 
-    /** On a worker: throws unless the fields are as the caller's were, and returns the routine's plain name. */
-    public String verify(String routine) {
-        String name = withoutFingerprint(routine);
-        if (!verified.contains(routine)
-                && compare(name, routine.substring(name.length() + 1).split(":", -1))) {
-            verified.add(routine); // Nothing here can change them.
+    /**
+     * On a worker: throws if a field that the routine is foreseen to read is not as the caller's was.
+     *
+     * @return the other fields that differ, or null if there are none
+     */
+    public @Nullable Doubts compare(String sent) {
+        Optional<Doubts> known = verified.get(sent);
+        if (known != null) {
+            return known.orElse(null);
         }
-        return name;
-    }
-
-    /** Returns false if it left out a field whose class cannot be initialized here, which no function can then read. */
-    private boolean compare(String routine, String[] print) {
+        String routine = withoutFingerprint(sent);
         Symbol reader = Symbol.parse(routine);
-        if (print.length != 3) {
+        String[] print = sent.substring(routine.length() + 1).split(":", -1);
+        if (print.length != 4) {
             throw new KnotworkException(
                     readerOf(reader)
                             + " was sent by another version of Knotwork, whose static state cannot be compared. Call it again.");
         }
         Scrutiny scrutiny = Scrutiny.valueOf(print[0]);
-        List<StaticField> all = comparedFor(routine, scrutiny);
-        int[] present =
-                BitSet.valueOf(Base64.getDecoder().decode(print[1])).stream().toArray();
+        List<StaticField> present = BitSet.valueOf(Base64.getDecoder().decode(print[1])).stream()
+                .mapToObj(comparedFor(routine, scrutiny)::get)
+                .toList();
+        // No function can read a field whose class cannot be initialized here.
         String[] theirs = print[2].split(",", -1);
-        List<Key> rest = new ArrayList<>();
-        boolean isComplete = true;
-        for (int i = 0; i < present.length; i++) {
-            StaticField field = all.get(present[i]);
-            if (!field.initialize()) {
-                isComplete = false;
-            } else if (i >= MOST_SEPARATE) {
-                rest.add(digestOf(routine, field, scrutiny, true));
-            } else if (!textOf(digestOf(routine, field, scrutiny, true)).equals(theirs[i])) {
-                throw refusal(reader, field.symbol, DIFFERS);
+        List<String> ours = new ArrayList<>();
+        for (StaticField field : present) {
+            String[] keys = theirs[Math.min(ours.size(), MOST_SEPARATE)].split(ENTRIES, -1);
+            String[] parts = keys[0].split(MEMOS, -1);
+            BitSet filled = BitSet.valueOf(Base64.getDecoder().decode(parts.length > 1 ? parts[1] : ""));
+            ours.add(
+                    field.initialize()
+                            ? digestOf(
+                                    routine,
+                                    field,
+                                    scrutiny,
+                                    true,
+                                    caches -> entries().load(caches, keys.length > 1 ? keys[1] : ""),
+                                    (memos, first) -> filled.get(
+                                            first, first + memos.all().size()))
+                            : "");
+        }
+        List<String> shortened = shorten(ours);
+        SequencedMap<Symbol, String> refusals = new LinkedHashMap<>();
+        for (int i = 0; i < present.size(); i++) {
+            int place = Math.min(i, MOST_SEPARATE);
+            if (!ours.get(i).isEmpty()
+                    && (theirs[place].equals(UNKNOWN) || !theirs[place].equals(shortened.get(place)))) {
+                Symbol field = present.get(i).symbol;
+                String refusal = i < MOST_SEPARATE
+                        ? wording(reader, field, DIFFERS)
+                        : readerOf(reader) + " reads one of " + present.size() + " static fields, which " + DIFFERS
+                                + "." + ADVICE;
+                if (print[3].equals(STRICT) || isForeseen(reader, field)) {
+                    throw new KnotworkException(refusal);
+                }
+                refusals.put(field, refusal);
             }
         }
-        if (present.length > MOST_SEPARATE && !sum(rest).equals(theirs[MOST_SEPARATE])) {
-            throw new KnotworkException(readerOf(reader) + " reads one of " + present.length + " static fields, which "
-                    + DIFFERS + "." + ADVICE);
+        Doubts left = refusals.isEmpty() ? null : doubtsAbout(reader, refusals);
+        if (!ours.contains("")) {
+            if (verified.size() >= MOST_REMEMBERED) {
+                verified.clear();
+            }
+            verified.put(sent, Optional.ofNullable(left)); // Nothing here can change them.
         }
-        return isComplete;
+        return left;
     }
 
-    private Key digestOf(String routine, StaticField field, Scrutiny scrutiny, boolean isSettled) {
-        Key digest = isSettled ? digests.get(Map.entry(field.symbol, scrutiny)) : null;
-        if (digest != null) {
-            return digest;
-        }
+    /** A counter gives each call another name, and the same doubts. */
+    private Doubts doubtsAbout(Symbol reader, SequencedMap<Symbol, String> refusals) {
+        return doubts.computeIfAbsent(Map.entry(reader, refusals), _ -> new Doubts(catalog, reader, refusals));
+    }
+
+    /** A first answer is kept for good, and may be older than the notes, so there whatever could be read counts. */
+    private boolean isForeseen(Symbol routine, Symbol field) {
+        return givesFirstAnswers.computeIfAbsent(
+                        routine,
+                        _ -> StaticReads.reachOf(catalog, routine).methods.values().stream()
+                                .anyMatch(Classes::acceptsFirstAnswer))
+                || foreseenFor(routine, false).contains(field)
+                || (catalog.isOpaque(field.owner())
+                        && foreseenFor(routine, true).contains(field));
+    }
+
+    private Set<Symbol> foreseenFor(Symbol routine, boolean inLibraries) {
+        return foreseen.computeIfAbsent(
+                new Reader(routine, inLibraries),
+                _ -> StaticReads.from(
+                        catalog,
+                        List.of(Objects.requireNonNull(catalog.classes.resolve(routine))),
+                        false,
+                        inLibraries));
+    }
+
+    /** @param filled picks the memoized suppliers whose values count, given some and the number of the first */
+    private String digestOf(
+            String routine,
+            StaticField field,
+            Scrutiny scrutiny,
+            boolean isSettled,
+            Function<List<Object>, LoadedEntries.Picked> picked,
+            BiFunction<Memos, Integer, BitSet> filled) {
+        Contents reader = contents.computeIfAbsent(
+                Map.entry(Classes.packageOf(field.symbol.owner()), scrutiny),
+                home -> new Contents(catalog, loader, exempt, scrutiny, home.getKey()));
         try {
-            digest = Fingerprint.of(Objects.requireNonNull(contents.get(scrutiny)), field.value());
+            Fingerprint.Taken taken = digests.get(Map.entry(field.symbol, scrutiny));
+            if (taken == null) {
+                taken = Fingerprint.of(reader, field.value());
+                if (isSettled) {
+                    digests.put(Map.entry(field.symbol, scrutiny), taken);
+                }
+            }
+            List<Object> caches = taken.memos().caches();
+            return textOf(taken.digest())
+                    + digestOfValues(reader, taken.memos(), filled)
+                    + (caches.isEmpty() ? "" : digestOfEntries(reader, picked.apply(caches)));
         } catch (Contents.Unreadable e) {
+            if (!isForeseen(Symbol.parse(routine), field.symbol)) {
+                return UNKNOWN;
+            }
             KnotworkException refusal = refusal(
                     Symbol.parse(routine),
                     field.symbol,
@@ -242,23 +386,61 @@ public final class StaticChecks {
             refusal.addSuppressed(e);
             throw refusal;
         }
-        if (isSettled) {
-            digests.put(Map.entry(field.symbol, scrutiny), digest);
-        }
-        return digest;
     }
 
-    private static List<String> shorten(List<Key> digests) {
-        List<String> texts = new ArrayList<>();
-        digests.stream().limit(MOST_SEPARATE).forEach(digest -> texts.add(textOf(digest)));
-        if (digests.size() > MOST_SEPARATE) {
-            texts.add(sum(digests.subList(MOST_SEPARATE, digests.size())));
+    private static String digestOfEntries(Contents reader, LoadedEntries.Picked picked) {
+        return picked.keys().isEmpty()
+                ? ""
+                : ENTRIES
+                        + picked.keys()
+                        + ENTRIES
+                        + textOf(Fingerprint.of(reader, picked.values()).digest());
+    }
+
+    private synchronized LoadedEntries entries() {
+        if (entries == null) {
+            entries = new LoadedEntries(loader);
         }
+        return entries;
+    }
+
+    /** The values may hold further suppliers, which are numbered after those that lead to them. */
+    static String digestOfValues(Contents reader, Memos outermost, BiFunction<Memos, Integer, BitSet> filled) {
+        Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        BitSet all = new BitSet();
+        Key digest = null;
+        for (Memos memos = outermost; !memos.all().isEmpty(); ) {
+            int first = seen.size();
+            seen.addAll(memos.all());
+            BitSet which = filled.apply(memos, first);
+            if (which.isEmpty()) {
+                break;
+            }
+            which.stream().forEach(each -> all.set(first + each));
+            Fingerprint.Taken values = Fingerprint.of(reader, memos.values(which));
+            digest = digest == null
+                    ? values.digest()
+                    : new Digest().add(textOf(digest), textOf(values.digest())).finish();
+            memos = new Memos(values.memos().all().stream()
+                    .filter(each -> !seen.contains(each))
+                    .toList());
+        }
+        return digest == null
+                ? ""
+                : MEMOS + Base64.getEncoder().encodeToString(all.toByteArray()) + MEMOS + textOf(digest);
+    }
+
+    private static List<String> shorten(List<String> digests) {
+        if (digests.size() <= MOST_SEPARATE) {
+            return digests;
+        }
+        List<String> texts = new ArrayList<>(digests.subList(0, MOST_SEPARATE));
+        List<String> rest = digests.subList(MOST_SEPARATE, digests.size());
+        texts.add(
+                rest.contains(UNKNOWN)
+                        ? UNKNOWN
+                        : textOf(new Digest().add(rest.toArray()).finish()));
         return texts;
-    }
-
-    private static String sum(List<Key> digests) {
-        return textOf(new Digest().add(digests.toArray()).finish());
     }
 
     private static String textOf(Key digest) {
@@ -288,8 +470,11 @@ public final class StaticChecks {
     }
 
     private static KnotworkException refusal(Symbol function, Symbol field, String trouble) {
-        return new KnotworkException(
-                readerOf(function) + " reads the field " + field.label() + ", which " + trouble + "." + ADVICE);
+        return new KnotworkException(wording(function, field, trouble));
+    }
+
+    private static String wording(Symbol function, Symbol field, String trouble) {
+        return readerOf(function) + " reads the field " + field.label() + ", which " + trouble + "." + ADVICE;
     }
 
     private static String readerOf(Symbol function) {

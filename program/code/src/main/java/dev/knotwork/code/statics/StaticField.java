@@ -75,6 +75,10 @@ final class StaticField {
         } catch (LinkageError | ServiceConfigurationError | Refusal _) {
             return false;
         } catch (RuntimeException | Error e) {
+            // An initializer's own errors come as they are. Guava has one that throws on a JVM with compact headers.
+            if (e.getClass() == Error.class || e instanceof AssertionError) {
+                return false;
+            }
             throw e;
         } catch (Throwable e) {
             throw new KnotworkException("Cannot work out the field " + symbol.label() + ": " + e, e);

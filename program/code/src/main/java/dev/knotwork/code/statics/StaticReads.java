@@ -27,11 +27,14 @@ public final class StaticReads {
     private static final Pattern FIELD_LOOKUP = Pattern.compile("java/lang/Class\\.get(Declared)?Fields?"
             + "|java/lang/invoke/.*\\.findStatic(Getter|VarHandle)|.*/(Field|Reflect)\\w*Utils?\\..*Field.*");
 
+    private static final Pattern UNBOXING =
+            Pattern.compile("java/lang/(Boolean|Character|Byte|Short|Integer|Long|Float|Double)\\.\\w+Value");
+
     private StaticReads() {}
 
     /** Those that can change or hold what can, in order of name. */
     public static List<Symbol> of(Catalog catalog, Symbol function) {
-        return all(catalog, reachOf(catalog, function)).stream()
+        return namedBy(catalog, function).stream()
                 .filter(field -> catalog.mayBeState(field) || isConstantOfChangeableEnum(catalog, field))
                 .toList();
     }
@@ -51,14 +54,32 @@ public final class StaticReads {
      * @param inLibraries whether to add those that large libraries name, which takes seconds
      */
     static List<Symbol> all(Catalog catalog, Symbol function, boolean inLibraries) {
+        List<Symbol> named = namedBy(catalog, function);
+        if (!inLibraries) {
+            return named;
+        }
         Reach reach = reachOf(catalog, function);
-        List<Symbol> named = all(catalog, reach);
-        if (!inLibraries || !reach.callsLibraries() || !leadsToLibrary(catalog, function)) {
+        if (!reach.callsLibraries() || !leadsToLibrary(catalog, function)) {
             return named;
         }
         Catalog reading = catalog.readingLibraries();
         List<Symbol> hidden = all(reading, new Reach(reading, rootsOf(catalog, function, reach), false));
         return Stream.concat(named.stream(), hidden.stream()).distinct().toList();
+    }
+
+    private static List<Symbol> namedBy(Catalog catalog, Symbol function) {
+        return catalog.staticsOf(function, _ -> all(catalog, reachOf(catalog, function)));
+    }
+
+    /** Those that some methods lead to, with no guess at what reflection may run. */
+    static Set<Symbol> from(Catalog catalog, List<MethodModel> methods, boolean takesAnything, boolean inLibraries) {
+        Reach reach = Foresight.from(catalog, methods, takesAnything);
+        Set<Symbol> found = new LinkedHashSet<>(all(catalog, reach));
+        if (inLibraries && reach.callsLibraries()) {
+            Catalog reading = catalog.readingLibraries();
+            found.addAll(all(reading, Foresight.from(reading, methods, takesAnything)));
+        }
+        return found;
     }
 
     /** Whether its code names a large library or reflects. A parameter such as a list, which may be a library's, does not count. */
@@ -74,7 +95,9 @@ public final class StaticReads {
                 .filter(call -> catalog.classes.isBundled(call.owner()))
                 .toList();
         if (Facts.isLambda(method)
-                && own.virtual.stream().allMatch(call -> call.name().endsWith("Value"))
+                && own.virtual.stream()
+                        .allMatch(call -> UNBOXING.matcher(call.owner() + "." + call.name())
+                                .matches())
                 && callees.stream().allMatch(call -> isKnot(catalog, call))) {
             return callees.stream().anyMatch(callee -> leadsToLibrary(catalog, callee));
         }
@@ -82,12 +105,12 @@ public final class StaticReads {
                 .methods.values().stream().anyMatch(reached -> namesLibrary(catalog, catalog.facts(reached)));
     }
 
-    private static boolean namesLibrary(Catalog catalog, Facts facts) {
+    static boolean namesLibrary(Catalog catalog, Facts facts) {
         return Stream.concat(facts.calls(), facts.fields.stream())
                 .anyMatch(used -> catalog.isOpaque(used.owner()) || IdentityScope.isReflection(used));
     }
 
-    private static boolean isKnot(Catalog catalog, Symbol call) {
+    static boolean isKnot(Catalog catalog, Symbol call) {
         MethodModel callee = catalog.classes.resolve(call);
         return callee != null && Classes.isKnot(callee);
     }
@@ -105,7 +128,11 @@ public final class StaticReads {
     }
 
     /** With the code that reflection can lead to. */
-    private static Reach reachOf(Catalog catalog, Symbol function) {
+    static Reach reachOf(Catalog catalog, Symbol function) {
+        return catalog.reachOf(function, _ -> search(catalog, function));
+    }
+
+    private static Reach search(Catalog catalog, Symbol function) {
         List<MethodModel> roots = List.of(Objects.requireNonNull(catalog.classes.resolve(function)));
         while (true) {
             Reach reach = new Reach(catalog, roots, false);

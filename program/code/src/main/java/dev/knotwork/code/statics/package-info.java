@@ -6,6 +6,9 @@
  * be it {@code main} under {@code run} or a client, sends a fingerprint of the fields that the function can read, and the
  * worker compares that with its own. A client takes it again for each call. Under {@code run} it is taken once, since
  * the write barrier reports every later change, with its place.
+ *
+ * <p>That list of fields is wide, since it allows for reflection. A difference in a field that only such code reads
+ * is judged after the call, by what has really run.
  */
 @NullMarked
 package dev.knotwork.code.statics;

@@ -3,7 +3,6 @@ package dev.knotwork.code.weave;
 import static java.lang.classfile.ClassFile.ACC_PRIVATE;
 import static java.lang.classfile.ClassFile.ACC_STATIC;
 import static java.lang.classfile.ClassFile.ACC_SYNTHETIC;
-import static java.lang.constant.ConstantDescs.CD_Class;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
@@ -243,7 +242,11 @@ final class Deferring {
                 });
             }
         }
-        tails(method).forEach((at, callee) -> edits.put(at, code -> defer(code, callee)));
+        tails(method)
+                .forEach((at, callee) -> edits.put(at, code -> {
+                    SameMessages.throwIfNull(code, (InvokeInstruction) instructions.get(at));
+                    defer(code, callee);
+                }));
         return edits;
     }
 
@@ -267,12 +270,6 @@ final class Deferring {
             List<Integer> slots = kinds.stream().map(code::allocateLocal).toList();
             for (int i = kinds.size() - 1; i >= 0; i--) {
                 code.storeLocal(kinds.get(i), slots.get(i));
-            }
-            if (!isStatic(callee)) {
-                // A null object must throw here, as it does in the call that this stands for.
-                code.aload(slots.getFirst())
-                        .invokevirtual(CD_Object, "getClass", MethodTypeDesc.of(CD_Class))
-                        .pop();
             }
             code.new_(Emit.TAIL_CALL).dup();
             Emit.routine(code, Symbol.of(callee));

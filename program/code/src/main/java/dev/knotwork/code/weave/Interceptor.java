@@ -3,6 +3,7 @@ package dev.knotwork.code.weave;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_Throwable;
+import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
 
@@ -13,6 +14,7 @@ import dev.knotwork.code.classfile.Listing;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.library.Classes;
+import dev.knotwork.guard.runtime.TrustedTypes;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
@@ -20,6 +22,7 @@ import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
@@ -30,10 +33,13 @@ import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandleInfo;
 import java.lang.reflect.AccessFlag;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -72,7 +78,10 @@ final class Interceptor implements CodeTransform {
     /** The same, in the authors' classes alone. */
     private static final Map<String, String> CONTEXTS = Map.of(
             "run", "java/lang/ScopedValue$Carrier",
-            "call", "java/lang/ScopedValue$Carrier",
+            "call", "java/lang/ScopedValue$Carrier");
+
+    /** The same, in all classes but those that try a lock only to share out their chores. */
+    private static final Map<String, String> TRIES = Map.of(
             "tryAcquire", "java/util/concurrent/Semaphore",
             "availablePermits", "java/util/concurrent/Semaphore",
             "isLocked", "java/util/concurrent/locks/ReentrantLock",
@@ -88,6 +97,7 @@ final class Interceptor implements CodeTransform {
 
     private final Classes classes;
     private final boolean authored;
+    private final boolean doesChores;
     private final Map<Integer, Edit> edits = new HashMap<>();
     private final Map<Integer, Edit> variant = new HashMap<>();
 
@@ -96,12 +106,17 @@ final class Interceptor implements CodeTransform {
 
     private final Map<Integer, Style> branches = new HashMap<>();
 
+    /** The method's own, which follow those that edits add inside them. */
+    private final List<ExceptionCatch> handlers = new ArrayList<>();
+
     private @Nullable Label start;
     private int position;
 
     Interceptor(Classes classes, Deferring deferring, MethodModel method) {
         this.classes = classes;
         authored = classes.authored().contains(Symbol.of(method).owner());
+        doesChores =
+                !authored && TrustedTypes.doesChores(Symbol.of(method).owner().replace('/', '.'));
         if (method.methodName().equalsString(CLASS_INIT_NAME)) {
             bracket = "initializing";
         } else {
@@ -117,6 +132,7 @@ final class Interceptor implements CodeTransform {
                 }
             } else if (instruction instanceof InvokeInstruction call && call.opcode() != Opcode.INVOKESPECIAL) {
                 planCall(at, call);
+                planReflectiveRead(code, at, call);
                 if (authored
                         && call.name().equalsString("iterator")
                         && !call.typeSymbol().returnType().isPrimitive()
@@ -138,7 +154,8 @@ final class Interceptor implements CodeTransform {
             } else if (instruction.opcode() == Opcode.MONITORENTER) {
                 edits.put(
                         at,
-                        out -> out.dup()
+                        out -> synchronizing(out)
+                                .dup()
                                 .invokestatic(Emit.HOOKS, "entering", MethodTypeDesc.of(CD_void, CD_Object))
                                 .monitorenter());
             }
@@ -155,6 +172,10 @@ final class Interceptor implements CodeTransform {
                         out -> out.dup().invokestatic(Emit.HOOKS, "caught", MethodTypeDesc.of(CD_void, CD_Throwable))));
     }
 
+    private CodeBuilder synchronizing(CodeBuilder code) {
+        return authored ? code.invokestatic(Emit.HOOKS, "synchronizing", MethodTypeDesc.of(CD_void)) : code;
+    }
+
     private void planCall(int at, InvokeInstruction call) {
         Symbol called = Symbol.of(call.method());
         MethodTypeDesc hook = hookFor(called, call.opcode() == Opcode.INVOKESTATIC);
@@ -164,15 +185,42 @@ final class Interceptor implements CodeTransform {
                     at,
                     out -> out.getstatic(STYLE, style.name(), STYLE)
                             .invokestatic(Emit.HOOKS, called.name(), Emit.marked(hook, STYLE)));
+        } else if (hook != null && MAP.equals(RECEIVERS.get(called.name()))) {
+            edits.put(at, out -> SameMessages.callAsLock(out, call));
+        } else if (hook != null && called.name().equals("get")) {
+            MethodTypeDesc using = MethodTypeDesc.of(CD_void, hook.parameterType(0), CD_boolean);
+            edits.put(
+                    at,
+                    out -> out.dup()
+                            .loadConstant(authored ? 1 : 0)
+                            .invokestatic(Emit.HOOKS, "using", using)
+                            .with(call));
+        } else if (hook != null && isTimedTry(called)) {
+            edits.put(at, out -> SameMessages.hookIfContested(out, call, hook));
         } else if (hook != null) {
-            edits.put(at, out -> out.invokestatic(Emit.HOOKS, hookName(called), hook));
+            edits.put(at, out -> {
+                SameMessages.throwIfNull(out, call);
+                out.invokestatic(Emit.HOOKS, hookName(called), hook);
+            });
+        }
+    }
+
+    /** Any but a contested one must stay the program's own call, since that is how a wait that runs out is noticed. */
+    private static boolean isTimedTry(Symbol called) {
+        return TRIES.containsKey(called.name()) && called.type().parameterCount() > 1;
+    }
+
+    private void planReflectiveRead(Listing code, int at, InvokeInstruction call) {
+        ClassDesc field = Emit.desc(Field.class);
+        if (call.owner().asSymbol().equals(field) && call.name().equalsString("get")) {
+            MethodTypeDesc type = MethodTypeDesc.of(CD_void, field, CD_Object);
+            insertBefore(code, at, out -> out.dup2().invokestatic(Emit.HOOKS, "readingByReflection", type));
         }
     }
 
     private String hookName(Symbol called) {
-        return !authored
-                        && (THREAD_LOCAL_USES.contains(called.name())
-                                || called.name().equals("tryLock"))
+        return (!authored && THREAD_LOCAL_USES.contains(called.name()))
+                        || (doesChores && called.name().equals("tryLock"))
                 ? called.name() + "InLibrary"
                 : called.name();
     }
@@ -216,7 +264,8 @@ final class Interceptor implements CodeTransform {
     }
 
     private void planLambda(int at, Lambda lambda) {
-        boolean replaceable = lambda.isPlain() && lambda.kind() != MethodHandleInfo.REF_invokeSpecial;
+        boolean replaceable =
+                lambda.isPlain() && lambda.kind() != MethodHandleInfo.REF_invokeSpecial && !isTimedTry(lambda.target());
         MethodTypeDesc hook = replaceable ? hookFor(lambda.target(), lambda.isStatic()) : null;
         if (hook != null) {
             MethodTypeDesc factory = lambda.site().typeSymbol();
@@ -264,6 +313,8 @@ final class Interceptor implements CodeTransform {
         String receiver = RECEIVERS.getOrDefault(called.name(), authored ? CONTEXTS.get(called.name()) : null);
         if (THREAD_LOCAL_USES.contains(called.name())) {
             receiver = THREAD_LOCAL;
+        } else if (receiver == null && !doesChores) {
+            receiver = TRIES.get(called.name());
         }
         if (receiver == null) {
             return null;
@@ -288,8 +339,9 @@ final class Interceptor implements CodeTransform {
     @Override
     public void atStart(CodeBuilder code) {
         position = 0; // The class-file API starts again if a jump turns out too long for its instruction.
+        handlers.clear();
         if (bracket != null) {
-            Emit.count(code, bracket, 1);
+            Emit.count(bracket.equals("locking") ? synchronizing(code) : code, bracket, 1);
             start = code.newBoundLabel();
         }
     }
@@ -299,6 +351,8 @@ final class Interceptor implements CodeTransform {
         if (element instanceof Instruction instruction) {
             edits.getOrDefault(position, out -> write(out, instruction)).write(code);
             position++;
+        } else if (element instanceof ExceptionCatch handler) {
+            handlers.add(handler);
         } else {
             code.with(element);
         }
@@ -313,6 +367,7 @@ final class Interceptor implements CodeTransform {
 
     @Override
     public void atEnd(CodeBuilder code) {
+        handlers.forEach(code::with);
         if (bracket != null && start != null) {
             Label end = code.newBoundLabel();
             code.exceptionCatchAll(start, end, end);

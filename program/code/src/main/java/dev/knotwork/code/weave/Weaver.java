@@ -7,6 +7,7 @@ import static java.lang.classfile.ClassFile.ACC_SYNTHETIC;
 import static java.lang.constant.ConstantDescs.CD_Object;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.branch.ClassInitializers;
 import dev.knotwork.code.classfile.Header;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.hooks.Dispatcher;
@@ -36,9 +37,11 @@ public final class Weaver {
 
     private final Classes classes;
     private final ClassFile classFile;
+    private final HiddenEffects hiddenEffects;
 
     public Weaver(Classes classes) {
         this.classes = classes;
+        this.hiddenEffects = new HiddenEffects(classes);
         this.classFile = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(this::hierarchy));
     }
 
@@ -81,6 +84,13 @@ public final class Weaver {
         ClassModel stoppable =
                 classFile.parse(classFile.transformClass(classFile.parse(woven), StopChecks.everywhere()));
         return classFile.transformClass(stoppable, TurnChecks.in(classes, stoppable));
+    }
+
+    /** The last step for a class of the process that runs {@code main}. */
+    public byte[] checkStarts(byte[] woven, ClassInitializers initializers) {
+        ClassModel model = classFile.parse(woven);
+        byte[] checked = classFile.transformClass(model, StartChecks.in(classes, initializers, model));
+        return classFile.transformClass(classFile.parse(checked), hiddenEffects.checks());
     }
 
     private static void weave(ClassBuilder out, MethodModel method, Interceptor interceptor) {

@@ -2,9 +2,11 @@ package dev.knotwork.guard.inputs;
 
 import static java.lang.constant.ConstantDescs.CD_Boolean;
 import static java.lang.constant.ConstantDescs.CD_Integer;
+import static java.lang.constant.ConstantDescs.CD_Long;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_long;
 
 import dev.knotwork.guard.runtime.Inputs;
 import java.lang.classfile.CodeBuilder;
@@ -15,7 +17,7 @@ import java.lang.constant.MethodTypeDesc;
 import java.util.function.Consumer;
 
 /** The pieces of bytecode that this package's patches share. */
-final class Emit {
+public final class Emit {
     static final ClassDesc INPUTS = ClassDesc.of(Inputs.class.getName());
 
     private Emit() {}
@@ -28,7 +30,7 @@ final class Emit {
     }
 
     /** Reports an event that has no particulars and needs no answer. */
-    static void report(CodeBuilder code, Source source) {
+    public static void report(CodeBuilder code, Source source) {
         report(code, source, () -> code.aconst_null().aconst_null()).pop();
     }
 
@@ -43,6 +45,10 @@ final class Emit {
 
     static boolean canBox(ClassDesc type) {
         return !type.isPrimitive() || type.equals(CD_int) || type.equals(CD_boolean);
+    }
+
+    static boolean canUnbox(ClassDesc type) {
+        return canBox(type) || type.equals(CD_long);
     }
 
     static void box(CodeBuilder code, ClassDesc type) {
@@ -61,7 +67,7 @@ final class Emit {
     }
 
     private static ClassDesc boxOf(ClassDesc primitive) {
-        return primitive.equals(CD_int) ? CD_Integer : CD_Boolean;
+        return primitive.equals(CD_int) ? CD_Integer : primitive.equals(CD_long) ? CD_Long : CD_Boolean;
     }
 
     static CodeTransform onEntry(Consumer<CodeBuilder> prologue) {

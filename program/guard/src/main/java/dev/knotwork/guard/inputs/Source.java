@@ -23,6 +23,22 @@ public enum Source {
     CORES("java/lang/Runtime.availableProcessors"),
     PARALLELISM("java/util/concurrent/ForkJoinPool.getCommonPoolParallelism"),
 
+    /** It reports the pool, which may be any. */
+    POOL_PARALLELISM("java/util/concurrent/ForkJoinPool.getParallelism"),
+
+    HEAP("java/lang/Runtime.maxMemory"),
+    MEMORY_IN_USE("java/lang/Runtime.freeMemory", "java/lang/Runtime.totalMemory"),
+
+    /** It reports the thread, and the name that it has. */
+    THREAD_NAME("java/lang/Thread.getName"),
+
+    SECURITY_PROPERTY("java/security/Security.getProperty"),
+
+    /** Whatever else asks the machine: any native method that is not listed as giving no input. */
+    UNLISTED(
+            "java/lang/management/ManagementFactory.getOperatingSystemMXBean",
+            "java/lang/management/ManagementFactory.getRuntimeMXBean"),
+
     /** Into how many parts a parallel stream is cut, which decides the last bits of its sum. */
     STREAM_PARTS("java/util/stream/AbstractTask.getLeafTarget"),
 
@@ -52,6 +68,12 @@ public enum Source {
             "java/io/UnixFileSystem.createFileExclusively(",
             "java/io/UnixFileSystem.createDirectory(",
             "sun/nio/fs/UnixFileSystemProvider.createDirectory"),
+    DELETE_FILE("java/io/UnixFileSystem.delete(", "sun/nio/fs/UnixFileSystemProvider.implDelete"),
+    MOVE_FILE("java/io/UnixFileSystem.rename(", "sun/nio/fs/UnixFileSystemProvider.move"),
+
+    /** A hard link. A symbolic one needs no report, since a file is judged by its real path. */
+    LINK_FILE("sun/nio/fs/UnixFileSystemProvider.createLink"),
+
     LIST_FOLDER("java/io/UnixFileSystem.list(", "sun/nio/fs/UnixFileSystemProvider.newDirectoryStream"),
 
     /** The JDK looks at a file's size and times for many ends of its own, so these are public methods. */
@@ -59,6 +81,8 @@ public enum Source {
             "java/io/UnixFileSystem.getLength(",
             "java/io/UnixFileSystem.getLastModifiedTime(",
             "java/nio/file/Files.size",
+            "java/nio/file/Files.getOwner",
+            "java/nio/file/Files.readSymbolicLink",
             "java/nio/file/Files.getLastModifiedTime",
             "java/nio/file/Files.readAttributes"),
 
@@ -70,6 +94,7 @@ public enum Source {
             "java/nio/file/Files.notExists",
             "java/nio/file/Files.isRegularFile",
             "java/nio/file/Files.isDirectory",
+            "java/nio/file/Files.isSymbolicLink",
             "java/nio/file/Files.isReadable",
             "java/nio/file/Files.isWritable",
             "java/nio/file/Files.isExecutable"),
@@ -161,6 +186,10 @@ public enum Source {
 
     Source(String... places) {
         this.places = List.of(places);
+    }
+
+    boolean isAboutFile() {
+        return compareTo(READ_FILE) >= 0 && compareTo(TEST_FILE) <= 0;
     }
 
     public boolean isField() {

@@ -3,13 +3,15 @@ package dev.knotwork.guard.inputs;
 import static java.lang.classfile.ClassFile.ACC_NATIVE;
 import static java.lang.classfile.ClassFile.ACC_PRIVATE;
 import static java.lang.classfile.ClassFile.ACC_PUBLIC;
+import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_boolean;
-import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
+import static java.lang.constant.ConstantDescs.MTD_void;
 
 import dev.knotwork.guard.jdk.JdkPatch;
+import dev.knotwork.guard.runtime.Effects;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassElement;
 import java.lang.classfile.ClassTransform;
@@ -24,6 +26,7 @@ import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.lang.reflect.AccessFlag;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -117,7 +120,18 @@ public final class SourcePatch implements JdkPatch {
             code.astore(code.parameterSlot(1));
             return;
         }
+        if (source.isAboutFile()) {
+            code.invokestatic(ClassDesc.of(Effects.class.getName()), "beforeFile", MTD_void);
+        }
         Emit.report(code, source, () -> {
+            if (source == Source.THREAD_NAME) {
+                code.aload(0).dup().getfield(ClassDesc.of("java.lang.Thread"), "name", CD_String);
+                return;
+            }
+            if (source == Source.POOL_PARALLELISM) {
+                code.aload(0).aconst_null();
+                return;
+            }
             for (int i = 0; i < 2; i++) {
                 if (i < type.parameterCount() && Emit.canBox(type.parameterType(i))) {
                     code.loadLocal(TypeKind.from(type.parameterType(i)), code.parameterSlot(i));
@@ -128,7 +142,7 @@ public final class SourcePatch implements JdkPatch {
             }
         });
         ClassDesc result = type.returnType();
-        if (!method.methodName().equalsString(INIT_NAME) && (result.equals(CD_void) || Emit.canBox(result))) {
+        if (!method.methodName().equalsString(INIT_NAME) && (result.equals(CD_void) || Emit.canUnbox(result))) {
             Label proceed = code.newLabel();
             code.dup().ldc(Emit.INPUTS).if_acmpeq(proceed);
             if (!result.equals(CD_void)) {
@@ -140,13 +154,13 @@ public final class SourcePatch implements JdkPatch {
     }
 
     /**
-     * Gives {@code int availableProcessors()} a body. The JVM finds a native method's code by its name alone, so an
+     * Gives one such as {@code availableProcessors()} a body. The JVM finds a native method's code by its name alone, so an
      * overload reaches the same code, which ignores the added argument.
      */
     private static void wrapNative(ClassBuilder out, MethodModel method, Place place) {
         String name = method.methodName().stringValue();
-        MethodTypeDesc overload = MethodTypeDesc.of(CD_int, CD_boolean);
-        if (!method.methodTypeSymbol().equals(MethodTypeDesc.of(CD_int))) {
+        MethodTypeDesc overload = method.methodTypeSymbol().insertParameterTypes(0, CD_boolean);
+        if (overload.parameterCount() != 1 || method.flags().has(AccessFlag.STATIC)) {
             throw new IllegalStateException(place + " is native");
         }
         out.withMethod(name, overload, ACC_PRIVATE | ACC_NATIVE, _ -> {});
@@ -155,7 +169,7 @@ public final class SourcePatch implements JdkPatch {
             code.aload(0)
                     .iconst_0()
                     .invokevirtual(ClassDesc.ofInternalName(place.owner), name, overload)
-                    .ireturn();
+                    .return_(TypeKind.from(overload.returnType()));
         });
     }
 

@@ -8,6 +8,7 @@ import static java.lang.constant.ConstantDescs.CD_long;
 import dev.knotwork.guard.jdk.JdkPatch;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
@@ -41,6 +42,12 @@ public final class WaitPatch implements JdkPatch {
             return ClassTransform.transformingMethodBodies(
                     method -> method.methodName().equalsString("run"), Emit.onEntry(WaitPatch::expiring));
         }
+        if (className.equals("java/lang/Object")) {
+            return ClassTransform.transformingMethodBodies(
+                    method -> method.methodName().equalsString("wait")
+                            && method.methodType().equalsString("(J)V"),
+                    CodeTransform.ofStateful(Timing::new));
+        }
         if (!PATCHED.matcher(className).matches()) {
             return null;
         }
@@ -55,6 +62,34 @@ public final class WaitPatch implements JdkPatch {
                 out.with(element);
             }
         };
+    }
+
+    /** {@code Object.wait} does not say whether its limit ran out, so it is timed. */
+    private static final class Timing implements CodeTransform {
+        private int start;
+
+        @Override
+        public void atStart(CodeBuilder code) {
+            start = code.allocateLocal(TypeKind.LONG);
+            now(code).lstore(start);
+        }
+
+        @Override
+        public void accept(CodeBuilder code, CodeElement element) {
+            if (element instanceof ReturnInstruction) {
+                Label inTime = code.newLabel();
+                code.lload(1).lconst_0().lcmp().ifeq(inTime);
+                now(code).lload(start).lsub().loadConstant(1_000_000L).ldiv();
+                code.lload(1).lcmp().iflt(inTime);
+                Emit.report(code, Source.TIMED_WAIT);
+                code.labelBinding(inTime);
+            }
+            code.with(element);
+        }
+
+        private static CodeBuilder now(CodeBuilder code) {
+            return code.invokestatic(ClassDesc.of("java.lang.System"), "nanoTime", MethodTypeDesc.of(CD_long));
+        }
     }
 
     private static void expiring(CodeBuilder code) {

@@ -1,5 +1,6 @@
 package dev.knotwork.guard.jdk;
 
+import static java.lang.constant.ConstantDescs.CD_MethodHandle;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_Set;
 import static java.lang.constant.ConstantDescs.CD_void;
@@ -26,15 +27,17 @@ final class EffectsPatch implements JdkPatch {
     @Override
     public @Nullable ClassTransform transformOf(String className) {
         return switch (className) {
-            case "java/lang/Thread" -> always("start", "interrupt", "setName");
-            case "java/lang/VirtualThread" -> always("start", "interrupt");
-            case "java/lang/ProcessImpl" -> always("start");
+            case "java/lang/Thread" -> handingOver("start").andThen(always("interrupt", "setName"));
+            case "java/lang/VirtualThread" -> handingOver("start").andThen(always("interrupt"));
+            case "java/lang/ProcessImpl" -> handingOver("start");
             case "java/lang/Runtime" -> always("addShutdownHook", "removeShutdownHook");
-            case "java/util/concurrent/ForkJoinTask" -> always("fork");
-            case "java/util/concurrent/ForkJoinPool" -> always("poolSubmit", "externalSubmit");
-            case "java/util/concurrent/ThreadPoolExecutor" -> always("execute", "shutdown", "shutdownNow");
-            case "java/util/concurrent/ScheduledThreadPoolExecutor" -> always("delayedExecute");
-            case "java/util/Timer" -> always("sched", "cancel");
+            case "java/util/concurrent/ForkJoinTask" -> handingOver("fork");
+            case "java/util/concurrent/ForkJoinPool" ->
+                handingOver("poolSubmit", "externalSubmit", "scheduleDelayedTask");
+            case "java/util/concurrent/ThreadPoolExecutor" ->
+                handingOver("execute").andThen(always("shutdown", "shutdownNow"));
+            case "java/util/concurrent/ScheduledThreadPoolExecutor" -> handingOver("delayedExecute");
+            case "java/util/Timer" -> handingOver("sched").andThen(always("cancel"));
             case "java/lang/System" ->
                 always("setProperty", "clearProperty", "setProperties", "setIn", "setOut", "setErr");
             case "java/util/Locale", "java/util/TimeZone" -> always("setDefault");
@@ -77,13 +80,22 @@ final class EffectsPatch implements JdkPatch {
             case "sun/nio/fs/UnixFileSystemProvider" ->
                 ifWriting("newByteChannel", "newFileChannel", "newAsynchronousFileChannel")
                         .andThen(always("copy"));
-            case "jdk/internal/net/http/HttpClientImpl" -> always("sendAsync");
+            case "jdk/internal/net/http/HttpClientImpl" -> handingOver("sendAsync");
+            case "jdk/internal/foreign/abi/AbstractLinker" ->
+                Hooks.atReturn(
+                        "downcallHandle0(",
+                        code -> code.invokestatic(
+                                EFFECTS, "reporting", MethodTypeDesc.of(CD_MethodHandle, CD_MethodHandle)));
             default -> null;
         };
     }
 
     private static ClassTransform always(String... methods) {
         return at(code -> code.invokestatic(EFFECTS, "before", MTD_void), methods);
+    }
+
+    private static ClassTransform handingOver(String... methods) {
+        return at(code -> code.invokestatic(EFFECTS, "beforeHandingOver", MTD_void), methods);
     }
 
     private static ClassTransform locking(String... methods) {

@@ -30,7 +30,11 @@ public interface JdkPatch {
             "java.security.sasl",
             "java.smartcardio",
             "java.sql.rowset",
-            "java.xml.crypto");
+            "java.xml.crypto",
+            "jdk.charsets",
+            "jdk.httpserver",
+            "jdk.security.auth",
+            "jdk.xml.dom");
 
     /** Every patch, in the order in which they are applied. The write checks are woven in after them. */
     static List<JdkPatch> all() {
@@ -38,6 +42,7 @@ public interface JdkPatch {
                 new VmPatch(),
                 new RoutesPatch(),
                 new EffectsPatch(),
+                new ClassStartsPatch(),
                 new LoaderPatch(),
                 new ThreadPatch(),
                 new SourcePatch(),

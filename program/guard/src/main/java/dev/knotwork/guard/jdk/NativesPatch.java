@@ -2,6 +2,8 @@ package dev.knotwork.guard.jdk;
 
 import static java.lang.constant.ConstantDescs.MTD_void;
 
+import dev.knotwork.guard.inputs.Emit;
+import dev.knotwork.guard.inputs.Source;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
@@ -10,13 +12,17 @@ import java.lang.classfile.constantpool.MethodRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.reflect.AccessFlag;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Makes the JDK report each call of one of its native methods as an effect, unless the method is known to be harmless. */
+/**
+ * Makes the JDK report each call of one of its native methods as an effect, unless the method is known to be harmless,
+ * and as an input from the machine, unless it is known to be none or has a {@link Source} of its own.
+ */
 final class NativesPatch implements JdkPatch {
     private static final Pattern HARMLESS = Pattern.compile(String.join(
             "|",
@@ -35,18 +41,38 @@ final class NativesPatch implements JdkPatch {
             "sun/nio/ch/UnixFileDispatcherImpl\\.(available|isOther|p?read|seek|size).*",
             "sun/nio/fs/UnixNativeDispatcher\\.(open|close|dup).*"));
 
+    private static final Pattern NO_INPUT = Pattern.compile(String.join(
+            "|",
+            // These work on the JVM itself, or only compute.
+            "java/lang/(?!ProcessHandleImpl).*|java/util/(zip/|concurrent/|TimeZone).*",
+            "jdk/internal/(misc|reflect|vm|loader|jimage|perf|util|foreign)/.*",
+            "(java/awt|sun/(awt|java2d|font)|com/sun/imageio)/.*",
+            // A process id and a stopwatch have no one value in plain Java either.
+            "java/lang/ProcessHandleImpl\\.(getCurrentPid|parent|isAlive|waitFor|destroy).*",
+            "sun/management/(ThreadImpl\\..*(Time|Allocated)|VMManagementImpl\\.is).*",
+            // Files and sockets are judged as they are opened.
+            "(?!.*\\.(getSpace|statvfs))(java/io|java/nio/Mapped|sun/nio/(fs|ch)|java/net/Inet|jdk/net/|sun/net/).*"));
+
     private final Map<String, byte[]> classes;
     private final Set<String> effects;
+    private final Set<String> inputs;
 
     /** @param classes the JDK's, by name */
     NativesPatch(Map<String, byte[]> classes) {
         this.classes = classes;
-        effects = classes.values().parallelStream()
+        List<String> natives = classes.values().parallelStream()
                 .flatMap(bytes -> ClassFile.of().parse(bytes).methods().stream())
                 .filter(method -> method.flags().has(AccessFlag.NATIVE))
                 .map(NativesPatch::nameOf)
+                .toList();
+        effects = unlisted(natives, HARMLESS);
+        inputs = unlisted(natives, NO_INPUT);
+    }
+
+    private static Set<String> unlisted(List<String> natives, Pattern list) {
+        return natives.stream()
                 .filter(name ->
-                        !HARMLESS.matcher(name.substring(0, name.indexOf('('))).matches())
+                        !list.matcher(name.substring(0, name.indexOf('('))).matches())
                 .collect(Collectors.toUnmodifiableSet());
     }
 
@@ -55,19 +81,22 @@ final class NativesPatch implements JdkPatch {
                 + method.methodType();
     }
 
-    private boolean isEffect(PoolEntry entry) {
+    private static boolean isAmong(Set<String> natives, PoolEntry entry) {
         return entry instanceof MethodRefEntry method
-                && effects.contains(method.owner().asInternalName() + "." + method.name() + method.type());
+                && natives.contains(method.owner().asInternalName() + "." + method.name() + method.type());
     }
 
     @Override
     public @Nullable ClassTransform transformOf(String className) {
         ClassModel model = ClassFile.of().parse(classes.get(className));
         for (PoolEntry entry : model.constantPool()) {
-            if (isEffect(entry)) {
+            if (isAmong(effects, entry) || isAmong(inputs, entry)) {
                 return ClassTransform.transformingMethodBodies((code, element) -> {
-                    if (element instanceof InvokeInstruction call && isEffect(call.method())) {
+                    if (element instanceof InvokeInstruction call && isAmong(effects, call.method())) {
                         code.invokestatic(EffectsPatch.EFFECTS, "before", MTD_void);
+                    }
+                    if (element instanceof InvokeInstruction call && isAmong(inputs, call.method())) {
+                        Emit.report(code, Source.UNLISTED);
                     }
                     code.with(element);
                 });

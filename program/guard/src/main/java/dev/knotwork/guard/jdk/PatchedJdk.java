@@ -53,10 +53,12 @@ public final class PatchedJdk {
 
     private PatchedJdk() {}
 
-    /** Prints the patched JDK's {@code java}. */
+    /** Prints the patched JDK's {@code java}. That is the argument, if one is given and its JDK is sound. */
     public static void main(String[] arguments) {
         try {
-            System.out.println(launcher().getFirst());
+            boolean sound =
+                    arguments.length > 0 && Checksums.hold(Path.of(arguments[0].replaceFirst("/bin/java$", "")));
+            System.out.println(sound ? arguments[0] : launcher().getFirst());
         } catch (UncheckedIOException e) {
             System.err.println("knotwork: " + e.getMessage());
             System.exit(1);
@@ -78,6 +80,21 @@ public final class PatchedJdk {
         return List.of(javaIn(home));
     }
 
+    /** Whether the JDK that this process runs on is still there. */
+    public static boolean isPresent() {
+        return Files.exists(ownHome().resolve(MODULES));
+    }
+
+    /** Refuses to go on if this process runs on a patched JDK that is damaged, and has the next one build another. */
+    public static void checkOwn() {
+        if (Guard.isInstalled() && !Checksums.hold(ownHome())) {
+            boolean retired = ownHome().resolve(ORIGINAL).toFile().delete();
+            String message = "The JDK in " + ownHome() + " is damaged. "
+                    + (retired ? "Run the command again, which builds another." : "Delete that folder.");
+            throw new UncheckedIOException(message, new IOException(message));
+        }
+    }
+
     /** The real JDK's {@code java}. */
     public static String plainJava() {
         return javaIn(Guard.isInstalled() ? ownHome().resolve(ORIGINAL) : ownHome());
@@ -95,17 +112,18 @@ public final class PatchedJdk {
     private static Path find() throws IOException {
         String name = "jdks/" + digest();
         Path installed = source().resolveSibling(name);
-        if (Files.exists(installed)) {
+        if (Checksums.hold(installed)) {
             return installed;
         }
         Path folder = CacheFolder.open(CacheFolder.chosen()).resolve(name);
         Path all = Files.createDirectories(folder.resolveSibling(""));
-        if (!Files.exists(folder)) {
+        if (!Checksums.hold(folder)) {
             try (FileChannel turn = FileChannel.open(all.resolve(".lock"), CREATE, WRITE);
                     var _ = turn.lock()) {
-                if (!Files.exists(folder)) {
+                if (!Checksums.hold(folder)) {
                     Path staging = all.resolve(".staging");
                     delete(staging);
+                    delete(folder);
                     deleteUnused(all, staging);
                     build(staging, folder);
                 }
@@ -130,6 +148,7 @@ public final class PatchedJdk {
                 PatchWriter.class.getName(),
                 staging.resolve(MODULES).toString());
         run(javaIn(staging), "-Xshare:dump", "-XX:+UseCompactObjectHeaders", "-XX:+UseG1GC", "-Xmx128m");
+        Checksums.write(staging);
         try (Stream<Path> files = Files.walk(staging)) {
             for (Path file : files.filter(file -> !Files.isSymbolicLink(file)).toList()) {
                 try (FileChannel written = FileChannel.open(file, READ)) {

@@ -60,6 +60,21 @@ final class RoutesPatch implements JdkPatch {
                                                 BARRIER,
                                                 "threadLocalStarts",
                                                 MethodTypeDesc.of(CD_void, CD_Object, LOCAL))));
+            case "java/lang/ClassValue" ->
+                atReturn(
+                                "get(Ljava/lang/Class;)",
+                                code -> code.dup()
+                                        .aload(0)
+                                        .invokestatic(
+                                                BARRIER,
+                                                "classValue",
+                                                MethodTypeDesc.of(
+                                                        CD_void, CD_Object, ClassDesc.ofInternalName(className))))
+                        .andThen(atStart(
+                                "getFromHashMap(",
+                                code -> code.aload(0)
+                                        .invokestatic(
+                                                BARRIER, "classValueMisses", MethodTypeDesc.of(CD_void, CD_Object))));
             case "java/lang/invoke/MethodHandles$Lookup" ->
                 atReturn(
                         "getDirectFieldCommon(",
@@ -111,12 +126,23 @@ final class RoutesPatch implements JdkPatch {
                                         .iload(1)
                                         .invokestatic(
                                                 PERMITS, "giving", MethodTypeDesc.of(CD_void, SYNCHRONIZER, CD_int))));
+            case "sun/nio/ch/IOUtil" ->
+                atStart("read(Ljava/io/FileDescriptor;Ljava/nio/ByteBuffer;", RoutesPatch::filling)
+                        .andThen(atStart("read(Ljava/io/FileDescriptor;[", RoutesPatch::filling));
+            case "sun/nio/ch/DatagramChannelImpl" -> atStart("receive(Ljava/nio/ByteBuffer;", RoutesPatch::filling);
+            case "java/util/zip/Inflater" -> atStart("inflate(Ljava/nio/ByteBuffer;", RoutesPatch::filling);
+            case "java/util/zip/Deflater" -> atStart("deflate(Ljava/nio/ByteBuffer;", RoutesPatch::filling);
             case SEGMENT_NAME ->
                 ClassTransform.endHandler(type -> type.withField(WHOLE, CD_Object, ClassFile.ACC_PRIVATE))
                         .andThen(atReturn("asSliceNoCheck(", RoutesPatch::noteWhole))
                         .andThen(atStart("checkReadOnly(", RoutesPatch::checkSegment));
             default -> BUFFERS.matcher(className).matches() ? atStart("put", RoutesPatch::checkBuffer) : null;
         };
+    }
+
+    /** Native code is about to fill the buffer, or the buffers, in the second variable. */
+    private static void filling(CodeBuilder code) {
+        code.aload(1).invokestatic(BARRIER, "filling", MethodTypeDesc.of(CD_void, CD_Object));
     }
 
     private static void countPermits(CodeBuilder code) {

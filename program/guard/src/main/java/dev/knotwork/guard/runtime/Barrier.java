@@ -1,6 +1,7 @@
 package dev.knotwork.guard.runtime;
 
 import dev.knotwork.guard.runtime.Jit.ForceInline;
+import java.nio.ByteBuffer;
 import java.text.DateFormat;
 import java.text.Format;
 import java.text.ParsePosition;
@@ -104,11 +105,14 @@ public final class Barrier {
         }
     }
 
-    /** A call that stores under a key. */
-    @ForceInline
-    public static void cacheStore(Object cache, int kind, Class<?> caller) {
-        if (kind != Store.KEYED && Marks.of(cache) != 0) {
-            Rules.cacheStore(cache, kind, caller);
+    /** Native code is about to fill a direct buffer, or some of an array of them. A store of no bytes stands for that. */
+    public static void filling(@Nullable Object target) {
+        if (target instanceof ByteBuffer buffer && buffer.isDirect() && !buffer.isReadOnly()) {
+            buffer.put(0, new byte[0]);
+        } else if (target instanceof ByteBuffer[] buffers) {
+            for (ByteBuffer buffer : buffers) {
+                filling(buffer);
+            }
         }
     }
 
@@ -127,6 +131,22 @@ public final class Barrier {
     public static void threadLocalStarts(@Nullable Object value, ThreadLocal<?> local) {
         if (Marks.state(local) == Marks.SHARED && value != null) {
             Rules.threadLocalStarts(local, value);
+        }
+    }
+
+    /** A {@code ClassValue} keeps its values in their classes, where no marking finds them. So each is marked when it is read. */
+    @ForceInline
+    public static void classValue(@Nullable Object value, ClassValue<?> holder) {
+        if (Marks.of(holder) != 0 && value != null) {
+            Rules.classValue(holder, value);
+        }
+    }
+
+    /** The program's own code is about to compute a value that will be kept, so it must not be stopped meanwhile. */
+    public static void classValueMisses(Object holder) {
+        if (Marks.of(holder) != 0 && Layout.of(holder.getClass()).author == Layout.Author.PROGRAM) {
+            Effects.before();
+            CacheWrites.before();
         }
     }
 

@@ -13,7 +13,19 @@ public final class CacheWrites {
         listener = beforeWrite;
     }
 
+    /**
+     * An item that has been stopped may be about to store what it does in place of that. It is stopped again, unless it
+     * has written to a cache before, and so may have something to take back.
+     */
     static void before() {
+        Scope scope = Scope.current();
+        if (scope != null && scope.kind() == Scope.Kind.TRIAL && !scope.hasWrittenCache) {
+            Refusal stop = scope.refusal();
+            if (stop != null) {
+                throw stop;
+            }
+            scope.hasWrittenCache = true;
+        }
         Runnable told = listener;
         if (told != null) {
             told.run();

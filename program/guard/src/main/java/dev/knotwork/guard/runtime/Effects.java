@@ -2,6 +2,9 @@ package dev.knotwork.guard.runtime;
 
 import java.io.FileWriter;
 import java.io.PrintStream;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.nio.file.StandardOpenOption;
 import java.util.Iterator;
 import java.util.List;
@@ -18,6 +21,9 @@ public final class Effects {
     /** What the {@link Guard#listen listener} is given in place of an object. */
     public static final Object ANY = new Object();
 
+    /** What it is given before a file is opened, changed or asked about. That need not be an effect. */
+    public static final Object FILE = new Object();
+
     private static volatile @Nullable List<PrintStream> ordered;
 
     private Effects() {}
@@ -31,6 +37,31 @@ public final class Effects {
         if (Marks.isStarted()) {
             Guard.tell(ANY);
         }
+    }
+
+    public static void beforeFile() {
+        if (Marks.isStarted()) {
+            Guard.tell(FILE);
+        }
+    }
+
+    /** Another thread is about to be given work. */
+    public static void beforeHandingOver() {
+        before();
+        Scope scope = Marks.isStarted() ? Scope.current() : null;
+        while (scope != null && scope.kind() == Scope.Kind.INITIALIZER) {
+            scope = scope.outer();
+        }
+        if (scope != null) {
+            scope.hasUsedThreads = true;
+        }
+    }
+
+    /** Makes each call of a foreign function an effect. */
+    public static MethodHandle reporting(MethodHandle downcall) throws ReflectiveOperationException {
+        return MethodHandles.foldArguments(
+                downcall,
+                MethodHandles.lookup().findStatic(Effects.class, "before", MethodType.methodType(void.class)));
     }
 
     public static void beforeOpening(Set<?> options) {
@@ -114,7 +145,7 @@ public final class Effects {
             Class<?> type = frame.getDeclaringClass();
             Layout layout = Layout.of(type);
             if (!pastTheHook) {
-                pastTheHook = type == Effects.class && frame.getMethodName().equals("before");
+                pastTheHook = type == Effects.class && frame.getMethodName().startsWith("before");
             } else if (layout.author != Layout.Author.JDK && !isHook(type)) {
                 return layout.author != Layout.Author.KNOTWORK;
             } else if (frame.getMethodName().equals("<clinit>")

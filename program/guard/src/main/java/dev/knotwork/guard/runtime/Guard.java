@@ -15,6 +15,11 @@ public final class Guard {
         return Vm.isPatched();
     }
 
+    /** Whether a static field or a {@code Ref} is known to lead to it. */
+    public static boolean isShared(Object object) {
+        return isInstalled() && Marks.state(object) >= Marks.SHARED;
+    }
+
     /** Marks all that an object reaches as shared for good, so that no function can change it. */
     public static void share(@Nullable Object root) {
         Marks.markAll(root, Marks.SHARED, null);

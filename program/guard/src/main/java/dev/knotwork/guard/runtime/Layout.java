@@ -37,20 +37,45 @@ final class Layout {
             long offset,
             boolean isVouched,
             boolean isLazy,
-            boolean isCache) {
+            boolean isCache,
+            boolean isHolder) {
         boolean isReference() {
             return type == 'L' || type == '[';
         }
 
+        /** Whether what it holds is watched. */
+        boolean isFollowed() {
+            return isReference() && (!isVouched || isHolder) && !Modifier.isStatic(modifiers);
+        }
+
+        long bitsIn(Object base) {
+            return switch (type) {
+                case 'J', 'D' -> Vm.getLong(base, offset);
+                case 'I', 'F' -> Vm.getInt(base, offset);
+                case 'Z', 'B' -> Vm.getByte(base, offset);
+                default -> (Vm.getByte(base, offset + 1) << Byte.SIZE) | (Vm.getByte(base, offset) & 0xff);
+            };
+        }
+
+        @Nullable
+        Object boxedIn(Object base) {
+            long bits = isReference() ? 0 : bitsIn(base);
+            return switch (type) {
+                case 'J' -> bits;
+                case 'D' -> Double.longBitsToDouble(bits);
+                case 'I' -> (int) bits;
+                case 'F' -> Float.intBitsToFloat((int) bits);
+                case 'Z' -> bits != 0;
+                case 'B' -> (byte) bits;
+                case 'S' -> (short) bits;
+                case 'C' -> (char) bits;
+                default -> valueIn(base);
+            };
+        }
+
         /** Whether it already holds this reference, or the number with these bits. */
         boolean holds(Object base, @Nullable Object value, long bits) {
-            return switch (type) {
-                case 'L', '[' -> Vm.getReference(base, offset) == value;
-                case 'J', 'D' -> Vm.getLong(base, offset) == bits;
-                case 'I', 'F' -> Vm.getInt(base, offset) == bits;
-                case 'Z', 'B' -> Vm.getByte(base, offset) == bits;
-                default -> false;
-            };
+            return isReference() ? Vm.getReference(base, offset) == value : bitsIn(base) == bits;
         }
 
         @Nullable
@@ -72,8 +97,11 @@ final class Layout {
     final Author author;
     final @Nullable StaticState program;
 
-    /** Its objects are never marked, and anybody may write to the fields that it declares. */
+    /** Anybody may write to the fields that it declares, and its objects are not marked unless they are holders. */
     final boolean isOpaque;
+
+    /** Whether it is opaque, but leads to objects that are watched. */
+    private final boolean isHolder;
 
     /** The library whose caches its code may write to, if {@link Trust} lists it so. */
     final @Nullable String cachesOf;
@@ -108,9 +136,13 @@ final class Layout {
                     : Author.LIBRARY;
         }
         isOpaque = !type.isArray() && (isUnwatched(name) || (program != null && program.vouched.contains(name)));
+        isHolder = author == Author.JDK && Trust.holdsObjects(type);
         boolean isLibrary = author == Author.LIBRARY && !type.isArray();
         cachesOf = isLibrary ? Trust.keeperOf(name) : null;
-        isContainer = isLibrary && Trust.libraryOf(Trust.Kind.CONTAINER, name) != null;
+        Class<?> above = type.getSuperclass();
+        isContainer = isLibrary
+                && (Trust.libraryOf(Trust.Kind.CONTAINER, name) != null
+                        || (cachesOf != null && above != null && of(above).isContainer));
         isPart = isContainer || (isLibrary && Trust.libraryOf(Trust.Kind.PART, name) != null);
         hasSetter = isLibrary && Trust.hasSetter(name);
     }
@@ -139,7 +171,11 @@ final class Layout {
 
     static boolean canChange(Object object) {
         Class<?> type = object.getClass();
-        return type.isArray() ? Array.getLength(object) > 0 : type != String.class && !of(type).isOpaque;
+        if (type.isArray() || type == String.class) {
+            return type.isArray() && Array.getLength(object) > 0;
+        }
+        Layout layout = of(type);
+        return !layout.isOpaque || layout.isHolder;
     }
 
     /** Visits what an object holds, apart from vouched fields. An array's elements come with no field. */
@@ -185,7 +221,7 @@ final class Layout {
             List<Slot> found = new ArrayList<>();
             for (Class<?> above = type; above != null; above = above.getSuperclass()) {
                 for (Slot field : of(above).declared()) {
-                    if (field.isReference() && !field.isVouched && !Modifier.isStatic(field.modifiers)) {
+                    if (field.isFollowed()) {
                         found.add(field);
                     }
                 }
@@ -315,6 +351,7 @@ final class Layout {
                 Vm.objectFieldOffset(type, name),
                 isVouched,
                 isOthers && Trust.isLazy(fullName),
-                isOthers && Trust.has(Trust.Kind.CACHE, listedName));
+                isOthers && Trust.has(Trust.Kind.CACHE, listedName),
+                isHolder && Trust.isHolder(type, name));
     }
 }

@@ -1,11 +1,14 @@
 package dev.knotwork.guard.runtime;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 
 /**
  * The threads that programs start, and a way to end them. A library's timer or pool would otherwise keep its version of
@@ -19,6 +22,8 @@ import java.util.concurrent.ForkJoinWorkerThread;
 public final class ProgramThreads {
     private static final Map<Thread, ClassLoader> OWNERS = new ConcurrentHashMap<>();
     private static final Map<Thread, Boolean> ENDING = new ConcurrentHashMap<>();
+
+    private static final String TIMER = "java.util.TimerThread";
 
     private static final int LEAST_PURGE = 64;
     private static volatile int purgeAt = LEAST_PURGE;
@@ -75,12 +80,44 @@ public final class ProgramThreads {
         return thread.getClass().getClassLoader() == null
                 && thread.getClass() != Thread.class
                 && !thread.isVirtual()
-                && !thread.getClass().getName().equals("java.util.TimerThread");
+                && !thread.getClass().getName().equals(TIMER);
     }
 
     private static void purge() {
         OWNERS.keySet().removeIf(thread -> thread.getState() == Thread.State.TERMINATED);
         purgeAt = Math.max(LEAST_PURGE, 2 * OWNERS.size());
+    }
+
+    /** Whether a thread other than its calls' own may be at work for a program. One that is parked for something is not. */
+    public static boolean mayBeBusy(ClassLoader program) {
+        return hasAny(program, ProgramThreads::isBusy);
+    }
+
+    /** The same, but a {@code Timer} between its tasks is as idle as a pool between its own. */
+    public static boolean mayBeBusyBesidesTimers(ClassLoader program) {
+        return hasAny(program, thread -> isBusy(thread) && !isIdleTimer(thread));
+    }
+
+    private static boolean isIdleTimer(Thread thread) {
+        return thread.getClass().getName().equals(TIMER)
+                && Arrays.stream(thread.getStackTrace())
+                        .map(StackTraceElement::getClassName)
+                        .allMatch(name -> name.equals(TIMER) || name.equals(Object.class.getName()));
+    }
+
+    private static boolean hasAny(ClassLoader program, Predicate<Thread> isBusy) {
+        return !ForkJoinPool.commonPool().isQuiescent()
+                || OWNERS.entrySet().stream()
+                        .anyMatch(entry -> entry.getValue() == program && isBusy.test(entry.getKey()));
+    }
+
+    /** A thread with no blocker sleeps, or waits for I/O. */
+    private static boolean isBusy(Thread thread) {
+        Thread.State state = thread.getState();
+        boolean waits = state == Thread.State.WAITING || state == Thread.State.TIMED_WAITING;
+        return waits
+                ? LockSupport.getBlocker(thread) == null && (thread.isVirtual() || state != Thread.State.WAITING)
+                : thread.isAlive();
     }
 
     /** Has each thread of a program end at its next wait, and returns those that have not ended yet. It may be repeated. */

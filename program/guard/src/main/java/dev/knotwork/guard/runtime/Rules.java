@@ -50,6 +50,10 @@ final class Rules {
         if (state == 0) {
             Guard.beforeWrite(target); // Even a lazy field may be filled from what an earlier item is about to change.
         } else if (fills) {
+            stopIfFallback(kind);
+            if ((kind & Store.CONSTANT) != 0 && writer.author != Author.JDK) {
+                ClassStarts.beforeFilling(name);
+            }
             admit(target, value, isCache ? Marks.CACHED : Marks.SHARED, field == null ? null : field.owner().cachesOf);
         } else {
             judge(target, value, field);
@@ -106,7 +110,7 @@ final class Rules {
         if (program != null && program.isMainWriting()) {
             Guard.beforeWrite(null);
             program.recordChanged(target, writer.place());
-        } else if (!isRuntime()) {
+        } else if (!Scope.isRuntime()) {
             Slot blamed = program == null ? null : program.fieldBehind(target, field);
             if (program == null || blamed == null || !program.survey.lets(blamed, writer)) {
                 throw refuse(program, Wording.ofObject(target, field, writer), blamed);
@@ -134,17 +138,31 @@ final class Rules {
             if (keeper != null) {
                 throw refuse(program, Wording.ofKeptInput(field, keeper), null);
             }
+            stopIfFallback(kind);
+            if ((kind & Store.CONSTANT) != 0) {
+                ClassStarts.beforeFilling(field.fullName());
+            }
             CacheWrites.before();
+            Fallback.beforeCacheWrite();
             program.register(field.owner());
             mark(value, field.isCache() ? Marks.CACHED : Marks.SHARED, field.owner().cachesOf);
         } else if (isMain) {
             Guard.beforeWrite(null);
             program.recordAssigned(field, Writer.find().place());
-        } else if (!isRuntime()) {
+        } else if (!Scope.isRuntime()) {
             Writer writer = Writer.find();
             if (!program.survey.lets(field, writer)) {
                 throw refuse(program, Wording.ofStatic(field, writer), field);
             }
+        }
+    }
+
+    /** What a lazy getter computes after it has been refused may be what it does in place of that. */
+    private static void stopIfFallback(int kind) {
+        Scope scope = (kind & Store.CONSTANT) == 0 ? null : Scope.current();
+        Refusal earlier = scope == null || scope.kind() != Scope.Kind.TRIAL ? null : scope.refusal();
+        if (earlier != null) {
+            throw earlier;
         }
     }
 
@@ -156,27 +174,17 @@ final class Rules {
         return writer.hasSetter && Writer.find().isInSetter();
     }
 
-    /** A library's cache is trusted to keep its entries straight, but the program chooses the keys and the values. */
-    @DontInline
-    static void cacheStore(Object cache, int kind, Class<?> caller) {
-        StaticState program = userOf(cache, caller);
-        if (program == null) {
-            return;
-        }
-        if (program.isMainWriting()) {
-            Guard.beforeWrite(null);
-            program.recordChanged(cache, Writer.find().place());
-        } else if ((kind & Store.KEYED) == 0) {
-            throw refuse(program, Wording.ofCacheStore(program.pathTo(cache), Writer.find()), null);
-        }
-    }
-
     /** A cache's size and order depend on which calls this worker has run. */
     @DontInline
     static void cacheLook(Object cache) {
         Layout layout = Layout.of(cache.getClass());
         StaticState program = layout.program;
-        if (program != null && !program.isMainWriting() && !isRuntime()) {
+        if (program == null || Scope.isRuntime()) {
+            return;
+        }
+        if (program.isMainWriting()) {
+            SharedCaches.lookInMain(cache, program);
+        } else {
             Writer writer = Writer.find();
             if (writer.isLookingInto(layout)) {
                 throw refuse(program, Wording.ofCacheLook(program.pathTo(cache), writer), null);
@@ -184,27 +192,32 @@ final class Rules {
         }
     }
 
-    /** The program, if this is a shared cache and the caller is not one that the list answers for. */
-    private static @Nullable StaticState userOf(Object cache, Class<?> caller) {
-        Layout user = Layout.of(caller);
-        return Marks.state(cache) > Marks.SHARED && user.cachesOf == null && Layout.of(cache.getClass()).isPart
-                ? user.program
-                : null;
+    @DontInline
+    static void classValue(ClassValue<?> holder, Object value) {
+        if (!Marks.isMarkable(value, true)) {
+            return;
+        }
+        StaticState program = Layout.of(holder.getClass()).program;
+        if (Marks.state(holder) == 0) {
+            Guard.beforeWrite(holder); // A loan does not reach the value, which the reader may go on to change.
+        } else if (program != null) {
+            program.recordKeptElsewhere(holder, value);
+            mark(value, Marks.state(holder), Layout.of(holder.getClass()).cachesOf);
+        }
     }
 
     /** A thread's own copy outlives the call in plain Java, so it is static state like any other. */
     static void threadLocalStarts(ThreadLocal<?> local, Object value) {
-        // A digest is kept for each thread because it is not thread-safe, and it forgets each use.
-        StaticState program = value instanceof MessageDigest || !Marks.isMarkable(value, true)
-                ? null
-                : Writer.find().program();
-        if (program != null) {
-            program.recordThreadCopy(local, value);
+        StaticState program = Marks.isMarkable(value, true) ? Writer.find().program() : null;
+        if (program != null && value instanceof MessageDigest digest) {
+            program.digests.starts(local, digest);
+        } else if (program != null) {
+            program.recordKeptElsewhere(local, value);
             Marks.markAll(value, Marks.SHARED, null);
         }
     }
 
-    /** The writer, if it is a library that has read an input for a declared function and now keeps something. */
+    /** The writer, if it is a method that has read an input for a declared function and now keeps something. */
     private static @Nullable Writer keeperOfInput() {
         Scope scope = Scope.current();
         if (scope == null || scope.readers == null) {
@@ -215,7 +228,7 @@ final class Rules {
     }
 
     /** @param blamed the field that the program would have to vouch for */
-    private static Refusal refuse(@Nullable StaticState program, String message, @Nullable Slot blamed) {
+    static Refusal refuse(@Nullable StaticState program, String message, @Nullable Slot blamed) {
         Refusal refusal = Scope.refuse(message);
         refusal.isLibrarys = blamed != null && blamed.owner().author == Author.LIBRARY;
         if (program != null && Scope.current() == null) {
@@ -226,6 +239,7 @@ final class Rules {
 
     private static void admit(Object target, @Nullable Object value, int state, @Nullable String library) {
         CacheWrites.before();
+        Fallback.beforeCacheWrite();
         Writer keeper = value == null ? null : keeperOfInput();
         if (keeper != null) {
             throw refuse(keeper.program(), Wording.ofKeptInput(target, keeper), null);
@@ -237,10 +251,5 @@ final class Rules {
         if (value != null && Marks.isMarkable(value, true) && !Initializer.marksLater(value, state, library)) {
             Marks.markAll(value, state, library);
         }
-    }
-
-    private static boolean isRuntime() {
-        Scope scope = Scope.current();
-        return scope != null && scope.kind() == Scope.Kind.RUNTIME;
     }
 }

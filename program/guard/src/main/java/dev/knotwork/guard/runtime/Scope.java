@@ -1,7 +1,10 @@
 package dev.knotwork.guard.runtime;
 
 import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,15 +27,28 @@ public class Scope {
     /** It forgets older objects, whose use then stops a trial as any other's would. */
     private static final int MOST_MADE = 64;
 
+    /** So many exceptions are more than cleaning up would catch. */
+    private static final int MOST_CAUGHT_IN_VAIN = 100;
+
     private final Kind kind;
     private final String label;
     private @Nullable Scope outer;
     private @Nullable Refusal refusal;
 
+    /** Whether it has made any of the {@link CacheWrites}, if it is a trial. */
+    boolean hasWrittenCache;
+
+    private @Nullable Fallback fallback;
+
     /** Whether it has read a file, the network or the date, as a function that accepts its first answer may. */
     boolean hasReadOutside;
 
-    /** The libraries' methods that were running at such a read. What they store afterwards may come from it. */
+    volatile boolean hasUsedThreads;
+
+    /** How many exceptions it has caught since it became certain to fail. */
+    private int caughtInVain;
+
+    /** The methods that were running at such a read. What they store afterwards may come from it. */
     @Nullable
     Set<String> readers;
 
@@ -43,6 +59,8 @@ public class Scope {
     private @Nullable Object @Nullable [] made;
 
     private int nextMade;
+
+    private @Nullable Map<Map<Object, Object>, CacheView> views;
 
     /** @param label what errors call it, such as {@code Pricing.value} */
     public Scope(Kind kind, String label) {
@@ -64,6 +82,7 @@ public class Scope {
         for (Scope scope = current(); scope != null; scope = scope.outer) {
             if (scope.refusal == null) {
                 scope.refusal = refusal;
+                scope.refused();
             }
             if (scope.kind != Kind.INITIALIZER) {
                 break;
@@ -77,20 +96,29 @@ public class Scope {
      * initializer, which would keep the input for functions that have not accepted a first answer.
      */
     public static boolean mayReadOutside() {
+        if (isKeptByInitializer()) {
+            return false;
+        }
         Scope scope = current();
-        for (; scope instanceof Initializer running; scope = scope.outer) {
-            if (!running.isOpaque()) {
-                return false;
-            }
+        while (scope instanceof Initializer) {
+            scope = scope.outer;
         }
         if (scope != null) {
             scope.hasReadOutside = true;
-            for (String method : Writer.find().libraryMethods()) {
-                scope.readers = scope.readers == null ? new HashSet<>() : scope.readers;
-                scope.readers.add(method);
-            }
+            scope.readers = scope.readers == null ? new HashSet<>() : scope.readers;
+            scope.readers.addAll(Writer.methodsUnderWay());
         }
         return true;
+    }
+
+    /** Whether this thread is in the initializer of a class that nobody has vouched for. */
+    public static boolean isKeptByInitializer() {
+        for (Scope scope = current(); scope instanceof Initializer running; scope = scope.outer) {
+            if (!running.isOpaque()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Notes that a reading of the clock has gone where this thread's code may find it again. */
@@ -104,6 +132,30 @@ public class Scope {
     public static boolean holdsClockReading() {
         Scope scope = current();
         return scope != null && scope.holdsClock;
+    }
+
+    static boolean isRuntime() {
+        Scope scope = current();
+        return scope != null && scope.kind == Kind.RUNTIME;
+    }
+
+    static <T extends @Nullable Object> T asRuntime(Supplier<T> work) {
+        Scope runtime = new Scope(Kind.RUNTIME, "").enter();
+        try {
+            return work.get();
+        } finally {
+            runtime.exit();
+        }
+    }
+
+    final CacheView viewOf(Map<Object, Object> cache, CacheLedger ledger) {
+        views = views == null ? new IdentityHashMap<>(2) : views;
+        return views.computeIfAbsent(cache, _ -> new CacheView(ledger));
+    }
+
+    /** The shared caches that it has used. */
+    final Map<Map<Object, Object>, CacheView> views() {
+        return views == null ? Map.of() : views;
     }
 
     final void noteMade(Object object) {
@@ -149,6 +201,28 @@ public class Scope {
     public final @Nullable Refusal refusal() {
         return refusal;
     }
+
+    /** Begins to look for a {@link Fallback}, if its refusal can leave one. */
+    protected final void watchForFallback() {
+        fallback = hasWrittenCache && refusal != null ? new Fallback(refusal) : null;
+    }
+
+    public final @Nullable Fallback fallback() {
+        return fallback;
+    }
+
+    /** Whether it has given work to another thread. */
+    public final boolean hasUsedThreads() {
+        return hasUsedThreads;
+    }
+
+    /** Its code, which is certain to fail, has caught an exception. Returns whether it looks like trying for ever. */
+    public final boolean keepsTrying() {
+        return ++caughtInVain > MOST_CAUGHT_IN_VAIN;
+    }
+
+    /** Called on its thread before its first refusal is thrown. */
+    protected void refused() {}
 
     /**
      * Called before code in this scope changes an object that is part of a {@link Loan}. The write goes ahead if this

@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,10 +41,19 @@ public final class StaticState {
     static volatile @Nullable StaticState ofMain;
 
     public final Survey survey = new Survey();
+    public final ThreadDigests digests = new ThreadDigests(this);
 
     final Place place;
     final Predicate<String> isOwn;
     final Set<String> vouched;
+
+    final CacheLedger.All ledgers = new CacheLedger.All();
+
+    /** Whether a function that {@code main} has called can read a field, given its full name. */
+    volatile Predicate<String> isReadByCalls = _ -> false;
+
+    /** Gives an object that stands for {@code main}'s defaults and properties, and another once those have changed. */
+    volatile Supplier<Object> defaults = () -> "";
 
     volatile @Nullable Refusal lastStray;
 
@@ -81,6 +91,14 @@ public final class StaticState {
     public Map<String, String> changedFields() {
         Map<String, String> known = published;
         return known != null ? known : publish();
+    }
+
+    public void setDefaults(Supplier<Object> now) {
+        defaults = now;
+    }
+
+    public void setReadByCalls(Predicate<String> test) {
+        isReadByCalls = test;
     }
 
     /** The latest refusal on a thread that had no scope to stick to, such as one that a function started. */
@@ -164,7 +182,7 @@ public final class StaticState {
             while (!open.isEmpty()) {
                 Object holder = open.removeFirst();
                 Layout.forEachReference(holder, (field, value) -> follow.accept(new Edge(holder, field), value));
-                if (holder instanceof ThreadLocal) {
+                if (holder instanceof ThreadLocal || holder instanceof ClassValue) {
                     threadCopies.stream()
                             .filter(copy -> copy.getKey() == holder)
                             .forEach(copy -> follow.accept(new Edge(holder, null), copy.getValue()));
@@ -206,7 +224,8 @@ public final class StaticState {
         published = null;
     }
 
-    synchronized void recordThreadCopy(Object local, Object value) {
+    /** A thread-local or a {@code ClassValue} has a value, to which none of its fields leads. */
+    synchronized void recordKeptElsewhere(Object local, Object value) {
         if (place == Place.WORKER && threadCopies.size() == THREAD_COPIES) {
             threadCopies.removeFirst();
         }

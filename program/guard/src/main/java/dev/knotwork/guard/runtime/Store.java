@@ -8,11 +8,5 @@ public final class Store {
     /** It fills an empty field that only one getter with no parameters can see, and that getter gives only the field. */
     public static final int CONSTANT = 1 << 1;
 
-    /** It is a call that stores in a cache, under a key that covers all that the value is computed from. */
-    public static final int KEYED = 1 << 2;
-
-    /** It is a call that stores in a cache whether or not the key has a value. */
-    public static final int REPLACES = 1 << 3;
-
     private Store() {}
 }

@@ -36,6 +36,8 @@ public final class Trust {
         CONTAINER,
         /** A method that uses a listed field to keep a setting. What it writes is a change after all. */
         SETTER,
+        /** A method that opens an input for its caller. What the caches gain while it runs is no copy of that input. */
+        READER,
         /** A method that fills a listed cache with no lock. The weaver makes it synchronized. */
         LOCKED,
         /**
@@ -43,6 +45,11 @@ public final class Trust {
          * in the JDK too, but not for the fields that anybody else's subclass adds.
          */
         UNWATCHED,
+        /**
+         * A field of an unwatched type of the JDK, whose object is the program's choice and is watched after all. In {@code
+         * Type.*}, the star stands for the fields of that type and of its subtypes.
+         */
+        HOLDER,
         /** The package of a logger. Its classes are not watched. */
         LOGGER,
         /** A method of a semaphore, whose effect {@link Permits} counts. */
@@ -160,6 +167,30 @@ public final class Trust {
             }
         }
         return false;
+    }
+
+    static boolean holdsObjects(Class<?> type) {
+        for (String entry : named(Kind.HOLDER).keySet()) {
+            if (extendsOwnerOf(entry, type)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    static boolean isHolder(Class<?> type, String field) {
+        for (Class<?> above = type; above != null; above = above.getSuperclass()) {
+            if (has(Kind.HOLDER, above.getName() + ".*")) {
+                return true;
+            }
+        }
+        return has(Kind.HOLDER, type.getName() + "." + field);
+    }
+
+    private static boolean extendsOwnerOf(String field, @Nullable Class<?> type) {
+        return type != null
+                && ((field.lastIndexOf('.') == type.getName().length() && field.startsWith(type.getName()))
+                        || extendsOwnerOf(field, type.getSuperclass()));
     }
 
     static boolean isLogging(Class<?> type) {

@@ -19,6 +19,11 @@ public final class TrustedTypes {
         return Trust.libraryOf(Trust.Kind.CONTAINER, type.getName()) != null;
     }
 
+    /** Whether a class is a logger's or part of a cache, where a lock that is taken only means that a chore is in hand. */
+    public static boolean doesChores(String type) {
+        return Trust.libraryOf(Trust.Kind.LOGGER, type) != null || Trust.libraryOf(Trust.Kind.PART, type) != null;
+    }
+
     /** Whether a method, by its full name, is listed as one that puts a setting in a cache. */
     public static boolean isSetter(String method) {
         return Trust.has(Trust.Kind.SETTER, method);

@@ -45,10 +45,34 @@ final class Wording {
     }
 
     static String ofCacheStore(List<Slot> path, Writer writer) {
-        return who() + " stores a value in the shared cache"
-                + (path.isEmpty() ? "" : " " + path.getFirst().fullName()) + " at " + writer.place()
-                + ", and the value depends on more than its key. Put all that it depends on in the key."
-                + (path.isEmpty() ? "" : " " + exception(path.getFirst()));
+        return who() + " stores a value in " + cache(path) + " at " + writer.place()
+                + ", which had another value for the same key. Put all that the value depends on in the key."
+                + exception(path);
+    }
+
+    static String ofCacheChange(List<Slot> path, Writer writer) {
+        return who() + " changes an entry of " + cache(path) + " at " + writer.place() + WHY
+                + "Use get(key, loader), or return the value." + exception(path);
+    }
+
+    static String ofCacheMiss(Scope scope, List<Slot> path) {
+        return scope.label() + " looks for a key in " + cache(path)
+                + ", and neither finds it nor stores it. What a cache holds"
+                + " depends on the calls that its worker has run. Use get(key, loader), or pass the value as an argument."
+                + exception(path);
+    }
+
+    static String ofCacheInMain(List<Slot> path, Writer writer) {
+        return "Your process looks into " + cache(path) + " at " + writer.place() + ", which lacks what its calls have"
+                + " loaded on workers. Use get(key, loader), or have the calls return what you need." + exception(path);
+    }
+
+    private static String cache(List<Slot> path) {
+        return "the shared cache" + (path.isEmpty() ? "" : " " + path.getFirst().fullName());
+    }
+
+    private static String exception(List<Slot> path) {
+        return path.isEmpty() ? "" : " " + exception(path.getFirst());
     }
 
     static String ofKeptInput(Slot field, Writer writer) {
@@ -64,9 +88,8 @@ final class Wording {
     }
 
     static String ofCacheLook(List<Slot> path, Writer writer) {
-        return who() + " looks at the size or the entries of the shared cache"
-                + (path.isEmpty() ? "" : " " + path.getFirst().fullName()) + " at " + writer.place()
-                + ". They depend on the calls that its worker has run. Only look values up by key, or use a plain map for a fixed table.";
+        return who() + " looks at the size or the entries of " + cache(path) + " at " + writer.place()
+                + ". They depend on the calls that its worker has run. Use get(key, loader), or use a plain map for a fixed table.";
     }
 
     private static String exception(Slot field) {

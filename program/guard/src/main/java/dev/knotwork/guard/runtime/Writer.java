@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ForkJoinWorkerThread;
 import org.jspecify.annotations.Nullable;
@@ -122,17 +124,46 @@ final class Writer {
                         .allMatch(frame -> Trust.LOOKS.contains(frame.getMethodName()));
     }
 
-    /** The libraries' methods on the stack. */
-    List<String> libraryMethods() {
-        return library.stream().map(Writer::nameOf).toList();
+    /** The name of the method by which somebody else has entered a cache's library. */
+    String entryInto(Layout cache) {
+        return entryFrame(cache).map(StackFrame::getMethodName).orElse("");
+    }
+
+    /** Whether that method gives only what is there already. */
+    boolean isAskingOf(Layout cache) {
+        return entryFrame(cache)
+                .filter(frame -> frame.getMethodName().endsWith("Present")
+                        || Map.class.isAssignableFrom(frame.getDeclaringClass()))
+                .isPresent();
+    }
+
+    private Optional<StackFrame> entryFrame(Layout cache) {
+        return library.stream()
+                .takeWhile(frame -> cache.isKeptBy(Layout.of(frame.getDeclaringClass())))
+                .reduce((_, outer) -> outer);
+    }
+
+    /** The program's and the libraries' methods on the stack, as far out as the body of the running call. */
+    static List<String> methodsUnderWay() {
+        return WALKER.walk(frames -> frames.takeWhile(frame -> authorOf(frame) != Layout.Author.KNOTWORK
+                        || !frame.getMethodName().equals("runBody"))
+                .filter(frame -> authorOf(frame) == Layout.Author.LIBRARY || authorOf(frame) == Layout.Author.PROGRAM)
+                .map(Writer::nameOf)
+                .toList());
+    }
+
+    private static Layout.Author authorOf(StackFrame frame) {
+        return Layout.of(frame.getDeclaringClass()).author;
     }
 
     /** Whether one of these methods makes the write itself, or is part of a cache that does. */
     boolean isStoringFor(Set<String> methods) {
-        return (isLibrary() && methods.contains(nameOf(library.getFirst())))
+        StackFrame writing = isLibrary() ? library.getFirst() : programLine;
+        return (writing != null && methods.contains(nameOf(writing)))
                 || library.stream()
                         .anyMatch(frame -> Layout.of(frame.getDeclaringClass()).cachesOf != null
-                                && methods.contains(nameOf(frame)));
+                                && methods.contains(nameOf(frame))
+                                && !Trust.has(Trust.Kind.READER, nameOf(frame)));
     }
 
     private static String nameOf(StackFrame frame) {

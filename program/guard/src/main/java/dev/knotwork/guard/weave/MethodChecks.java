@@ -22,27 +22,18 @@ import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.POP2;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 import static org.objectweb.asm.Opcodes.PUTSTATIC;
-import static org.objectweb.asm.Opcodes.SIPUSH;
 
 import dev.knotwork.guard.runtime.Store;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
-import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.FrameNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
-import org.objectweb.asm.tree.IntInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
@@ -55,23 +46,14 @@ final class MethodChecks {
     /** More hoisted checks than this would cost more in registers and stack maps than they save. */
     private static final int MOST_HOISTED = 24;
 
-    private static final Set<String> CACHE_STORES =
-            Set.of("get", "put", "putIfAbsent", "computeIfAbsent", "compute", "merge");
-
     private final WriteChecks owner;
     private final MethodNode method;
     private final Flow flow;
     private final Idioms.InMethod idioms;
     private final Loops loops;
-    private final @Nullable Sources sources;
 
-    /** Whether it is an initializer with no room for a check at each store, whose objects are checked where it gets them. */
-    private final boolean isCrowded;
-
-    /** In such an initializer, where the values of its class's own fields came from. */
-    private final Map<String, Set<AbstractInsnNode>> assigned = new HashMap<>();
-
-    private final Set<AbstractInsnNode> checkedSources = new HashSet<>();
+    /** Null if the method has room for a check at each store. */
+    private final @Nullable CrowdedChecks crowded;
 
     /** The stack map's types of the variables that hoisted checks use. They follow the method's own. */
     private final List<Object> added = new ArrayList<>();
@@ -83,14 +65,11 @@ final class MethodChecks {
 
     private MethodChecks(WriteChecks owner, MethodNode method, boolean isCrowded) {
         this.owner = owner;
-        this.isCrowded = isCrowded;
         this.method = method;
         flow = new Flow(owner.type.name, method, owner.idioms::bitOf);
         idioms = owner.idioms.new InMethod(method, flow);
         loops = new Loops(method, flow);
-        boolean storesInCache = Arrays.stream(flow.code)
-                .anyMatch(each -> each instanceof MethodInsnNode call && storesInCache(owner, call));
-        sources = isCrowded || storesInCache ? new Sources(owner.type.name, method) : null;
+        crowded = isCrowded ? new CrowdedChecks(owner, method) : null;
         firstAdded = method.maxLocals;
         int stores = 0;
         for (int at = 0; at < flow.code.length; at++) {
@@ -107,8 +86,7 @@ final class MethodChecks {
             if (opcode == PUTFIELD
                     || (opcode == PUTSTATIC && owner.watchesStatics())
                     || Flow.isArrayStore(opcode)
-                    || (instruction instanceof MethodInsnNode call
-                            && (owner.calls.writtenBy(call) != 0 || storesInCache(owner, call)))) {
+                    || (instruction instanceof MethodInsnNode call && owner.calls.writtenBy(call) != 0)) {
                 return new MethodChecks(owner, method, isCrowded).weave();
             }
         }
@@ -117,70 +95,34 @@ final class MethodChecks {
 
     private boolean weave() {
         for (int at = 0; at < flow.code.length; at++) {
-            if (!flow.isReachable(at)) {
+            if (!flow.isReachable(at) || (crowded != null && crowded.covers(at))) {
                 continue;
             }
             InsnList check = new InsnList();
             AbstractInsnNode instruction = flow.code[at];
             int opcode = instruction.getOpcode();
-            if (isCrowded && (opcode == PUTFIELD || Flow.isArrayStore(opcode))) {
-                checkSources(at, opcode == PUTFIELD ? 1 : 2);
-            } else if (isCrowded
-                    && instruction instanceof FieldInsnNode store
-                    && opcode == PUTSTATIC
-                    && initializes(store)) {
-                assigned.computeIfAbsent(store.name, _ -> new HashSet<>())
-                        .addAll(Objects.requireNonNull(sources).of(at, 0));
-            } else if (opcode == PUTFIELD && !flow.operand(at, 1).isNew()) {
+            if (opcode == PUTFIELD && !flow.operand(at, 1).isNew()) {
                 checkField(check, at);
-            } else if (opcode == PUTSTATIC && owner.watchesStatics() && !initializes((FieldInsnNode) instruction)) {
+            } else if (opcode == PUTSTATIC
+                    && owner.watchesStatics()
+                    && !owner.initializes(method, (FieldInsnNode) instruction)) {
                 int kind = idioms.ofField(at);
                 add(check, (kind & Store.REFERENCE) != 0 ? DUP : ACONST_NULL);
                 owner.loadSite(check, (FieldInsnNode) instruction, kind);
                 check.add(barrier("staticField", "(" + OBJECT + SITE + ")V"));
             } else if (Flow.isArrayStore(opcode) && !flow.operand(at, 2).isNew()) {
                 checkElement(check, at);
-            } else if (instruction instanceof MethodInsnNode call && storesInCache(owner, call)) {
-                checkCacheStore(check, at, call);
             } else if (instruction instanceof MethodInsnNode call) {
                 checkCall(check, at, call);
             }
             changed |= check.size() > 0;
             method.instructions.insertBefore(instruction, check);
         }
+        changed |= crowded != null && crowded.insert();
         declareAdded();
         method.maxLocals = firstAdded + hoistable + scratch;
         method.maxStack += STACK;
         return changed;
-    }
-
-    private boolean initializes(FieldInsnNode store) {
-        if (method.name.equals("<clinit>") && store.owner.equals(owner.type.name)) {
-            for (FieldNode field : owner.type.fields) {
-                if (field.name.equals(store.name)) {
-                    return true;
-                }
-            }
-        }
-        return false;
-    }
-
-    /** The largest methods by far are generated initializers, which fill a few tables that they have just made. */
-    private void checkSources(int at, int depth) {
-        for (AbstractInsnNode source : Objects.requireNonNull(sources).of(at, depth)) {
-            boolean isOwn =
-                    source instanceof FieldInsnNode read && read.getOpcode() == Opcodes.GETSTATIC && initializes(read);
-            for (AbstractInsnNode origin :
-                    isOwn ? assigned.getOrDefault(((FieldInsnNode) source).name, Set.of(source)) : Set.of(source)) {
-                if (!Flow.isAllocation(origin.getOpcode()) && checkedSources.add(origin)) {
-                    InsnList check = new InsnList();
-                    add(check, DUP);
-                    check.add(barrier("array", "(" + OBJECT + ")V"));
-                    method.instructions.insert(origin, check);
-                    changed = true;
-                }
-            }
-        }
     }
 
     private void checkField(InsnList check, int at) {
@@ -291,35 +233,6 @@ final class MethodChecks {
         }
     }
 
-    /** Whether it has the shape of {@code cache.put(key, value)} or {@code cache.get(key, loader)}. */
-    private static boolean storesInCache(WriteChecks owner, MethodInsnNode call) {
-        return owner.watchesStatics()
-                && call.getOpcode() == Opcodes.INVOKEINTERFACE
-                && CACHE_STORES.contains(call.name)
-                && (call.owner.endsWith("Cache") || call.owner.endsWith("/ConcurrentMap"))
-                && Type.getArgumentCount(call.desc) >= 2
-                && Type.getArgumentsAndReturnSizes(call.desc) >> 2 == Type.getArgumentCount(call.desc) + 1;
-    }
-
-    /** A value that is computed from a parameter which its key leaves out would be served for the wrong question. */
-    private void checkCacheStore(InsnList check, int at, MethodInsnNode call) {
-        Type[] types = Type.getArgumentTypes(call.desc);
-        boolean isTally = call.name.equals("merge") || call.name.equals("compute");
-        int kind = (isTally || !Objects.requireNonNull(sources).isKeyed(at) ? 0 : Store.KEYED)
-                | (call.name.startsWith("put") ? Store.REPLACES : 0);
-        int base = scratch(types.length);
-        for (int i = types.length - 1; i >= 0; i--) {
-            check.add(new VarInsnNode(types[i].getOpcode(ISTORE), base + i));
-        }
-        add(check, DUP);
-        check.add(new IntInsnNode(SIPUSH, kind));
-        owner.loadOwnClass(check);
-        check.add(barrier("cacheStore", "(" + OBJECT + "ILjava/lang/Class;)V"));
-        for (int i = 0; i < types.length; i++) {
-            check.add(new VarInsnNode(types[i].getOpcode(ILOAD), base + i));
-        }
-    }
-
     /** Variables that live within one check. They lie past all that a stack map may name. */
     private int scratch(int slots) {
         scratch = Math.max(scratch, slots);
@@ -331,22 +244,27 @@ final class MethodChecks {
         return firstAdded + added.size() - 1;
     }
 
-    private void declareAdded() {
-        if (added.isEmpty()) {
-            return;
-        }
-        for (AbstractInsnNode instruction : flow.code) {
+    /** Adds variables to every stack map of a method, from this slot on. */
+    static void declare(MethodNode method, int first, List<Object> types) {
+        for (AbstractInsnNode instruction : method.instructions) {
             if (instruction instanceof FrameNode frame) {
                 int slots = 0;
                 for (Object local : frame.local) {
                     slots += Opcodes.LONG.equals(local) || Opcodes.DOUBLE.equals(local) ? 2 : 1;
                 }
-                for (; slots < firstAdded; slots++) {
+                for (; slots < first; slots++) {
                     frame.local.add(Opcodes.TOP);
                 }
-                frame.local.addAll(added);
+                frame.local.addAll(types);
             }
         }
+    }
+
+    private void declareAdded() {
+        if (added.isEmpty()) {
+            return;
+        }
+        declare(method, firstAdded, added);
         InsnList start = new InsnList();
         for (int i = 0; i < added.size(); i++) {
             boolean isMark = Opcodes.INTEGER.equals(added.get(i));

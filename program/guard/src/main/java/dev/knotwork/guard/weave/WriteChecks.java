@@ -19,11 +19,14 @@ import static org.objectweb.asm.Opcodes.V1_5;
 import static org.objectweb.asm.Opcodes.V1_6;
 
 import dev.knotwork.guard.runtime.Barrier;
+import dev.knotwork.guard.runtime.CacheUse;
 import dev.knotwork.guard.runtime.Store;
 import dev.knotwork.guard.runtime.Trust;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassTooLargeException;
 import org.objectweb.asm.ClassWriter;
@@ -78,13 +81,14 @@ public final class WriteChecks {
 
     /** With {@link JdkWritingCalls}, for a class of the JDK. Returns the same array if there is nothing to check. */
     public static byte[] weave(byte[] bytes, WritingCalls calls) {
-        return weave(bytes, calls, true);
+        return weave(bytes, calls, new HashSet<>());
     }
 
-    private static byte[] weave(byte[] bytes, WritingCalls calls, boolean hasRoom) {
+    /** @param crowded the name and descriptor of each method that has turned out too large for the usual checks */
+    private static byte[] weave(byte[] bytes, WritingCalls calls, Set<String> crowded) {
         ClassReader reader = new ClassReader(bytes);
         WriteChecks checks = new WriteChecks(reader, calls);
-        if (!checks.weaveMethods(hasRoom)) {
+        if (!checks.weaveMethods(crowded)) {
             return bytes;
         }
         try {
@@ -92,8 +96,11 @@ public final class WriteChecks {
             checks.type.accept(writer);
             return writer.toByteArray();
         } catch (MethodTooLargeException | ClassTooLargeException e) {
-            if (hasRoom) {
-                return weave(bytes, calls, false);
+            if (crowded.add(
+                    e instanceof MethodTooLargeException large
+                            ? large.getMethodName().concat(large.getDescriptor())
+                            : "<clinit>()V")) {
+                return weave(bytes, calls, crowded);
             }
             throw new IllegalArgumentException(e.getMessage(), e);
         }
@@ -104,17 +111,25 @@ public final class WriteChecks {
         return calls == PUBLIC_CALLS;
     }
 
-    private boolean weaveMethods(boolean hasRoom) {
+    private boolean weaveMethods(Set<String> crowded) {
         boolean changed = false;
         for (MethodNode method : List.copyOf(type.methods)) {
             boolean isInitializer = method.name.equals("<clinit>");
-            changed |= MethodChecks.weave(this, method, isInitializer && !hasRoom);
+            changed |= MethodChecks.weave(this, method, crowded.contains(method.name.concat(method.desc)));
             if (watchesStatics()
                     && (method.access & (ACC_STATIC | Opcodes.ACC_ABSTRACT)) == 0
                     && Trust.showsEntries(type.name.replace('/', '.'), method.name)) {
                 method.instructions.insert(barrier("cacheLook", "(Ljava/lang/Object;)V"));
                 method.instructions.insert(new VarInsnNode(ALOAD, 0));
                 method.maxStack++;
+                changed = true;
+            }
+            CacheUse use =
+                    watchesStatics() && (method.access & (ACC_STATIC | ACC_SYNTHETIC | Opcodes.ACC_ABSTRACT)) == 0
+                            ? CacheUse.of(type.name.replace('/', '.'), method.name, method.desc)
+                            : null;
+            if (use != null) {
+                CacheHooks.weave(this, method, use);
                 changed = true;
             }
             if (watchesStatics() && Trust.needsLock(String.join(".", type.name.replace('/', '.'), method.name))) {
@@ -127,6 +142,13 @@ public final class WriteChecks {
             }
         }
         return changed;
+    }
+
+    /** Whether a method is the initializer of the class whose static field this is. */
+    boolean initializes(MethodNode method, FieldInsnNode access) {
+        return method.name.equals("<clinit>")
+                && access.owner.equals(type.name)
+                && type.fields.stream().anyMatch(field -> field.name.equals(access.name));
     }
 
     private void bracketInitializer(MethodNode method) {
@@ -232,10 +254,14 @@ public final class WriteChecks {
         }
     }
 
-    private void addFrame(InsnList code, Object[] locals, Object... stack) {
-        if (isAtLeast(V1_6)) {
+    void addFrame(InsnList code, Object[] locals, Object... stack) {
+        if (hasFrames()) {
             code.add(new FrameNode(F_NEW, locals.length, locals, stack.length, stack));
         }
+    }
+
+    boolean hasFrames() {
+        return isAtLeast(V1_6);
     }
 
     private boolean isAtLeast(int version) {

@@ -15,8 +15,8 @@ import java.util.zip.CRC32C;
  * <p>An entry is a version byte, any number of changes, and a CRC-32C of both.
  */
 sealed interface Change {
-    /** Format 3 only adds kinds of change to format 2, so both are read alike. */
-    byte VERSION = 3;
+    /** Formats 3 and 4 only add kinds of change to format 2, so all are read alike. */
+    byte VERSION = 4;
 
     byte OLDEST_VERSION = 2;
 
@@ -52,8 +52,34 @@ sealed interface Change {
 
     record Finished(long run, long job) implements Change {}
 
+    /** A run was cancelled, and its client may not know. This outlasts the run's header. */
+    record Cancelled(long run) implements Change {}
+
     /** @param json a run's {@link RunDetails}. It follows the run's header. */
     record Details(long run, byte[] json) implements Change {}
+
+    /**
+     * One of a run's records that change apart from each other. It replaces the last of its kind and key.
+     *
+     * @param key a job, a source of figures in the {@link Tally}, or 0 for the log
+     */
+    record Part(long run, Kind kind, long key, byte[] bytes) implements Change {
+        /** Their order is part of the format. */
+        enum Kind {
+            /** Which calls of an unfinished job have been answered, as the bytes of a {@code BitSet}. */
+            ANSWERED,
+            USAGE,
+            LOG,
+            /** Which of the answered calls were withdrawn, in the same form. */
+            WITHDRAWN
+        }
+    }
+
+    /** @param json the workers that are there and those that are lost: see {@link LostWorkers} */
+    record Workers(byte[] json) implements Change {}
+
+    /** @param json the names of the separate hubs that a new leader should expect: see {@link LostHubs} */
+    record Hubs(byte[] json) implements Change {}
 
     /** A coordinator's name, so that it can be named while it is down. */
     record Name(String address, String name) implements Change {}
@@ -79,9 +105,12 @@ sealed interface Change {
                 64 + 3 * (header.name().length() + header.user().length());
             case Added added -> 24 + added.calls().length;
             case Details details -> 24 + details.json().length;
+            case Part part -> 24 + part.bytes().length;
+            case Workers workers -> 24 + workers.json().length;
+            case Hubs hubs -> 24 + hubs.json().length;
             case Name name -> 24 + 3 * (name.address().length() + name.name().length());
             case Salt salt -> 24 + 3 * salt.function().length();
-            case Finished _, Epoch _, CensusBegun _, Retention _, StripesInUse _ -> 24;
+            case Finished _, Cancelled _, Epoch _, CensusBegun _, Retention _, StripesInUse _ -> 24;
         };
     }
 
@@ -102,11 +131,20 @@ sealed interface Change {
                 }
                 case Added added -> PackedTasks.putBytes(out.put((byte) 'A').putLong(added.job()), added.calls());
                 case Finished finished -> out.put((byte) 'F').putLong(finished.job());
+                case Cancelled _ -> out.put((byte) 'C');
                 case Salt salt -> {
                     PackedTasks.putText(out.put((byte) 'S'), salt.function());
                     out.putLong(salt.number());
                 }
                 case Details details -> PackedTasks.putBytes(out.put((byte) 'D'), details.json());
+                case Part part ->
+                    PackedTasks.putBytes(
+                            out.put((byte) 'P')
+                                    .put((byte) part.kind().ordinal())
+                                    .putLong(part.key()),
+                            part.bytes());
+                case Workers workers -> PackedTasks.putBytes(out.put((byte) 'W'), workers.json());
+                case Hubs hubs -> PackedTasks.putBytes(out.put((byte) 'L'), hubs.json());
                 case Name name -> {
                     PackedTasks.putText(out.put((byte) 'N'), name.address());
                     PackedTasks.putText(out, name.name());
@@ -160,8 +198,12 @@ sealed interface Change {
             }
             case 'A' -> new Added(run, in.getLong(), PackedTasks.getBytes(in));
             case 'F' -> new Finished(run, in.getLong());
+            case 'C' -> new Cancelled(run);
             case 'S' -> new Salt(PackedTasks.getText(in), in.getLong());
             case 'D' -> new Details(run, PackedTasks.getBytes(in));
+            case 'P' -> new Part(run, Part.Kind.values()[in.get()], in.getLong(), PackedTasks.getBytes(in));
+            case 'W' -> new Workers(PackedTasks.getBytes(in));
+            case 'L' -> new Hubs(PackedTasks.getBytes(in));
             case 'N' -> new Name(PackedTasks.getText(in), PackedTasks.getText(in));
             case 'B' -> new CensusBegun(in.getLong());
             case 'R' -> new Retention(in.getLong());

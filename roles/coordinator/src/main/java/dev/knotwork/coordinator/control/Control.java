@@ -8,6 +8,8 @@ import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Leading;
 import dev.knotwork.protocol.NodeMessage.Polled;
+import dev.knotwork.protocol.WorkMessage.Running;
+import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.replication.Group;
 import dev.knotwork.store.forget.Forgetting.Epochs;
 import java.time.Duration;
@@ -24,6 +26,7 @@ public final class Control extends MemberEndpoint<ControlLeader> {
 
     private final ControlConfig config;
     private final Coordinators coordinators;
+    private final RunningCalls running = new RunningCalls();
 
     public Control(Loop loop, ControlConfig config) {
         super(loop);
@@ -128,7 +131,9 @@ public final class Control extends MemberEndpoint<ControlLeader> {
     @Override
     public void received(Link link, Message message) {
         ControlLeader leader = leader();
-        if (!isToShard(link)) {
+        if (message instanceof Running word && link.hello().role() == Hello.Role.HUB) {
+            running.heard(link, word, loop.now());
+        } else if (!isToShard(link)) {
             super.received(link, message);
         } else if (message instanceof Polled && leader != null) {
             leader.received(link, message);
@@ -152,7 +157,17 @@ public final class Control extends MemberEndpoint<ControlLeader> {
 
     @Override
     public long tick(long now) {
-        return Math.min(coordinators.tick(now), super.tick(now));
+        ControlLeader leader = leader();
+        for (RunningCalls.Word word : running.due(now)) {
+            if (leader != null) {
+                // They start again whether or not their parents have asked for them yet, as if their worker had lent
+                // them.
+                Running lost = word.running();
+                tellHubs(lost);
+                leader.received(word.hub(), new Scatter(lost.run(), lost.tasks()));
+            }
+        }
+        return Math.min(running.nextLook(), Math.min(coordinators.tick(now), super.tick(now)));
     }
 
     private static boolean isToShard(Link link) {

@@ -11,18 +11,21 @@ import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Alarm;
 import dev.knotwork.protocol.NodeMessage.Blocked;
 import dev.knotwork.protocol.NodeMessage.Counted;
-import dev.knotwork.protocol.NodeMessage.Departed;
 import dev.knotwork.protocol.NodeMessage.Holding;
 import dev.knotwork.protocol.NodeMessage.HubReport;
+import dev.knotwork.protocol.NodeMessage.Leaving;
 import dev.knotwork.protocol.NodeMessage.Peers;
 import dev.knotwork.protocol.NodeMessage.Polled;
 import dev.knotwork.protocol.NodeMessage.Query;
 import dev.knotwork.protocol.NodeMessage.Repeated;
 import dev.knotwork.protocol.NodeMessage.Report;
+import dev.knotwork.protocol.NodeMessage.Survived;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Demand;
 import dev.knotwork.protocol.WorkMessage.Due;
+import dev.knotwork.protocol.WorkMessage.LockWait;
+import dev.knotwork.protocol.WorkMessage.Overdue;
 import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.protocol.WorkMessage.Stalled;
 import dev.knotwork.protocol.WorkMessage.Tasks;
@@ -67,9 +70,13 @@ final class ControlLeader implements Endpoint {
             ReclaimGracePeriod hearing) {
         this.loop = loop;
         this.writer = new LedgerWriter(new Appends(loop, group));
-        this.fleet = new Fleet(config.directory());
+        this.fleet = new Fleet(
+                config.directory(),
+                new LostWorkers(ledger.workers(), loop.now()),
+                new LostHubs(ledger.hubs(), loop.now()),
+                writer);
         this.stalls = new Stalls(fleet::tellAll);
-        this.runs = new RunBook(ledger, writer, fleet, coordinators, config.memoryBytes(), loop.now());
+        this.runs = new RunBook(ledger, writer, fleet, coordinators, config, loop.now());
         this.polls = new Polls(
                 () -> Stream.concat(fleet.links().stream(), coordinators.links().stream())
                         .toList(),
@@ -139,23 +146,26 @@ final class ControlLeader implements Endpoint {
             case Answer answer -> runs.answer(answer, now);
             case Demand demand -> runs.withDealer(demand.run(), dealer -> dealer.demand(link, demand, now));
             case Tasks tasks -> runs.withDealer(tasks.run(), dealer -> dealer.given(link, tasks.tasks(), now));
+            case Overdue offer -> runs.withDealer(offer.run(), dealer -> dealer.offered(link, offer.tasks(), now));
             case Scatter scatter -> fleet.scatter(scatter);
             case Unwanted _, Due _ -> fleet.tellAll(message);
             case RunMessage run -> runs.received(link, run, now);
             case Stalled stalled -> stalled.edges().forEach(edge -> stalls.add(link, edge, now));
+            case LockWait wait -> stalls.add(link, wait, now);
             case Report report -> {
                 fleet.reported(report, now);
                 runs.tally(report);
             }
             case HubReport report -> fleet.reported(link, report);
+            case Leaving _ -> fleet.leaving(link);
             case Blocked news -> fleet.reported(link, news);
             case Alarm alarm -> fleet.tellAll(alarm);
             case Peers peers -> roster.heard(link, peers);
+            case Survived _ -> fleet.survived();
             case Repeated _ -> hearing.heard(link);
             case Polled polled -> polls.polled(link, polled.id());
             case Holding holding -> census.received(holding);
             case Counted counted -> census.received(link, counted);
-            case Departed departed -> runs.departed(departed.run());
             case Query query -> queries.answer(link, query);
             default -> {}
         }
@@ -164,11 +174,11 @@ final class ControlLeader implements Endpoint {
     @Override
     public void closed(Link link, String reason) {
         hearing.lost(link);
-        fleet.closed(link, reason);
+        fleet.closed(link, reason, loop.now());
         if (FailureTimes.isQuiet(link)) {
             fleet.tellAll(new Alarm());
         }
-        runs.closed(link);
+        runs.closed(link, loop.now());
         roster.closed(link);
         census.hubClosed(loop.now());
         polls.closed(link);
@@ -188,6 +198,7 @@ final class ControlLeader implements Endpoint {
         }
         next = Math.min(next, Math.min(runs.tick(now), fleet.tick(now, runs.isWorking())));
         next = Math.min(next, roster.tick(now, roster::tellMembers));
+        next = Math.min(next, queries.tick(now));
         return Math.min(next, Math.min(stalls.tick(now), polls.tick(now)));
     }
 }

@@ -2,6 +2,7 @@ package dev.knotwork.coordinator.control;
 
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
@@ -17,6 +18,7 @@ import dev.knotwork.store.forget.Forgetting.Epochs;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +47,11 @@ final class Coordinators implements Endpoint {
     private Supplier<Epochs> epochs = () -> new Epochs(0, 0);
     private long nextPoll;
 
+    /** The machines that have neither reported to this leader nor failed to link. */
+    private final Set<Address> unheard = new HashSet<>();
+
+    private long heardBy;
+
     Coordinators(Loop loop, String name, Stripes stripes) {
         this.loop = loop;
         this.stripes = stripes;
@@ -55,9 +63,21 @@ final class Coordinators implements Endpoint {
 
     /** Opens the links, or closes them. Only a leader needs them. */
     void watch(boolean leading) {
+        unheard.addAll(stripes.machines());
+        heardBy = loop.now() + FailureTimes.UNREACHABLE_NANOS;
         for (int shard = 0; shard < dialers.size(); shard++) {
             dialers.get(shard).dial(leading ? stripes.membersOf(shard) : List.of());
         }
+    }
+
+    /** Whether one that has not reported can be called down. A majority has just elected this leader, so that many are up. */
+    boolean haveHadTheirSay(long now) {
+        List<Address> voters = stripes.controlMembers();
+        Set<Address> up = reports.keySet().stream()
+                .map(link -> dialer(link).addressOf(link))
+                .collect(Collectors.toSet());
+        return now >= heardBy
+                || (unheard.isEmpty() && voters.stream().filter(up::contains).count() > voters.size() / 2);
     }
 
     /** Learns the names that earlier leaders knew, and reports each name that is new from now on. */
@@ -111,8 +131,9 @@ final class Coordinators implements Endpoint {
         Address address = dialer(link).addressOf(link);
         if (message instanceof ShardReport report && address != null) {
             reports.put(link, report);
-            disks.note(report.coordinator(), loop.now());
-            String name = report.coordinator().name();
+            unheard.remove(address);
+            disks.note(report.host().coordinator(), loop.now());
+            String name = report.host().coordinator().name();
             if (!name.equals(names.put(address, name))) {
                 onNewName.accept(new Change.Name(address.toString(), name));
             }
@@ -121,6 +142,7 @@ final class Coordinators implements Endpoint {
 
     @Override
     public void closed(Link link, String reason) {
+        unheard.remove(dialer(link).addressOf(link));
         dialer(link).closed(link);
         links.remove(link);
         reports.remove(link);
@@ -145,7 +167,7 @@ final class Coordinators implements Endpoint {
     /** The reason to refuse new calls, if a coordinator is short of disk. */
     Optional<String> lowDisk() {
         return reports.values().stream()
-                .map(ShardReport::coordinator)
+                .map(report -> report.host().coordinator())
                 .filter(Status.Coordinator::lacksDisk)
                 .findFirst()
                 .map(host -> "coordinator " + host.name() + " has only " + (host.freeDiskBytes() >> 20)
@@ -164,8 +186,29 @@ final class Coordinators implements Endpoint {
                     new Status.Coordinator(
                             names.getOrDefault(address, ""), address.toString(), false, false, 0, 0, List.of()));
         }
-        reports.forEach((link, report) -> all.replace(dialer(link).addressOf(link), report.coordinator()));
+        reports.forEach((link, report) ->
+                all.replace(dialer(link).addressOf(link), report.host().coordinator()));
+        reports.values().stream()
+                .flatMap(report -> report.host().laggards().stream())
+                .forEach(address -> all.computeIfPresent(address, (_, node) -> lagging(node)));
         return List.copyOf(all.values());
+    }
+
+    /** Only a group's leader knows whether a member counts. The member itself may believe that it does. */
+    private static Status.Coordinator lagging(Status.Coordinator node) {
+        if (!node.up() || node.catchingUp()) {
+            return node;
+        }
+        String trouble =
+                "is behind a group's leader, or unheard by it. If that lasts, check its disk and its replication port.";
+        return new Status.Coordinator(
+                node.name(),
+                node.address(),
+                true,
+                true,
+                node.freeDiskBytes(),
+                node.totalDiskBytes(),
+                Stream.concat(node.troubles().stream(), Stream.of(trouble)).toList());
     }
 
     /** Of two that claim to lead a shard, the one with more results is the later. */

@@ -13,6 +13,7 @@ import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>New calls wait here until a hub wants them. Lost calls do not: a worker whose slots are all in long calls wants
  * nothing, yet has new calls queued for the next free slot. So lost calls go out at once, to take the front of those
- * queues.
+ * queues. Those that a worker then finds no slot for are offered as {@link OverdueCalls}.
  *
  * <p>A new control leader cannot know which calls were lost along with the old one. They are among the oldest, but a
  * worker that asks for many could take them all and queue them for long. So it treats the oldest few for each slot as
@@ -46,6 +47,7 @@ final class Dealer {
     private final ToIntFunction<Link> slots;
     private final Map<Link, Long> declinedUntil = new HashMap<>();
     private final Undealt queue;
+    private final OverdueCalls overdue;
     private long backlogAt = Long.MAX_VALUE;
     private long regroupAt;
     private long due;
@@ -58,7 +60,8 @@ final class Dealer {
     /** @param slots how many a hub has */
     Dealer(long run, Predicate<Task> unanswered, Predicate<Link> isLate, ToIntFunction<Link> slots) {
         this.slots = slots;
-        this.market = new Market(run, isLate);
+        this.market = new Market(run, isLate, slots);
+        this.overdue = new OverdueCalls(run);
         this.queue = new Undealt(unanswered);
     }
 
@@ -68,7 +71,11 @@ final class Dealer {
     }
 
     boolean hasBacklog(long now) {
-        return now >= backlogAt;
+        return now >= backlogAt || hasOverdue();
+    }
+
+    boolean hasOverdue() {
+        return !overdue.isEmpty();
     }
 
     /** How many calls are with hubs and workers. */
@@ -90,7 +97,7 @@ final class Dealer {
     /** Deals a call as if it were lost, since calls that were sent early may keep every worker from asking for it. */
     void urge(Task task) {
         if (!market.isDealt(task) && queue.remove(task)) {
-            putBack(List.of(task.after(Loss.NO_DEATH)));
+            putBack(List.of(task.after(Loss.NO_DEATH, 0)));
         }
     }
 
@@ -106,6 +113,7 @@ final class Dealer {
     void closed(Link hub) {
         queue.release(hub);
         declinedUntil.remove(hub);
+        overdue.closed(hub);
         putBack(market.closed(hub, Loss.NO_DEATH));
     }
 
@@ -117,6 +125,11 @@ final class Dealer {
 
     /** Some hub has become late, or has been heard again. */
     void reconsider() {
+        due = 0;
+    }
+
+    void offered(Link hub, List<Task> tasks, long now) {
+        overdue.add(hub, tasks, now);
         due = 0;
     }
 
@@ -149,13 +162,15 @@ final class Dealer {
                 return gatheredAt;
             }
             allSlots = null;
-            putBack(queue.take(PRESUMED_LOST * heard).stream()
-                    .map(task -> task.after(Loss.NO_DEATH))
+            List<Task> oldest = queue.take(PRESUMED_LOST * heard);
+            putBack(IntStream.range(0, oldest.size())
+                    .mapToObj(i -> oldest.get(i).after(Loss.NO_DEATH, i / heard))
                     .toList());
         }
         if (now >= due) {
             market.tick(now);
             queue.tick(now);
+            overdue.deal(market, now);
             dealLost(now);
             deal(now);
             if (queue.isEmpty()) {
@@ -164,7 +179,7 @@ final class Dealer {
             } else {
                 backlogAt = Math.min(backlogAt, now + BACKLOG_NANOS);
             }
-            due = Math.min(market.tick(now), queue.hasLost() ? now + DECLINED_NANOS : Long.MAX_VALUE);
+            due = Math.min(market.tick(now), queue.hasLost() || hasOverdue() ? now + DECLINED_NANOS : Long.MAX_VALUE);
         }
         return hasBacklog(now) ? due : Math.min(due, backlogAt);
     }

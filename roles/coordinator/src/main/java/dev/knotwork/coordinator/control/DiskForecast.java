@@ -25,6 +25,10 @@ final class DiskForecast {
         ArrayDeque<Sample> history = samples.computeIfAbsent(host.address(), _ -> new ArrayDeque<>());
         if (host.totalDiskBytes() > 0
                 && (history.isEmpty() || now - history.getLast().at() >= SECOND / 2)) {
+            // Nothing has been used up since the first sample, so only what follows tells the present rate.
+            if (!history.isEmpty() && host.freeDiskBytes() >= history.getFirst().freeBytes()) {
+                history.clear();
+            }
             history.add(new Sample(now, host.freeDiskBytes()));
             history.removeIf(sample -> now - sample.at() > WINDOW_NANOS);
         }
@@ -48,7 +52,18 @@ final class DiskForecast {
             return 0;
         }
         long span = history.getLast().at() - history.getFirst().at();
-        long used = history.getFirst().freeBytes() - history.getLast().freeBytes();
+        long used = history.getFirst().freeBytes() - history.getLast().freeBytes() + largestRise(history);
         return span < LEAST_SPAN_NANOS ? 0 : (long) ((double) used * SECOND / span);
+    }
+
+    /** Space that was freed once says nothing of the future, whereas that which is freed again and again does. */
+    private static long largestRise(ArrayDeque<Sample> history) {
+        long lowest = Long.MAX_VALUE;
+        long largest = 0;
+        for (Sample sample : history) {
+            lowest = Math.min(lowest, sample.freeBytes());
+            largest = Math.max(largest, sample.freeBytes() - lowest);
+        }
+        return largest;
     }
 }

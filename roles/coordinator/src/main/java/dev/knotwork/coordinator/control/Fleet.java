@@ -18,6 +18,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,15 +42,24 @@ final class Fleet {
     private static final long LOAD_NANOS = 900_000_000;
     private static final long FORGET_NANOS = 30_000_000_000L;
 
+    /** Longer than a worker takes to move to another hub. */
+    private static final long NO_WORKER_NANOS = 3_000_000_000L;
+
+    private static final long REPEAT_NANOS = 1_000_000_000;
+
     private final Set<Link> links = new LinkedHashSet<>();
+    private final Set<Link> leaving = new HashSet<>();
     private final Map<Link, HubReport> hubs = new LinkedHashMap<>();
     private final Map<Long, Seen> workers = new HashMap<>();
-    private final LostWorkers lost = new LostWorkers();
+    private final LostWorkers lost;
+    private final LedgerWriter writer;
+    private final LostHubs lostHubs;
     private final BlockedHubs blocked = new BlockedHubs();
     private final Directory plain;
     private @Nullable Directory announced;
     private long nextCheck;
     private long nextMove;
+    private long tellOfNoWorkerAt = Long.MAX_VALUE;
 
     /** A worker's latest report, and its load between two earlier ones. */
     private record Seen(Report report, long at, double load, long markedBusy, long markedAt) {
@@ -62,7 +73,10 @@ final class Fleet {
     }
 
     /** @param plain the directory of a cluster without separate hubs */
-    Fleet(Directory plain) {
+    Fleet(Directory plain, LostWorkers lost, LostHubs lostHubs, LedgerWriter writer) {
+        this.lost = lost;
+        this.lostHubs = lostHubs;
+        this.writer = writer;
         this.plain = plain;
     }
 
@@ -81,11 +95,22 @@ final class Fleet {
         }
     }
 
-    void closed(Link hub, String reason) {
+    void leaving(Link hub) {
+        leaving.add(hub);
+    }
+
+    void closed(Link hub, String reason, long now) {
         links.remove(hub);
         blocked.closed(hub);
         HubReport last = hubs.remove(hub);
+        boolean left = leaving.remove(hub);
         if (last != null && last.hub().separate()) {
+            if (!left
+                    && hubs.values().stream()
+                            .noneMatch(other ->
+                                    other.hub().name().equals(last.hub().name()))) {
+                lostHubs.lost(last.hub().name(), now);
+            }
             LOG.warn(
                     "Lost hub {}, which had {} workers: {}",
                     last.hub().name(),
@@ -96,11 +121,21 @@ final class Fleet {
 
     void reported(Link hub, HubReport report) {
         hubs.put(hub, report);
+        lostHubs.heard(report.hub().name());
     }
 
     void reported(Report report, long now) {
         Seen seen = workers.getOrDefault(report.incarnation(), new Seen(report, now, 0, report.busyNanos(), now));
         workers.put(report.incarnation(), seen.then(report, now));
+        if (report.slots() == 0) {
+            lost.draining(report.incarnation());
+        }
+    }
+
+    /** A hub says that it has outlasted the last leader. */
+    void survived() {
+        lost.survived();
+        lostHubs.survived();
     }
 
     void reported(Link hub, Blocked news) {
@@ -131,19 +166,28 @@ final class Fleet {
         return lost.list(now);
     }
 
+    List<String> lostHubs(long now) {
+        return lostHubs.list(now);
+    }
+
     List<Status.Worker> workers() {
-        Map<Long, Status.Worker> listed = new LinkedHashMap<>();
+        return listed((seen, hub) -> status(seen.report(), hub, seen.load())).stream()
+                .sorted(Comparator.comparing(Status.Worker::name))
+                .toList();
+    }
+
+    /** Describes each worker that a hub lists, given the hub's name. */
+    private <T> List<T> listed(BiFunction<Seen, String, T> describe) {
+        Map<Long, T> listed = new LinkedHashMap<>();
         for (HubReport hub : hubs.values()) {
             for (long incarnation : hub.incarnations()) {
                 Seen seen = workers.get(incarnation);
                 if (seen != null) {
-                    listed.put(incarnation, status(seen.report(), hub.hub().name(), seen.load()));
+                    listed.put(incarnation, describe.apply(seen, hub.hub().name()));
                 }
             }
         }
-        return listed.values().stream()
-                .sorted(Comparator.comparing(Status.Worker::name))
-                .toList();
+        return List.copyOf(listed.values());
     }
 
     /**
@@ -156,11 +200,17 @@ final class Fleet {
             return nextCheck;
         }
         nextCheck = now + CHECK_NANOS;
-        lost.update(workers(), now);
+        lost.update(
+                listed((seen, hub) -> new LostWorkers.Worker(
+                        seen.report().worker(), hub, seen.report().incarnation())),
+                now);
+        lost.record(now).ifPresent(change -> writer.writeLazily(change, now));
+        lostHubs.record(stayingHubs(), now).ifPresent(change -> writer.writeLazily(change, now));
+        tellIfNoWorker(now);
         blocked.tick(links, hub -> slotsOf(hub) > 0);
         workers.values().removeIf(seen -> now - seen.at() > FORGET_NANOS);
         List<Address> separate = hubs.values().stream()
-                .filter(report -> report.hub().separate() && !report.stranded())
+                .filter(report -> report.hub().separate() && !report.hub().stranded())
                 .map(report -> report.hub().address())
                 .sorted()
                 .distinct()
@@ -180,6 +230,25 @@ final class Fleet {
         return nextCheck;
     }
 
+    /** The names of the separate hubs that have not said goodbye. */
+    private List<String> stayingHubs() {
+        return hubs.entrySet().stream()
+                .filter(hub -> hub.getValue().hub().separate() && !leaving.contains(hub.getKey()))
+                .map(hub -> hub.getValue().hub().name())
+                .toList();
+    }
+
+    private void tellIfNoWorker(long now) {
+        if (links.stream().anyMatch(hub -> slotsOf(hub) > 0)) {
+            tellOfNoWorkerAt = Long.MAX_VALUE;
+        } else if (now >= tellOfNoWorkerAt) {
+            tellOfNoWorkerAt = now + REPEAT_NANOS;
+            tellAll(new NodeMessage.NoWorker());
+        } else {
+            tellOfNoWorkerAt = Math.min(tellOfNoWorkerAt, now + NO_WORKER_NANOS);
+        }
+    }
+
     /** Returns whether it moved anyone. */
     private boolean balance(boolean separate, boolean working) {
         Map<Link, Integer> counts = new LinkedHashMap<>();
@@ -188,7 +257,7 @@ final class Fleet {
             // The hub on a machine of a stripe that is still being filled is in no directory yet.
             boolean listed =
                     separate || plain.hubs().contains(Address.parse(report.hub().address()));
-            if (report.hub().separate() == separate && listed && !report.stranded()) {
+            if (report.hub().separate() == separate && listed && !report.hub().stranded()) {
                 counts.put(link, report.hub().workers());
             } else {
                 misplaced.addAll(Collections.nCopies(report.hub().workers(), link));

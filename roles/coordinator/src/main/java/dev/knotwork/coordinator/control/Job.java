@@ -17,12 +17,17 @@ final class Job {
     /** It is on a majority's disks, so its client may be told and its calls dealt. */
     boolean durable;
 
+    /** It had ended, and its client lacks some answers. So its run's counts allow for it already. */
+    boolean isRepeat;
+
     /** The calls that its client withdrew before it was durable. */
     final List<Ticket> withdrawn = new ArrayList<>(0);
 
     private final long bytes;
     private final BitSet answered = new BitSet();
+    private final BitSet discounted = new BitSet();
     private int unanswered;
+    private boolean isRecorded = true;
 
     Job(Change.Added added) {
         id = added.job();
@@ -55,13 +60,39 @@ final class Job {
     void answer(int index) {
         answered.set(index);
         unanswered--;
+        isRecorded = false;
     }
 
-    /** Takes the answered calls for unanswered, and returns them. */
-    List<Task> reopen() {
+    /** A call is withdrawn in place of being answered. */
+    void discount(int index) {
+        discounted.set(index);
+    }
+
+    int discounted() {
+        return discounted.cardinality();
+    }
+
+    /** Which calls are answered, if more are than when this was last asked. A new leader then need not deal those. */
+    List<Change.Part> record(long run) {
+        if (isRecorded) {
+            return List.of();
+        }
+        isRecorded = true;
+        Change.Part answers = new Change.Part(run, Change.Part.Kind.ANSWERED, id, answered.toByteArray());
+        return discounted.isEmpty()
+                ? List.of(answers)
+                : List.of(answers, new Change.Part(run, Change.Part.Kind.WITHDRAWN, id, discounted.toByteArray()));
+    }
+
+    /** Takes just these calls for answered, unless they are all. Returns the others that had been answered. */
+    List<Task> settle(BitSet calls) {
+        BitSet settled = calls.nextClearBit(0) < size() ? calls.get(0, size()) : new BitSet();
+        answered.andNot(settled);
         List<Task> again = answered.stream().mapToObj(tasks::get).toList();
         answered.clear();
-        unanswered = size();
+        answered.or(settled);
+        discounted.and(settled);
+        unanswered = size() - settled.cardinality();
         return again;
     }
 }

@@ -6,24 +6,37 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** What the control group replicates: the unfinished jobs, the latest runs, the salts and the epoch. Any thread may call it. */
+/** What the control group replicates: the unfinished jobs, the latest runs, the workers, the salts and the epoch. Any thread may call it. */
 public final class Ledger {
     /** How many runs without jobs are remembered. */
     static final int HISTORY = 300;
+
+    /** How many cancels are remembered. Each was a command of its own. */
+    private static final int MOST_CANCELS = 100_000;
 
     /** Least recently changed first. */
     private final SequencedMap<Long, Change.Header> headers = new LinkedHashMap<>();
 
     private final Map<Long, Map<Long, Change.Added>> jobs = new HashMap<>();
-    private final Map<String, Change.Salt> salts = new LinkedHashMap<>();
+
+    /** The latest last. An order that is repeated after a lost reply keeps its place. */
+    private final SequencedMap<String, Change.Salt> salts = new LinkedHashMap<>();
+
     private final Map<Long, Change.Details> details = new HashMap<>();
     private final Map<String, Change.Name> names = new LinkedHashMap<>();
+    private final SequencedSet<Change.Cancelled> cancels = new LinkedHashSet<>();
+    private final RunParts parts = new RunParts();
+    private Change.@Nullable Workers workers;
+    private Change.@Nullable Hubs hubs;
     private long epoch;
     private long latestCensus;
     private long retentionSeconds;
@@ -40,13 +53,29 @@ public final class Ledger {
                     }
                     forgetOldest();
                 }
+                case Change.Cancelled cancel -> {
+                    if (cancels.add(cancel) && cancels.size() > MOST_CANCELS) {
+                        cancels.removeFirst();
+                    }
+                }
                 case Change.Details latest -> {
                     if (headers.containsKey(latest.run())) {
                         details.put(latest.run(), latest);
                     }
                 }
+                case Change.Part part -> {
+                    if (headers.containsKey(part.run())) {
+                        parts.put(part);
+                    }
+                }
+                case Change.Workers latest -> workers = latest;
+                case Change.Hubs latest -> hubs = latest;
                 case Change.Name name -> names.put(name.address(), name);
-                case Change.Salt salt -> salts.put(salt.function(), salt);
+                case Change.Salt salt -> {
+                    if (!salt.equals(salts.get(salt.function()))) {
+                        salts.putLast(salt.function(), salt);
+                    }
+                }
                 case Change.Epoch next -> epoch = next.number();
                 case Change.CensusBegun begun -> latestCensus = begun.number();
                 case Change.Retention rule -> retentionSeconds = rule.seconds();
@@ -54,11 +83,14 @@ public final class Ledger {
                 case Change.Added added ->
                     jobs.computeIfAbsent(added.run(), unused -> new LinkedHashMap<>())
                             .put(added.job(), added);
-                case Change.Finished finished ->
+                case Change.Finished finished -> {
+                    parts.remove(finished.run(), Change.Part.Kind.ANSWERED, finished.job());
+                    parts.remove(finished.run(), Change.Part.Kind.WITHDRAWN, finished.job());
                     jobs.computeIfPresent(finished.run(), (unused, unfinished) -> {
                         unfinished.remove(finished.job());
                         return unfinished.isEmpty() ? null : unfinished;
                     });
+                }
             }
         }
     }
@@ -78,6 +110,9 @@ public final class Ledger {
                                 new Change.StripesInUse(stripesInUse())),
                         salts(),
                         names(),
+                        cancels(),
+                        workers().stream().toList(),
+                        hubs().stream().toList(),
                         contents())
                 .<Change>flatMap(List::stream)
                 .map(change -> Change.toEntry(List.of(change)));
@@ -96,6 +131,22 @@ public final class Ledger {
         return List.copyOf(names.values());
     }
 
+    synchronized boolean wasCancelled(long run) {
+        return cancels.contains(new Change.Cancelled(run));
+    }
+
+    private synchronized List<Change.Cancelled> cancels() {
+        return List.copyOf(cancels);
+    }
+
+    synchronized Optional<Change.Workers> workers() {
+        return Optional.ofNullable(workers);
+    }
+
+    synchronized Optional<Change.Hubs> hubs() {
+        return Optional.ofNullable(hubs);
+    }
+
     synchronized long epoch() {
         return epoch;
     }
@@ -112,13 +163,14 @@ public final class Ledger {
         return retentionSeconds;
     }
 
-    /** Each run's header, followed by its details and its unfinished jobs in the order of their acceptance. */
+    /** Each run's header, followed by its details, its unfinished jobs in the order of their acceptance, and its parts. */
     synchronized List<Change> contents() {
         List<Change> contents = new ArrayList<>();
         headers.forEach((run, header) -> {
             contents.add(header);
             Optional.ofNullable(details.get(run)).ifPresent(contents::add);
             contents.addAll(jobs.getOrDefault(run, Map.of()).values());
+            contents.addAll(parts.of(run));
         });
         return contents;
     }
@@ -129,6 +181,7 @@ public final class Ledger {
             Long run = oldest.next();
             if (!jobs.containsKey(run)) {
                 details.remove(run);
+                parts.removeAll(run);
                 oldest.remove();
             }
         }

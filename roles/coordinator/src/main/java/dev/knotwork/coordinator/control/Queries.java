@@ -3,6 +3,7 @@ package dev.knotwork.coordinator.control;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.knotwork.KnotworkException;
+import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.NodeMessage.Heat;
@@ -12,6 +13,7 @@ import dev.knotwork.protocol.NodeMessage.Reply;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.relay.Polls;
 import dev.knotwork.values.Key;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -36,6 +38,9 @@ final class Queries {
     private final Polls polls;
     private final Ledger ledger;
     private final Loop loop;
+
+    /** Replies that wait for a new leader to hear the coordinators, lest they show them as down. */
+    private final List<Runnable> early = new ArrayList<>();
 
     Queries(
             String name,
@@ -64,12 +69,16 @@ final class Queries {
             return;
         }
         try {
-            if (polls.waiting() >= MAX_WAITING) {
+            if (polls.waiting() + early.size() >= MAX_WAITING) {
                 throw new KnotworkException("Too many queries are waiting. Try again in a moment.");
             }
             switch (query.verb()) {
-                case "status" -> polls.then(() -> reply.accept(status()));
-                case "runs" -> reply.accept(runs.all().map(this::status).toList());
+                case "status" -> early.add(() -> reply.accept(status()));
+                case "runs" ->
+                    reply.accept(runs.all()
+                            .sorted(RunRecorder.order(loop.now()))
+                            .map(this::status)
+                            .toList());
                 case "run" -> {
                     Run run = run(query);
                     polls.then(() -> reply.accept(run.tally.summary(status(run))));
@@ -77,10 +86,6 @@ final class Queries {
                 case "logs" -> {
                     Run run = run(query);
                     polls.then(() -> reply.accept(run.tally.log()));
-                }
-                case "failed" -> {
-                    runs.fail(run(query), loop.now());
-                    reply.accept(true);
                 }
                 case "cancel" -> cancel(run(query), reply);
                 default ->
@@ -92,8 +97,17 @@ final class Queries {
         }
     }
 
+    /** Returns when to call it again. */
+    long tick(long now) {
+        if (!early.isEmpty() && coordinators.haveHadTheirSay(now)) {
+            early.forEach(polls::then);
+            early.clear();
+        }
+        return early.isEmpty() ? Long.MAX_VALUE : now + FailureTimes.CHECK_NANOS;
+    }
+
     private void cancel(Run run, Consumer<Object> reply) {
-        if (run.isActive() || run.isCancelled()) {
+        if (run.canBeCancelled()) {
             runs.cancel(run, loop.now(), () -> reply.accept(status(run)));
         } else {
             reply.accept(status(run));
@@ -117,7 +131,10 @@ final class Queries {
     }
 
     private Status status() {
-        List<Run> active = runs.all().filter(Run::isActive).toList();
+        List<Run> active = runs.all()
+                .filter(run -> run.state(loop.now()).isOpen())
+                .sorted(RunRecorder.order(loop.now()))
+                .toList();
         Set<Long> ids = active.stream().map(run -> run.id).collect(Collectors.toSet());
         return new Status(
                 name,
@@ -130,6 +147,7 @@ final class Queries {
                         .toList(),
                 fleet.workers(),
                 fleet.lostWorkers(loop.now()),
+                fleet.lostHubs(loop.now()),
                 active.stream().map(this::status).toList(),
                 hotKeys(),
                 stalls.longest(ids::contains),

@@ -4,10 +4,15 @@ import static dev.knotwork.protocol.relay.Patience.sendDown;
 
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.protocol.RunMessage.Ending;
+import dev.knotwork.protocol.RunMessage.Settled;
+import dev.knotwork.protocol.RunSummary;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.WorkMessage.Answer;
+import dev.knotwork.values.call.Outcomes;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -21,14 +26,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One run, as the control leader knows it. */
 final class Run {
-    /** How often the details of a run that is under way are written for the next leader. */
-    private static final long RECORD_NANOS = 5_000_000_000L;
-
     private static final int RECORDED_FUNCTIONS = 200;
 
     private static final long DUE_NANOS = 1_000_000_000;
 
+    /** How long a client has to come back, if it has fallen silent or has lost its hub or its leader. */
+    private static final long RETURN_NANOS = 15_000_000_000L;
+
     final long id;
+    final RunRecorder.Mark mark = new RunRecorder.Mark();
     final Backlog backlog = new Backlog();
     final Tally tally = new Tally();
     final Map<Long, Job> jobs = new HashMap<>();
@@ -40,10 +46,13 @@ final class Run {
     @Nullable
     Dealer dealer;
 
-    long expected;
+    final Outbox outbox;
 
-    /** Its client has said that it is leaving. */
-    boolean departed;
+    /** What its client last said about a job that it repeats. */
+    @Nullable
+    Settled settled;
+
+    long expected;
 
     private final String name;
     private final String user;
@@ -51,10 +60,14 @@ final class Run {
     private final SteadyRate rate = new SteadyRate();
     private long started;
     private long startedMillis;
-    private long recordAt;
-    private boolean failed;
 
-    /** A new leader deals the unfinished jobs whole, but what had finished is not shown as undone. */
+    /** Null until its client has said goodbye, or it is cancelled. */
+    private @Nullable Ending ending;
+
+    /** Until when a client that has gone without a goodbye is expected back. */
+    private long awaitedUntil = Long.MIN_VALUE;
+
+    /** What had finished is not shown as undone when a new leader deals it again. */
     private long finishedBefore;
 
     private long accepted;
@@ -62,17 +75,19 @@ final class Run {
     private boolean cancelled;
     private long dropped;
 
+    /** The withdrawn calls of its unfinished jobs. They are taken off {@link #accepted} when their job ends. */
+    private long withdrawn;
+
     /** When it last had a client or an unfinished job. */
     private long lastActive;
-
-    private boolean wasActive;
 
     /** Its oldest unanswered call when it last looked, and when to look again. */
     private @Nullable Ticket oldest;
 
     private long dueAt;
 
-    Run(Change.Header header, Backlog cluster, long now) {
+    Run(Change.Header header, Backlog cluster, Outbox.Room room, long now) {
+        this.outbox = new Outbox(header.run(), room, this::tell);
         this.id = header.run();
         this.name = header.name();
         this.user = header.user();
@@ -83,42 +98,90 @@ final class Run {
         this.cluster = cluster;
         this.started = now - header.nanos();
         this.lastActive = now;
+        // The first release recorded no details, and showed every run that it had not cancelled as finished.
+        this.ending = cancelled ? Ending.CANCELLED : Ending.FINISHED;
     }
 
-    /** Notes the time of day for a run that is new. */
-    void begin() {
-        startedMillis = System.currentTimeMillis();
+    /** Its client is here. A run that is new, or of which no details are known, begins now. */
+    void begin(long millis) {
+        if (startedMillis == 0 && !cancelled) {
+            startedMillis = millis;
+            ending = null;
+        }
     }
 
-    /** Takes over from an earlier leader. The clock goes on from its start, in case the run is not over. */
+    /** Takes over from an earlier leader. */
     void restore(RunDetails details, long now) {
         startedMillis = details.startedMillis();
         finishedBefore = details.finished();
         expected = details.expected();
-        departed = details.departed();
-        failed = details.failed();
+        ending = cancelled && details.ending() == null ? Ending.CANCELLED : details.ending();
+        awaitedUntil = details.awaited() ? now + RETURN_NANOS : Long.MIN_VALUE;
         tally.inherit(details.functions());
-        if (startedMillis > 0) {
-            long nanos = lastActive - started;
-            started = now - Math.max(nanos, (System.currentTimeMillis() - startedMillis) * 1_000_000);
-            lastActive = started + nanos;
+        rate.inherit(details.callsPerSecond(), now - started);
+        mark.turn = details.turn();
+    }
+
+    void restore(Change.Part part) {
+        Job job = jobs.get(part.key());
+        if (part.kind() == Change.Part.Kind.USAGE || part.kind() == Change.Part.Kind.LOG) {
+            tally.restore(part);
+        } else if (job != null && part.kind() == Change.Part.Kind.ANSWERED) {
+            settle(job, part.bytes());
+        } else if (job != null) {
+            BitSet.valueOf(part.bytes()).stream().forEach(job::discount);
+            withdrawn += job.discounted();
         }
     }
 
-    /** A program whose run is cancelled ends with an error too, but that is not why the run ended. */
-    void fail() {
-        failed |= !cancelled;
+    /** Its client says how long it has lasted, which counts the time between leaders without comparing their clocks. */
+    void aged(long nanos, long now) {
+        if (ending == null) {
+            lastActive = now;
+            started = Math.min(started, now - nanos);
+        }
     }
 
-    /** Whether its details are due to be written again. */
-    boolean isDueToRecord(long now) {
-        return now >= recordAt;
+    /** Its client has said goodbye. A program whose run is cancelled ends with an error too, but the first reason stands. */
+    void endAs(Ending how) {
+        ending = ending == null ? how : ending;
     }
 
-    Change.Details record(long now) {
-        recordAt = now + RECORD_NANOS;
-        var functions = tally.functions().stream().limit(RECORDED_FUNCTIONS).toList();
-        return new RunDetails(startedMillis, finished(), expected, departed, failed, functions).toChange(id);
+    /** A worker has answered. With no client to judge that, an exception fails the run. */
+    void noteOutcome(Answer answer) {
+        Job job = jobs.get(answer.ticket().job());
+        if (ending == Ending.FINISHED
+                && job != null
+                && job.awaits(answer.ticket().index())
+                && Outcomes.isThrown(answer.outcome())) {
+            ending = Ending.FAILED;
+        }
+    }
+
+    /** A call is about to be withdrawn. Unless it has its answer already, it counts as neither made nor finished. */
+    void noteWithdrawal(Ticket ticket) {
+        Job job = jobs.get(ticket.job());
+        if (job != null && !job.isRepeat && job.awaits(ticket.index())) {
+            job.discount(ticket.index());
+            withdrawn++;
+        }
+    }
+
+    long accepted() {
+        return accepted;
+    }
+
+    RunDetails details(long turn, long now) {
+        var functions = state(now).isOpen() ? List.<RunSummary.Totals>of() : tally.functions();
+        return new RunDetails(
+                startedMillis,
+                finished(),
+                expected,
+                ending,
+                isAwaited(now),
+                turn,
+                callsPerSecond(now),
+                functions.stream().limit(RECORDED_FUNCTIONS).toList());
     }
 
     /** How many of its calls are with hubs and workers. */
@@ -126,27 +189,25 @@ final class Run {
         return dealer == null ? 0 : dealer.dealt();
     }
 
-    boolean hasCalls() {
-        return accepted > 0;
-    }
-
     Change.Header header() {
         return new Change.Header(id, name, user, accepted, lastJob, cancelled, dropped, lastActive - started);
     }
 
-    /** Keeps its clock. Returns whether it has just stopped, with calls to show for its time. */
-    boolean tick(long now) {
-        boolean stopped = wasActive && !isActive() && accepted > 0;
-        wasActive = isActive();
-        if (wasActive) {
+    /** Keeps its clock. */
+    void tick(long now) {
+        if (isActive()) {
             lastActive = now;
             rate.note(finished(), now);
         }
-        return stopped;
     }
 
     long idleNanos(long now) {
         return now - lastActive;
+    }
+
+    /** Whether it has unfinished calls, or its client may still make some. */
+    boolean canBeCancelled() {
+        return ending == null || ending == Ending.CANCELLED || !jobs.isEmpty();
     }
 
     boolean isCancelled() {
@@ -154,12 +215,20 @@ final class Run {
     }
 
     boolean isActive() {
-        return !isCancelled() && (!clientHubs.isEmpty() || !jobs.isEmpty());
+        return !isCancelled() && ((ending == null && !clientHubs.isEmpty()) || !jobs.isEmpty());
     }
 
     /** Whether it is open, and its client is out of reach but may come back. */
     boolean awaitsClient() {
-        return dealer != null && clientHubs.isEmpty() && !departed;
+        return dealer != null && clientHubs.isEmpty() && ending == null;
+    }
+
+    /** This hub no longer has its client. */
+    void lose(Link hub, boolean silent, long now) {
+        if (clientHubs.remove(hub) && clientHubs.isEmpty()) {
+            awaitedUntil = now + (silent ? RETURN_NANOS : RunBook.LINGER_NANOS);
+            outbox.discard();
+        }
     }
 
     void tell(Message message) {
@@ -170,7 +239,8 @@ final class Run {
 
     /** Adds a job's calls to the total, unless it repeats one that was counted. */
     void count(Job job, boolean repeat) {
-        if (!repeat || job.id > lastJob) {
+        job.isRepeat = repeat && job.id <= lastJob;
+        if (!job.isRepeat) {
             accepted += job.size();
             lastJob = Math.max(lastJob, job.id);
         }
@@ -189,13 +259,21 @@ final class Run {
         }
     }
 
-    /** Deals a job's answered calls again. Outcomes are not kept here, but what they rest on is saved. */
+    /** Deals again what its client lacks of a job. Outcomes are not kept here, but what they rest on is saved. */
     void repeat(Job job) {
-        List<Task> again = job.reopen();
-        grow(again.size(), 0);
+        List<Task> again = settle(job, settled != null && settled.job() == job.id ? settled.calls() : new byte[0]);
         if (dealer != null) {
             dealer.putBack(again);
         }
+    }
+
+    private List<Task> settle(Job job, byte[] calls) {
+        int before = job.unanswered();
+        withdrawn -= job.discounted();
+        List<Task> again = job.settle(BitSet.valueOf(calls));
+        withdrawn += job.discounted();
+        grow(job.unanswered() - before, 0);
+        return again;
     }
 
     boolean awaits(Task task) {
@@ -229,6 +307,17 @@ final class Run {
         return Optional.ofNullable(oldest).filter(ticket -> ticket.equals(before));
     }
 
+    /** Deals a call again later, since there is no room for its answer. */
+    void postpone(Ticket ticket) {
+        Job job = jobs.get(ticket.job());
+        if (dealer != null) {
+            dealer.answered(ticket);
+            if (job != null && job.awaits(ticket.index())) {
+                dealer.putBack(List.of(job.tasks.get(ticket.index())));
+            }
+        }
+    }
+
     /** Passes on a call's first answer. Returns whether that finished its job. */
     boolean answer(Answer answer, long now) {
         Ticket ticket = answer.ticket();
@@ -239,7 +328,9 @@ final class Run {
         if (job == null || !job.awaits(ticket.index())) {
             return false;
         }
-        tell(answer);
+        if (!clientHubs.isEmpty()) {
+            outbox.add(answer);
+        }
         job.answer(ticket.index());
         backlog.finishOne(now);
         cluster.finishOne(now);
@@ -247,48 +338,69 @@ final class Run {
             return false;
         }
         jobs.remove(job.id);
+        writeOff(job.discounted());
         grow(0, -job.bytes());
         return true;
     }
 
     void cancel() {
+        ending = ending == Ending.FAILED ? ending : Ending.CANCELLED;
+        dropCalls();
+    }
+
+    /** It takes no more jobs either. */
+    void dropCalls() {
         cancelled = true;
         dropped += backlog.calls();
         grow(-backlog.calls(), -backlog.bytes());
         jobs.clear();
+        writeOff(withdrawn);
+        outbox.discard();
     }
 
-    /** Not every item of a map makes a call, so a run that has finished has made all the calls that it meant to. */
+    /** Not every item of a map makes a call, and not every call is needed, so a run that has finished has made all the calls that it meant to. */
     Status.Run status(long now) {
+        Status.State state = state(now);
+        long made = state == Status.State.FINISHED ? finished() : accepted - withdrawn;
         return new Status.Run(
                 HexFormat.of().toHexDigits(id),
                 name,
                 user,
-                state(),
-                accepted,
+                state,
+                made,
                 finished(),
-                state() == Status.State.FINISHED ? Math.min(expected, accepted) : expected,
+                state == Status.State.FINISHED ? Math.min(expected, made) : expected,
                 tally.executions(),
                 startedMillis,
                 ((isActive() ? now : lastActive) - started) / 1e9,
-                isActive() ? rate.perSecond(finished(), now) : 0);
+                callsPerSecond(now));
+    }
+
+    private double callsPerSecond(long now) {
+        return isActive() ? rate.perSecond(finished(), now) : 0;
     }
 
     private long finished() {
-        return Math.max(finishedBefore, accepted - backlog.calls() - dropped);
+        return Math.max(finishedBefore, accepted - withdrawn - backlog.calls() - dropped);
     }
 
-    private Status.State state() {
-        if (failed && (jobs.isEmpty() || cancelled)) {
-            return Status.State.FAILED;
+    Status.State state(long now) {
+        if (ending == null && !clientHubs.isEmpty()) {
+            return Status.State.RUNNING;
         }
-        if (cancelled) {
-            return Status.State.CANCELLED;
+        if (!jobs.isEmpty() || isAwaited(now)) {
+            return Status.State.DETACHED;
         }
-        if (!isActive()) {
-            return !departed && finished() < expected ? Status.State.ABANDONED : Status.State.FINISHED;
-        }
-        return clientHubs.isEmpty() ? Status.State.DETACHED : Status.State.RUNNING;
+        return ending == null ? Status.State.ABANDONED : Status.State.valueOf(ending.name());
+    }
+
+    private boolean isAwaited(long now) {
+        return ending == null && (!clientHubs.isEmpty() || now < awaitedUntil);
+    }
+
+    private void writeOff(long withdrawnCalls) {
+        accepted -= withdrawnCalls;
+        withdrawn -= withdrawnCalls;
     }
 
     private void grow(long calls, long bytes) {

@@ -5,13 +5,18 @@ import dev.knotwork.protocol.NodeMessage.Report;
 import dev.knotwork.protocol.NodeMessage.Usage;
 import dev.knotwork.protocol.RunMessage;
 import dev.knotwork.protocol.RunMessage.Accepted;
+import dev.knotwork.protocol.RunMessage.Age;
 import dev.knotwork.protocol.RunMessage.Cancel;
-import dev.knotwork.protocol.RunMessage.Close;
+import dev.knotwork.protocol.RunMessage.Checkpoint;
+import dev.knotwork.protocol.RunMessage.Ending;
 import dev.knotwork.protocol.RunMessage.Expect;
+import dev.knotwork.protocol.RunMessage.Goodbye;
 import dev.knotwork.protocol.RunMessage.Open;
 import dev.knotwork.protocol.RunMessage.Printed;
 import dev.knotwork.protocol.RunMessage.Refused;
+import dev.knotwork.protocol.RunMessage.Settled;
 import dev.knotwork.protocol.RunMessage.Submit;
+import dev.knotwork.protocol.RunMessage.Unlinked;
 import dev.knotwork.protocol.RunMessage.Urge;
 import dev.knotwork.protocol.RunMessage.Withdraw;
 import dev.knotwork.protocol.Ticket;
@@ -24,6 +29,7 @@ import dev.knotwork.protocol.relay.PeerLiveness;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.content.Envelope;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,12 +52,16 @@ final class RunBook {
 
     private static final byte[] WITHDRAWN = Outcomes.failure("The call was withdrawn.");
 
+    private final Ledger ledger;
     private final LedgerWriter writer;
+    private final RunRecorder recorder;
+    private final InstantSource clock;
     private final Fleet fleet;
     private final Coordinators coordinators;
     private final long memoryBytes;
     private final Backlog backlog = new Backlog();
     private final Admission admission;
+    private final Outbox.Room room;
     private final PeerLiveness peers =
             new PeerLiveness(() -> eachDealer(Dealer::reconsider), hub -> eachDealer(dealer -> dealer.recall(hub)));
     private final Map<Long, Run> open = new LinkedHashMap<>();
@@ -60,17 +70,30 @@ final class RunBook {
     /** What the hubs were last told, or null if they must be told again. */
     private @Nullable Runs announced;
 
-    RunBook(Ledger ledger, LedgerWriter writer, Fleet fleet, Coordinators coordinators, long memoryBytes, long now) {
+    RunBook(
+            Ledger ledger,
+            LedgerWriter writer,
+            Fleet fleet,
+            Coordinators coordinators,
+            ControlConfig config,
+            long now) {
+        this.recorder = new RunRecorder(writer);
+        this.clock = config.clock();
+        this.ledger = ledger;
         this.writer = writer;
         this.fleet = fleet;
         this.coordinators = coordinators;
-        this.memoryBytes = memoryBytes;
+        this.memoryBytes = config.memoryBytes();
         this.admission = new Admission(backlog, memoryBytes);
+        this.room = new Outbox.Room(memoryBytes / 2);
         for (Change change : ledger.contents()) {
             if (change instanceof Change.Header header) {
-                ended.put(header.run(), new Run(header, backlog, now));
+                ended.put(header.run(), new Run(header, backlog, room, now));
             } else if (change instanceof Change.Details details) {
-                Objects.requireNonNull(find(details.run())).restore(RunDetails.of(details), now);
+                Run run = Objects.requireNonNull(find(details.run()));
+                run.restore(RunDetails.of(details, run.isCancelled()), now);
+            } else if (change instanceof Change.Part part) {
+                Objects.requireNonNull(find(part.run())).restore(part);
             } else if (change instanceof Change.Added added) {
                 Run run = Objects.requireNonNull(find(added.run()));
                 Job job = new Job(added);
@@ -79,6 +102,7 @@ final class RunBook {
                 run.start(job);
             }
         }
+        all().forEach(run -> recorder.inherit(run, now));
         eachDealer(dealer -> dealer.inherit(
                 () -> fleet.links().stream().mapToInt(fleet::slotsOf).sum()));
     }
@@ -110,13 +134,6 @@ final class RunBook {
                 });
     }
 
-    void departed(long id) {
-        Run run = find(id);
-        if (run != null) {
-            run.departed = true;
-        }
-    }
-
     void opened(Link hub) {
         peers.opened(hub);
         if (announced != null) {
@@ -124,21 +141,28 @@ final class RunBook {
         }
     }
 
-    void closed(Link hub) {
+    void closed(Link hub, long now) {
         peers.closed(hub);
-        all().forEach(run -> run.clientHubs.remove(hub));
+        all().forEach(run -> run.lose(hub, true, now));
         eachDealer(dealer -> dealer.closed(hub));
     }
 
     void received(Link hub, RunMessage message, long now) {
         Run run = find(message.run());
+        if (run != null) {
+            recorder.watch(run);
+        }
         switch (message) {
             case Open request -> open(hub, request, run, now);
             case Submit submit -> submit(hub, submit, run, now);
             case Expect expect when run != null -> run.expected = expect.calls();
+            case Age age when run != null -> run.aged(age.nanos(), now);
             case Withdraw withdraw when run != null -> withdraw(run, withdraw.tickets(), now);
             case Urge urge when run != null && run.urge(urge.ticket(), now) -> tellDue(run, urge.ticket());
-            case Close unused when run != null -> run.clientHubs.remove(hub);
+            case Unlinked unlinked when run != null -> run.lose(hub, unlinked.silent(), now);
+            case Goodbye goodbye when run != null -> leave(hub, run, goodbye, now);
+            case Settled settled when run != null -> run.settled = settled;
+            case Checkpoint checkpoint when run != null -> run.outbox.read(checkpoint.bytes());
             case Cancel unused when run != null -> cancel(run, now, () -> {});
             case Printed printed when run != null -> run.tally.print(printed.text());
             default -> {}
@@ -147,7 +171,20 @@ final class RunBook {
 
     void answer(Answer answer, long now) {
         Run run = open.get(answer.run());
-        if (run != null && run.answer(answer, now)) {
+        if (run != null && run.outbox.isFull()) {
+            run.postpone(answer.ticket());
+        } else if (run != null) {
+            run.noteOutcome(answer);
+            answer(run, answer, now);
+        }
+    }
+
+    private void answer(Run run, Answer answer, long now) {
+        long accepted = run.accepted();
+        if (run.answer(answer, now)) {
+            if (run.accepted() != accepted) {
+                writer.writeLazily(run.header(), now);
+            }
             writer.writeLazily(new Change.Finished(run.id, answer.ticket().job()), now);
         }
     }
@@ -158,7 +195,8 @@ final class RunBook {
             if (job != null && !job.durable) {
                 job.withdrawn.add(ticket);
             } else {
-                answer(new Answer(run.id, ticket, WITHDRAWN), now);
+                run.noteWithdrawal(ticket);
+                answer(run, new Answer(run.id, ticket, WITHDRAWN), now);
             }
         }
         if (!tickets.isEmpty()) {
@@ -183,6 +221,7 @@ final class RunBook {
             Run run = find(usage.run());
             if (run != null) {
                 run.tally.add(report, usage);
+                recorder.watch(run);
             }
         }
     }
@@ -191,10 +230,20 @@ final class RunBook {
     void cancel(Run run, long now, Runnable then) {
         run.cancel();
         end(run);
-        writer.write(List.of(run.header(), run.record(now)), () -> {
+        recorder.write(run, now, () -> {});
+        writer.write(List.of(new Change.Cancelled(run.id)), () -> {
             run.tell(new Cancel(run.id));
             then.run();
         });
+    }
+
+    private void leave(Link hub, Run run, Goodbye goodbye, long now) {
+        run.endAs(goodbye.ending());
+        if (goodbye.dropsCalls() || goodbye.ending() == Ending.CANCELLED) {
+            run.dropCalls();
+            end(run);
+        }
+        recorder.write(run, now, () -> hub.send(goodbye, 0));
     }
 
     /** Deals, ends the runs that are over, and tells the hubs which are open. Returns when to call it again. */
@@ -204,35 +253,18 @@ final class RunBook {
         }
         long next = peers.tick(now);
         for (Run run : List.copyOf(open.values())) {
-            boolean stopped = run.tick(now);
-            boolean over = run.idleNanos(now) >= LINGER_NANOS;
-            if (stopped || over || (run.isActive() && run.isDueToRecord(now))) {
-                record(run, now);
-            }
-            if (over) {
+            run.tick(now);
+            if (run.idleNanos(now) >= LINGER_NANOS) {
                 end(run);
             }
             if (run.dealer != null) {
-                next = Math.min(next, run.dealer.tick(now));
+                next = run.outbox.isBehind() ? next : Math.min(next, run.dealer.tick(now));
                 run.due(now).ifPresent(ticket -> tellDue(run, ticket));
             }
         }
+        recorder.tick(now);
         announce(now);
         return next;
-    }
-
-    /** Its program has ended with an error. */
-    void fail(Run run, long now) {
-        run.fail();
-        record(run, now);
-    }
-
-    /** Writes a run's time, progress and table for the next leader. */
-    private void record(Run run, long now) {
-        if (run.hasCalls()) {
-            writer.writeLazily(run.header(), now);
-            writer.writeLazily(run.record(now), now);
-        }
     }
 
     private void eachDealer(Consumer<Dealer> action) {
@@ -241,7 +273,10 @@ final class RunBook {
 
     private void announce(long now) {
         List<OpenRun> runs = new ArrayList<>(open.size());
-        open.forEach((id, run) -> runs.add(new OpenRun(id, run.dealer != null && run.dealer.hasBacklog(now))));
+        open.forEach((id, run) -> runs.add(
+                run.dealer == null
+                        ? new OpenRun(id, false, false)
+                        : new OpenRun(id, run.dealer.hasBacklog(now), run.dealer.hasOverdue())));
         if (announced == null || !announced.runs().equals(runs)) {
             announced = new Runs(runs);
             fleet.tellAll(announced);
@@ -249,24 +284,27 @@ final class RunBook {
     }
 
     private void open(Link hub, Open request, @Nullable Run known, long now) {
-        Change.Header header =
-                new Change.Header(request.run(), shorten(request.name()), shorten(request.user()), 0, -1, false, 0, 0);
-        Run run = known != null ? known : new Run(header, backlog, now);
-        if (known == null) {
-            run.begin();
-        }
+        boolean cancelled = ledger.wasCancelled(request.run());
+        Change.Header header = new Change.Header(
+                request.run(), shorten(request.name()), shorten(request.user()), 0, -1, cancelled, 0, 0);
+        Run run = known != null ? known : new Run(header, backlog, room, now);
+        run.begin(clock.millis());
         run.clientHubs.add(hub);
+        recorder.watch(run);
+        recorder.writeIfDue(run, now);
         hub.send(new RunMessage.Opened(run.id), 0);
+        run.outbox.relinked();
         if (run.isCancelled()) {
             run.tell(new Cancel(run.id));
+            end(run);
         } else if (run.dealer == null && !admit(run)) {
             end(run);
         }
     }
 
     private void submit(Link hub, Submit submit, @Nullable Run run, long now) {
-        if (run != null && run.isCancelled()) {
-            hub.send(new Cancel(run.id), 0);
+        if (run != null ? run.isCancelled() : ledger.wasCancelled(submit.run())) {
+            hub.send(new Cancel(submit.run()), 0);
             return;
         }
         if (run == null || (run.dealer == null && !admit(run))) {
@@ -308,6 +346,7 @@ final class RunBook {
         }
         run.count(job, submit.accepted());
         run.add(job);
+        run.repeat(job);
         writer.write(List.of(run.header(), added), () -> {
             if (!run.isCancelled()) {
                 run.tell(new Accepted(run.id, job.id));

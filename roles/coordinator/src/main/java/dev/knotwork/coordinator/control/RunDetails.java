@@ -1,41 +1,43 @@
 package dev.knotwork.coordinator.control;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.knotwork.protocol.RunMessage.Ending;
 import dev.knotwork.protocol.RunSummary;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a leader has seen of a run, kept in the control log so that the next leader shows the same. No answer depends on
- * it. It is stored as JSON, so the names of its components are part of the log's format.
+ * What a leader has seen of a run, kept in the control log as {@link Json} so that the next leader shows the same. No answer
+ * depends on it.
  *
  * @param startedMillis the time of day at which it opened, or 0 if that is not known
- * @param departed its client said that it was leaving
- * @param failed its program ended with an error
+ * @param ending null until its client has said goodbye, or it is cancelled
+ * @param awaited its client was connected, or was expected back
+ * @param turn its place in the order in which runs have opened or ended
+ * @param functions the totals of a run that has ended, which outlast its {@link RunParts}
  */
 record RunDetails(
         long startedMillis,
         long finished,
         long expected,
-        boolean departed,
-        boolean failed,
+        @Nullable Ending ending,
+        boolean awaited,
+        long turn,
+        double callsPerSecond,
         List<RunSummary.Totals> functions) {
-    private static final ObjectMapper JSON = new ObjectMapper();
 
-    static RunDetails of(Change.Details change) {
-        try {
-            return JSON.readValue(change.json(), RunDetails.class);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+    static RunDetails of(Change.Details change, boolean cancelled) {
+        ObjectNode tree = Json.read(change.json(), ObjectNode.class);
+        // Earlier releases wrote these two in place of the ending.
+        if (tree.path("failed").asBoolean()) {
+            tree.put("ending", Ending.FAILED.name());
+        } else if (tree.path("departed").asBoolean() && !cancelled) {
+            tree.put("ending", Ending.FINISHED.name());
         }
+        return Json.read(Json.write(tree.remove(List.of("failed", "departed"))), RunDetails.class);
     }
 
     Change.Details toChange(long run) {
-        try {
-            return new Change.Details(run, JSON.writeValueAsBytes(this));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return new Change.Details(run, Json.write(this));
     }
 }

@@ -1,7 +1,7 @@
 package dev.knotwork.coordinator.control;
 
 import dev.knotwork.KnotworkException;
-import java.util.Comparator;
+import dev.knotwork.values.content.Recomputable;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -13,34 +13,43 @@ final class Salts {
 
     private static final int MOST_NAME_CHARS = 200;
 
-    private static final String IDENTIFIER = "\\p{javaJavaIdentifierStart}[\\p{javaJavaIdentifierPart}&&\\P{Cc}]*";
+    private static final String CHARACTER = "[\\p{javaJavaIdentifierPart}&&\\P{Cc}]";
+    private static final String METHOD = "\\p{javaJavaIdentifierStart}" + CHARACTER + "*";
 
-    /** Sets a name apart from those that release 0.1.0 stored, whose salts are in first answers' keys and must stay. */
-    private static final String MARK = "=";
+    /** A package or a class. The name of a local or anonymous class begins with a digit. */
+    private static final String OWNER = "[\\p{javaJavaIdentifierStart}\\d]" + CHARACTER + "*";
+
+    /** Sets a name apart from those that earlier builds stored, whose salts are in first answers' keys and must stay. */
+    private static final String MARK = "==";
 
     private Salts() {}
 
     static Change.Salt of(String function, long number) {
-        return new Change.Salt(MARK + function, number);
+        return new Change.Salt(storedName(function), number);
     }
 
-    /** A line for each function: its stored name, a space, and its salt. */
+    private static String storedName(String function) {
+        return function.startsWith(Recomputable.KEEP) ? function : MARK + function;
+    }
+
+    /** A line for each function, the latest last: its stored name, a space, and its salt. */
     static String list(Ledger ledger) {
         return ledger.salts().stream()
-                .sorted(Comparator.comparing(Change.Salt::function))
                 .map(salt -> salt.function() + " " + HexFormat.of().toHexDigits(salt.number()))
                 .collect(Collectors.joining("\n"));
     }
 
     /** Throws unless a function of this name may be given a new salt. */
     static void check(Ledger ledger, String function) {
-        if (function.length() > MOST_NAME_CHARS || !function.matches(IDENTIFIER + "(\\." + IDENTIFIER + ")+")) {
+        String name = function.replaceFirst("^" + Recomputable.KEEP, "");
+        if (name.length() > MOST_NAME_CHARS || !name.matches("(" + OWNER + "\\.)+" + METHOD)) {
             throw new KnotworkException("Name a function by its class and method, such as com.acme.Model.value, in at"
                     + " most " + MOST_NAME_CHARS + " characters.");
         }
         List<Change.Salt> salts = ledger.salts();
         if (salts.size() >= MOST_NAMES
-                && salts.stream().noneMatch(salt -> salt.function().equals(MARK + function))) {
+                && !function.equals(Recomputable.FROM_FIRST_ANSWERS)
+                && salts.stream().noneMatch(salt -> salt.function().equals(storedName(function)))) {
             throw new KnotworkException("The cluster lists " + MOST_NAMES + " dropped functions, which is its limit."
                     + " Edit the function instead, or use `knotwork forget`.");
         }

@@ -6,8 +6,11 @@ import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.WorkMessage.Abstain;
 import dev.knotwork.protocol.WorkMessage.Break;
 import dev.knotwork.protocol.WorkMessage.Edge;
+import dev.knotwork.protocol.WorkMessage.LockWait;
 import dev.knotwork.values.Key;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,15 +22,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The waits that have stalled anywhere in the cluster, and the search for cycles among them.
  *
- * <p>Functions are pure, so if a call once waited for another it always will. Edges from different moments and
- * different runs therefore make a true cycle, and no snapshot is needed. They expire only to save memory.
+ * <p>Functions are pure, so if a call once waited for another it always will in the same bundle. Edges from different
+ * moments and different runs therefore make a true cycle, and no snapshot is needed. They expire only to save memory.
+ *
+ * <p>In another bundle, which may have another locale, the same call can make other calls. A cycle through several is
+ * a deadlock but no error. The lowest bundle in it takes over the next call, until it is through or has a cycle alone.
  */
 final class Stalls {
     private static final long EXPIRY_NANOS = 10_000_000_000L;
@@ -36,7 +45,7 @@ final class Stalls {
     /** A search blocks the loop, so a large graph is searched less often. */
     private static final long SEARCH_NANOS_PER_EDGE = 10_000;
 
-    /** Further edges are ignored. Those of a cycle outlast all others, so they get in at last. */
+    /** At this many, half are dropped. A wait that lasts is reported again. */
     private static final int MAX_EDGES = 200_000;
 
     private static final int MAX_BREAKS = 256;
@@ -49,11 +58,14 @@ final class Stalls {
     /** A wait is a second old when it is first reported. */
     private static final long AGE_NANOS = 1_000_000_000;
 
-    private final Map<Key, Map<Key, Stall>> graph = new LinkedHashMap<>();
+    private final Map<Node, Map<Key, Stall>> graph = new LinkedHashMap<>();
+    private final LockCycles lockCycles = new LockCycles();
     private final Consumer<Message> tellAll;
     private int edges;
     private boolean grown;
     private long nextSearch;
+
+    private record Node(long bundle, Key call) {}
 
     private static final class Stall {
         final Edge edge;
@@ -65,10 +77,14 @@ final class Stalls {
             this.edge = edge;
             this.since = since;
         }
+
+        Node child() {
+            return new Node(edge.bundle(), edge.child());
+        }
     }
 
     /** A call on the search's path, the edge that led to it, and its waits that are yet to be followed. */
-    private record Step(Key call, @Nullable Edge via, Iterator<Stall> waits) {}
+    private record Step(Node call, @Nullable Stall via, Iterator<Stall> waits) {}
 
     /** @param tellAll sends a message to every hub */
     Stalls(Consumer<Message> tellAll) {
@@ -76,14 +92,14 @@ final class Stalls {
     }
 
     void add(Link hub, Edge edge, long now) {
-        Stall stall = waitsOf(edge.parent()).get(edge.child());
+        Node parent = new Node(edge.bundle(), edge.parent());
+        Stall stall = waitsOf(parent).get(edge.child());
         if (stall == null) {
             if (edges >= MAX_EDGES) {
-                return;
+                makeRoom(now);
             }
             stall = new Stall(edge, now - AGE_NANOS);
-            graph.computeIfAbsent(edge.parent(), unused -> new LinkedHashMap<>(2))
-                    .put(edge.child(), stall);
+            graph.computeIfAbsent(parent, unused -> new LinkedHashMap<>(2)).put(edge.child(), stall);
             edges++;
             grown = true;
         }
@@ -93,22 +109,60 @@ final class Stalls {
         }
     }
 
+    /**
+     * Drops calls that nothing waits for, and what only they waited for. So a cycle stays, and the part of one that is
+     * known has an even chance, however long it is and whatever crowd waits beside it.
+     */
+    private void makeRoom(long now) {
+        Map<Node, Integer> waiters = new HashMap<>();
+        graph.values().forEach(waits -> waits.values().forEach(stall -> waiters.merge(stall.child(), 1, Integer::sum)));
+        List<Node> free = new ArrayList<>(graph.keySet());
+        free.removeIf(waiters::containsKey);
+        Collections.shuffle(free, new SplittableRandom(now));
+        while (edges > MAX_EDGES / 2 && !graph.isEmpty()) {
+            // Only cycles are left if none is free, and the search needs only some of those.
+            Node node = free.isEmpty() ? graph.keySet().iterator().next() : free.removeLast();
+            for (Stall stall : waitsOf(node).values()) {
+                edges--;
+                if (waiters.merge(stall.child(), -1, Integer::sum) == 0) {
+                    free.add(stall.child());
+                }
+            }
+            graph.remove(node);
+        }
+    }
+
+    void add(Link hub, LockWait wait, long now) {
+        lockCycles.add(hub, wait, now);
+    }
+
     /** Returns when to call it again. */
     long tick(long now) {
-        if (edges > 0 && now >= nextSearch) {
+        if (hasWaits() && now >= nextSearch) {
             graph.values().removeIf(waits -> {
                 waits.values().removeIf(stall -> now - stall.reported > EXPIRY_NANOS);
                 return waits.isEmpty();
             });
             if (grown) {
                 Set<Long> brokenRuns = new LinkedHashSet<>();
-                grown = !search(brokenRuns);
+                grown = !search(
+                        graph.keySet(), Edge::bundle, node -> waitsOf(node).values(), cycle -> fail(cycle, brokenRuns));
+                searchAcrossBundles();
                 brokenRuns.forEach(run -> tellAll.accept(new Abstain(run)));
             }
+            lockCycles.search(
+                    graph.values().stream()
+                            .flatMap(waits -> waits.values().stream())
+                            .map(stall -> stall.edge),
+                    now);
             edges = graph.values().stream().mapToInt(Map::size).sum();
             nextSearch = now + Math.max(SEARCH_NANOS, edges * SEARCH_NANOS_PER_EDGE);
         }
-        return edges > 0 ? nextSearch : Long.MAX_VALUE;
+        return hasWaits() ? nextSearch : Long.MAX_VALUE;
+    }
+
+    private boolean hasWaits() {
+        return edges > 0 || !lockCycles.isEmpty();
     }
 
     /**
@@ -139,18 +193,24 @@ final class Stalls {
     }
 
     /**
-     * Searches depth first, and breaks each edge that leads back onto the path. Returns whether it got through.
+     * Searches depth first, and takes out each edge that leads back onto the path. Returns whether it got through.
      *
-     * @param brokenRuns takes the runs of those edges
+     * @param bundleOf the bundle in which to follow an edge's child
+     * @param found takes the waits of each cycle, in order
      */
-    private boolean search(Set<Long> brokenRuns) {
-        Set<Key> seen = new HashSet<>();
-        Map<Key, Integer> depths = new HashMap<>();
+    private static boolean search(
+            Set<Node> roots,
+            ToLongFunction<Edge> bundleOf,
+            Function<Node, Collection<Stall>> waitsOf,
+            Consumer<List<Stall>> found) {
+        Set<Node> seen = new HashSet<>();
+        Map<Node, Integer> depths = new HashMap<>();
         List<Step> path = new ArrayList<>();
         int breaks = 0;
-        for (Key root : graph.keySet()) {
+        for (Node root : roots) {
             if (seen.add(root)) {
-                enter(root, null, path, depths);
+                depths.put(root, 0);
+                path.add(new Step(root, null, waitsOf.apply(root).iterator()));
             }
             while (!path.isEmpty()) {
                 Iterator<Stall> waits = path.getLast().waits();
@@ -159,39 +219,72 @@ final class Stalls {
                     continue;
                 }
                 Stall stall = waits.next();
-                Integer depth = depths.get(stall.edge.child());
+                Node child = new Node(bundleOf.applyAsLong(stall.edge), stall.edge.child());
+                Integer depth = depths.get(child);
                 if (depth != null) {
                     waits.remove();
-                    Break order = new Break(
-                            stall.edge.parent(),
-                            stall.edge.child(),
-                            describe(stall.edge, path.subList(depth, path.size())));
-                    stall.hubs.forEach(hub -> hub.send(order, 0));
-                    brokenRuns.add(stall.edge.run());
+                    List<Stall> cycle = new ArrayList<>();
+                    path.subList(depth + 1, path.size()).forEach(step -> cycle.add(Objects.requireNonNull(step.via())));
+                    cycle.add(stall);
+                    found.accept(cycle);
                     if (++breaks == MAX_BREAKS) {
                         return false;
                     }
-                } else if (seen.add(stall.edge.child())) {
-                    enter(stall.edge.child(), stall.edge, path, depths);
+                } else if (seen.add(child)) {
+                    depths.put(child, path.size());
+                    path.add(new Step(child, stall, waitsOf.apply(child).iterator()));
                 }
             }
         }
         return true;
     }
 
-    private void enter(Key call, @Nullable Edge via, List<Step> path, Map<Key, Integer> depths) {
-        depths.put(call, path.size());
-        path.add(new Step(call, via, waitsOf(call).values().iterator()));
+    private static void fail(List<Stall> cycle, Set<Long> brokenRuns) {
+        order(cycle.getLast(), describe(cycle));
+        brokenRuns.add(cycle.getLast().edge.run());
     }
 
-    private Map<Key, Stall> waitsOf(Key call) {
+    private void searchAcrossBundles() {
+        if (graph.keySet().stream().mapToLong(Node::bundle).distinct().count() < 2) {
+            return;
+        }
+        Map<Node, List<Stall>> merged = new LinkedHashMap<>();
+        graph.forEach((node, waits) -> merged.computeIfAbsent(new Node(0, node.call), _ -> new ArrayList<>())
+                .addAll(waits.values()));
+        grown |= !search(merged.keySet(), _ -> 0, node -> merged.getOrDefault(node, List.of()), this::handOver);
+    }
+
+    private void handOver(List<Stall> cycle) {
+        long lowest =
+                cycle.stream().mapToLong(stall -> stall.edge.bundle()).min().orElseThrow();
+        for (int i = 0; i < cycle.size(); i++) {
+            Edge edge = cycle.get(i).edge;
+            if (edge.bundle() == lowest
+                    && cycle.get((i + 1) % cycle.size()).edge.bundle() != lowest) {
+                order(cycle.get(i), "");
+            }
+        }
+        // A wait that lasts is reported again, which brings another search.
+        cycle.stream()
+                .map(stall -> stall.edge)
+                .filter(edge -> edge.bundle() != lowest)
+                .forEach(edge -> waitsOf(new Node(edge.bundle(), edge.parent())).remove(edge.child()));
+    }
+
+    private static void order(Stall stall, String message) {
+        Break order = new Break(stall.edge.bundle(), stall.edge.parent(), stall.edge.child(), message);
+        stall.hubs.forEach(hub -> hub.send(order, 0));
+    }
+
+    private Map<Key, Stall> waitsOf(Node call) {
         return graph.getOrDefault(call, Map.of());
     }
 
-    private static String describe(Edge closing, List<Step> cycle) {
+    private static String describe(List<Stall> cycle) {
+        Edge closing = cycle.getLast().edge;
         List<String> names = new ArrayList<>(List.of(closing.childLabel()));
-        for (Step step : cycle.subList(1, Math.min(cycle.size(), NAMED))) {
-            names.add(Objects.requireNonNull(step.via()).childLabel());
+        for (Stall stall : cycle.subList(0, Math.min(cycle.size(), NAMED) - 1)) {
+            names.add(stall.edge.childLabel());
         }
         if (cycle.size() > NAMED) {
             names.add("(" + (cycle.size() - NAMED) + " more)");

@@ -4,6 +4,7 @@ import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Task;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +61,9 @@ final class Undealt {
     }
 
     List<Task> takeLost() {
-        return take(lost, lost.size());
+        List<Task> tasks = take(lost, lost.size());
+        tasks.sort(Comparator.comparingInt(Task::rank));
+        return tasks;
     }
 
     /** Takes up to so many new calls from the front, first giving up every stretch. */

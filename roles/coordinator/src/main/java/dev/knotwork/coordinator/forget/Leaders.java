@@ -12,7 +12,9 @@ import dev.knotwork.store.forget.Forgetting;
 import dev.knotwork.store.forget.Mending;
 import dev.knotwork.store.forget.ShardOrder;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Recomputable;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -75,6 +77,11 @@ public final class Leaders implements Forgetting.Cluster, Mending.Cluster {
         if (!refusal.isEmpty()) {
             throw new KnotworkException(refusal);
         }
+    }
+
+    @Override
+    public void dropWhatCameOfFirstAnswers() throws IOException {
+        drop(Recomputable.FROM_FIRST_ANSWERS, new SecureRandom().nextLong());
     }
 
     /** Why the last census that failed did so. */

@@ -68,6 +68,8 @@ public final class Filler implements Repeater.Step {
             throw new IOException(Stripes.cannotGrow(from, stripes.count()));
         }
         Slices.Request request = current.slices().request(shard, stripes.shards(), position);
+        // If this step fails, the source may have lost the part of its log that the position was in.
+        position = 0;
         Fetch fetch = new Fetch(stripe % from, stripes.storeOf(shard), stripes.shardsEach(), request);
         Fetched fetched = leaders.askStripe(fetch.stripe(), fetch.store(), Growth.FETCH, fetch, Fetched.class);
         // If this shard has been put in use since this machine heard, the source's forgettings are no longer its own.

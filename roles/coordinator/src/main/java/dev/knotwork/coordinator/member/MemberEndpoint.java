@@ -9,6 +9,8 @@ import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.CannotVote;
 import dev.knotwork.protocol.NodeMessage.Following;
 import dev.knotwork.protocol.NodeMessage.Leading;
+import dev.knotwork.protocol.NodeMessage.MemberMissed;
+import dev.knotwork.protocol.NodeMessage.Separate;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,6 +28,7 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
     private static final long EXPLAIN_NANOS = 1_000_000_000;
 
     private final Set<Link> hubs = new LinkedHashSet<>();
+    private final SeparateHubs separateHubs = new SeparateHubs();
 
     /** The epoch in which each hub was greeted, or the last census that it joined. What it sends on that link may be from then. */
     private final Map<Link, Long> epochs = new HashMap<>();
@@ -54,11 +57,16 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
         return linkedHubs;
     }
 
+    /** Whether no separate hub reaches it, although one reaches most of the other members. Any thread may ask. */
+    public boolean isMissedBySeparateHubs() {
+        return separateHubs.reachOnlyOthers(loop.now());
+    }
+
     /** Stops leading. Call it on the loop's thread. */
     public void follow() {
         if (leader != null) {
             leader = null;
-            hubs.forEach(hub -> hub.send(new Following(), 0));
+            tellHubs(new Following());
         }
     }
 
@@ -74,7 +82,14 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
 
     @Override
     public void received(Link link, Message message) {
-        if (leader != null && link.hello().role() == Hello.Role.HUB) {
+        if (link.hello().role() != Hello.Role.HUB) {
+            return;
+        }
+        if (message instanceof Separate) {
+            separateHubs.opened(link);
+        } else if (message instanceof MemberMissed word) {
+            separateHubs.heard(link, word, hubs, loop.now());
+        } else if (leader != null) {
             leader.received(link, message);
         }
     }
@@ -84,6 +99,7 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
         if (hubs.remove(link)) {
             linkedHubs = hubs.size();
             epochs.remove(link);
+            separateHubs.closed(link);
             if (!FailureTimes.isQuiet(link)) {
                 hubsChangedAt = loop.now();
             }
@@ -103,7 +119,7 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
         }
         if (now >= explainAt) {
             explainAt = now + EXPLAIN_NANOS;
-            obstacle.get().ifPresent(why -> hubs.forEach(hub -> hub.send(new CannotVote(why), 0)));
+            obstacle.get().ifPresent(why -> tellHubs(new CannotVote(why)));
         }
         return explainAt;
     }
@@ -114,6 +130,10 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
     }
 
     protected abstract Leading greeting(L leader, long term);
+
+    protected final void tellHubs(Message message) {
+        hubs.forEach(hub -> hub.send(message, 0));
+    }
 
     /** The hub has joined a census, so its link outlasts the start of that epoch. */
     protected final void advance(Link hub, long epoch) {

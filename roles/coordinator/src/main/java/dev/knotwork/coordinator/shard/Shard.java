@@ -11,15 +11,18 @@ import dev.knotwork.protocol.MessageBatch;
 import dev.knotwork.protocol.NodeMessage.Census;
 import dev.knotwork.protocol.NodeMessage.Counted;
 import dev.knotwork.protocol.NodeMessage.Epoch;
+import dev.knotwork.protocol.NodeMessage.Host;
 import dev.knotwork.protocol.NodeMessage.Leading;
 import dev.knotwork.protocol.NodeMessage.Poll;
 import dev.knotwork.protocol.NodeMessage.Polled;
+import dev.knotwork.protocol.NodeMessage.Retired;
 import dev.knotwork.protocol.NodeMessage.ShardReport;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.replication.Group;
 import dev.knotwork.store.Sighting;
 import dev.knotwork.store.forget.Marks;
 import dev.knotwork.store.forget.Mending;
+import dev.knotwork.values.Key;
 import java.io.UncheckedIOException;
 import java.time.InstantSource;
 import java.util.List;
@@ -34,7 +37,7 @@ public final class Shard extends MemberEndpoint<ShardLeader> {
 
     private final int number;
     private final int count;
-    private final Supplier<Status.Coordinator> host;
+    private final Supplier<Host> host;
     private final InstantSource calendar;
 
     /** Null unless this member leads its group. */
@@ -52,12 +55,17 @@ public final class Shard extends MemberEndpoint<ShardLeader> {
      * @param host the state of the coordinator that it is on
      * @param calendar dates the results
      */
-    public Shard(Loop loop, int number, int count, Supplier<Status.Coordinator> host, InstantSource calendar) {
+    public Shard(Loop loop, int number, int count, Supplier<Host> host, InstantSource calendar) {
         super(loop);
         this.number = number;
         this.count = count;
         this.host = host;
         this.calendar = calendar;
+    }
+
+    /** Any thread. */
+    public boolean owns(Key key) {
+        return key.shard(count) == number;
     }
 
     /** Starts to lead, with all that was committed applied to {@code results}. Call it on the loop's thread. */
@@ -113,6 +121,11 @@ public final class Shard extends MemberEndpoint<ShardLeader> {
                         || !linksBefore(leader.marks().epoch()).isEmpty())) {
             serveAfresh(lead);
         }
+    }
+
+    /** Has the hubs drop what they have cached. Call it on the loop's thread, so that it follows every old value. */
+    public void announceRetirement() {
+        tellHubs(new Retired());
     }
 
     /** The answer follows every value that was read before the shard retired. */
@@ -189,14 +202,13 @@ public final class Shard extends MemberEndpoint<ShardLeader> {
     }
 
     private ShardReport report() {
-        Status.Coordinator coordinator = host.get();
+        Host here = host.get();
         ShardLeader leader = leader();
         if (leader == null) {
-            return new ShardReport(
-                    coordinator, new Status.Shard(number, "", 0, 0, 0), lead != null || unfilled, 0, List.of());
+            return new ShardReport(here, new Status.Shard(number, "", 0, 0, 0), lead != null || unfilled, 0, List.of());
         }
         Status.Shard shard =
-                new Status.Shard(number, coordinator.name(), leader.results(), leader.requests(), leader.size());
-        return new ShardReport(coordinator, shard, false, leader.marks().epoch(), leader.hotKeys());
+                new Status.Shard(number, here.coordinator().name(), leader.results(), leader.requests(), leader.size());
+        return new ShardReport(here, shard, false, leader.marks().epoch(), leader.hotKeys());
     }
 }

@@ -19,4 +19,15 @@ class TallyTest {
 
         assertThat(tally.executions()).isEqualTo(80);
     }
+
+    @Test
+    void aWorkerThatCountsFromNothingAgainAddsToItsEarlierFigures() {
+        Report worker = new Report("worker", 1, 4, 0, 0, 0, null, List.of());
+        Tally tally = new Tally();
+
+        tally.add(worker, new Usage(1, "f", 10, 10, 600, 0, 0));
+        tally.add(worker, new Usage(1, "f", 3, 3, 180, 0, 1));
+
+        assertThat(tally.executions()).isEqualTo(13);
+    }
 }

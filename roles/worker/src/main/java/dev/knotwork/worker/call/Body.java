@@ -2,9 +2,10 @@ package dev.knotwork.worker.call;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.branch.Sequence;
+import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.inputs.CallInputs;
 import dev.knotwork.code.inputs.PassingFault;
 import dev.knotwork.guard.runtime.Permits;
-import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Received;
 import dev.knotwork.values.call.Signature;
@@ -29,7 +30,7 @@ final class Body extends UserStrand {
     /** How often a body may start over. Each time, one of its lambdas is marked to be run with more care. */
     private static final int MOST_STARTS = 1000;
 
-    /** How many spoiled copies of its program an attempt may leave. */
+    /** How many spoiled copies of its program an attempt may leave, apart from those that a lesson may have cost. */
     private static final int MOST_TIERS = 10;
 
     /** Unwinds a body, and so frees its locks, to run it again. A pure function cannot tell. */
@@ -39,6 +40,11 @@ final class Body extends UserStrand {
         StartOver(String message) {
             super(message);
         }
+    }
+
+    /** Has a body run again, since a thread that may be its own was refused. */
+    private static final class Suspect extends Exception {
+        private static final long serialVersionUID = 1;
     }
 
     Body(RunLane lane, Attempt frame) {
@@ -65,7 +71,7 @@ final class Body extends UserStrand {
                 Function callee = (Function) frame.callee();
                 Function function = callee.dispatcher.program.claim(callee, strand.lane);
                 Tally tally = function.tally(strand.lane.record);
-                tally.add(strand.slotIndex, Tally.Figure.EXECUTIONS, 1);
+                tally.add(strand.slotIndex, Tally.Figure.EXECUTIONS, function.routine.earlier() == null ? 1 : 0);
                 tally.add(strand.slotIndex, Tally.Figure.REQUESTS, 1);
                 strand.tally = tally;
                 outcome = evaluate(strand, function, frame.arguments());
@@ -73,10 +79,9 @@ final class Body extends UserStrand {
                 if (!frame.isClosed()) {
                     tally.add(strand.slotIndex, Tally.Figure.REQUESTS, -1);
                 }
-                if (!Outcomes.isFailure(outcome)) {
-                    Function ran = Objects.requireNonNull(strand.function);
-                    outcome = ran.toSave(outcome);
-                }
+                Function ran = Objects.requireNonNull(strand.function);
+                outcome =
+                        Outcomes.isFailure(outcome) ? ran.withAssumptions(outcome, frame) : ran.toSave(outcome, frame);
             }
         } catch (KnotworkException notLoaded) {
             outcome = Outcomes.failure(String.valueOf(notLoaded.getMessage()));
@@ -91,17 +96,28 @@ final class Body extends UserStrand {
     /** Runs a routine's code, and then waits for the lambdas of its forks, which may be in conflict with it. */
     static @Nullable Object runToEnd(UserStrand strand, Function function, Received received, BodyScope scope)
             throws Throwable {
-        Arguments merged = received.merged();
-        if (merged != null) {
-            return function.dispatcher.call(function.routine, new Object[] {merged});
-        }
         Sequence outer = strand.sequence;
         strand.sequence = null;
+        int locks = strand.locks;
+        BodyScope callers = strand.body;
+        strand.body = scope;
         scope.enter();
         try {
             return function.routine.runBody(received.values());
         } finally {
             try {
+                strand.body = callers;
+                function.dispatcher.program.helperCaches.ended(scope);
+                if (scope.hasUsedThreads() && (strand.frame.isClosed() || scope.isToStop)) {
+                    function.dispatcher.program.mayHaveOrphans(strand.frame.mustStop());
+                }
+                if (strand.locks > locks) {
+                    strand.locks = locks;
+                    strand.hasLeftLock = true;
+                    if (strand.taint != null || scope.refusal() != null) {
+                        function.dispatcher.program.spoil(); // Plain Java might have come to the unlock.
+                    }
+                }
                 if (strand.sequence != null && strand.taint == null) {
                     strand.sequence.finish();
                 }
@@ -119,10 +135,35 @@ final class Body extends UserStrand {
      * before it ended, or if it carried on after a passing fault.
      */
     static byte[] evaluate(UserStrand strand, Function first, byte[] arguments) {
+        LoadedProgram callers = strand.alone;
+        try {
+            return evaluate(strand, first, arguments, callers);
+        } finally {
+            Alone.leave(strand, callers);
+        }
+    }
+
+    private static byte[] evaluate(
+            UserStrand strand, Function first, byte[] arguments, @Nullable LoadedProgram callers) {
         Function function = first;
         Attempt frame = strand.frame;
-        for (int faults = 0; ; ) {
-            byte[] outcome = run(strand, function, arguments);
+        for (int faults = 0, strays = 0, doubts = 0, copies = 1; ; ) {
+            if (Alone.isNeeded(strand, function) || strays >= ATTEMPTS - 1) {
+                function = Alone.enter(strand, function, callers);
+                if (frame.isClosed()) {
+                    return Outcome.ABANDONED.bytes;
+                }
+            }
+            LoadedProgram alone = strand.alone;
+            // An earlier call that ran alone there may have left a thread.
+            boolean mayBlame = alone != null && strays >= (alone.turnstile.hasHadOneThread() ? ATTEMPTS - 1 : ATTEMPTS);
+            byte[] outcome;
+            long began = System.currentTimeMillis();
+            try {
+                outcome = run(strand, function, arguments, mayBlame);
+            } finally {
+                endUseOfFiles(strand, began);
+            }
             LoadedProgram program = function.dispatcher.program;
             Throwable taint = strand.taint;
             if (taint == null && !frame.mustStop() && !program.isSpoiled()) {
@@ -131,23 +172,29 @@ final class Body extends UserStrand {
             if (frame.isClosed()) {
                 return Outcome.ABANDONED.bytes;
             }
-            if (taint instanceof PassingFault fault) {
-                if (fault.hasEscaped()) {
-                    return outcome;
-                }
+            if (taint instanceof PassingFault fault && !fault.hasEscaped()) {
                 if (++faults == ATTEMPTS) {
                     return Outcomes.failure(fault.explain(function.label(), ATTEMPTS));
                 }
-            } else if (taint != null && !(taint instanceof Stopped)) {
-                return outcome; // It is a failure, with a cause of its own.
+            } else if (taint != null && !(taint instanceof Stopped || taint instanceof Suspect)) {
+                // The threads of a spoiled copy are stopped, which can make sound code fail in any way.
+                boolean isInDoubt = frame.wasSpoiledFirst && !(taint instanceof OutOfMemoryError);
+                if (!isInDoubt || ++doubts == ATTEMPTS) {
+                    return outcome; // It is a failure, with a cause of its own.
+                }
             }
+            String stray = program.isSpoiled() ? program.stray() : null;
+            if (stray != null && mayBlame) {
+                return Outcomes.failure(stray);
+            }
+            strays += stray != null || taint instanceof Suspect ? 1 : 0;
             if (program.isSpoiled()) {
-                if (program.name.tier() == MOST_TIERS) {
+                if (!program.isOutlearned() && copies++ > MOST_TIERS) {
                     return Outcomes.failure(function.label() + " was begun " + (MOST_TIERS + 1) + " times, and each"
                             + " time a call that used one of its program's caches failed or was stopped. Call it again,"
                             + " or put a @Knot function in the cache's place.");
                 }
-                function = program.afresh(function, strand.lane);
+                function = Alone.isNeeded(strand, function) ? function : program.afresh(function, strand.lane);
                 strand.early = null;
             }
             strand.taint = null;
@@ -155,38 +202,59 @@ final class Body extends UserStrand {
         }
     }
 
+    private static void endUseOfFiles(UserStrand strand, long began) {
+        CallInputs inputs = strand.frame.inputsIfAny();
+        PassingFault shared = inputs == null ? null : inputs.end(began);
+        if (shared != null) {
+            strand.tainted(shared);
+        }
+    }
+
     /**
      * Runs a routine's code in one copy of its program. The outcome is a failure if the strand is left with a taint.
      *
-     * <p>A call from a thread that is no strand is refused, but nothing says which body started that thread, and the
-     * body might swallow the refusal. So a body is run again if its program had such a call meanwhile.
+     * @param mayBlame whether a {@link BodyScope#stray} is surely its own
      */
-    private static byte[] run(UserStrand strand, Function function, byte[] arguments) {
+    private static byte[] run(UserStrand strand, Function function, byte[] arguments, boolean mayBlame) {
+        LoadedProgram program = function.dispatcher.program;
         Signature signature = function.routine.signature();
         UserStrand.useLoader(function.dispatcher.loader);
         strand.function = function;
         Received received = null;
         try {
+            Routine earlier = function.routine.earlier();
+            if (earlier != null) {
+                return Relay.to(earlier, strand, arguments);
+            }
             for (int attempt = 1; ; attempt++) {
-                KnotworkException before = function.dispatcher.lastStray;
+                if (attempt > 1 && program.isSpoiled()) {
+                    return Outcome.ABANDONED.bytes;
+                }
                 Object result = null;
                 Throwable thrown = null;
                 received = signature.receive(arguments);
-                BodyScope scope = new BodyScope(function);
+                BodyScope scope = new BodyScope(function, strand.frame);
                 try {
                     result = runToEnd(strand, function, received, scope);
                 } catch (Throwable own) {
                     thrown = own;
-                    if (strand.taint instanceof PassingFault fault) {
+                    if (strand.taint instanceof PassingFault fault && !(own instanceof Stopped)) {
                         fault.leaving(own);
                     }
                 }
                 if (strand.taint instanceof StartOver && attempt < MOST_STARTS) {
                     strand.taint = null;
+                    strand.frame.disturbedIn = null;
                     continue;
                 }
-                if (scope.isSuspect() && strand.taint == null && attempt < ATTEMPTS) {
-                    continue;
+                if (scope.isToStop && strand.taint instanceof Stopped) {
+                    strand.taint = null;
+                }
+                Throwable stray = strand.taint == null ? scope.stray() : null;
+                if (stray != null && !mayBlame) {
+                    program.strayed(stray);
+                    strand.taint = new Suspect();
+                    return Outcome.ABANDONED.bytes;
                 }
                 thrown = scope.verdict(strand, thrown, arguments);
                 if (thrown instanceof KnotworkException || thrown instanceof Error) {
@@ -197,13 +265,6 @@ final class Body extends UserStrand {
                 }
                 for (Seal seal : strand.frame.seals()) {
                     seal.checkAfter(function.label());
-                }
-                KnotworkException stray = function.dispatcher.lastStray;
-                if (stray != before && stray != null && strand.taint == null) {
-                    if (attempt < ATTEMPTS) {
-                        continue;
-                    }
-                    throw stray;
                 }
                 if (thrown != null || strand.taint != null) {
                     throw thrown != null ? thrown : strand.taint;

@@ -4,7 +4,9 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.guard.runtime.GuardedLoader;
 import dev.knotwork.guard.runtime.Refusal;
 import dev.knotwork.guard.runtime.Scope;
+import dev.knotwork.guard.runtime.SharedCaches;
 import dev.knotwork.guard.runtime.StaticState;
+import dev.knotwork.worker.core.Attempt;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +14,12 @@ import org.jspecify.annotations.Nullable;
 final class BodyScope extends Scope {
     private final Function function;
     private final StaticState program;
+    private final Attempt frame;
     private final @Nullable Refusal strayBefore;
+    private final @Nullable KnotworkException strayCallBefore;
+
+    /** It has been suspect for a while, and may be waiting for the thread that was refused. */
+    volatile boolean isToStop;
 
     /** Whether it is to go through hash tables of enums backwards, for an {@link OrderCheck}. */
     boolean backwards;
@@ -25,11 +32,13 @@ final class BodyScope extends Scope {
 
     private @Nullable Class<?> ordering;
 
-    BodyScope(Function function) {
+    BodyScope(Function function, Attempt frame) {
         super(Kind.FUNCTION, function.label());
         this.function = function;
         program = ((GuardedLoader) Objects.requireNonNull(function.dispatcher.loader)).staticState();
+        this.frame = frame;
         strayBefore = program.lastStray();
+        strayCallBefore = function.dispatcher.lastStray;
     }
 
     /** The body whose own code, or whose lambda, this thread is running. */
@@ -39,6 +48,19 @@ final class BodyScope extends Scope {
             scope = scope.outer();
         }
         return scope instanceof BodyScope body ? body : null;
+    }
+
+    @Override
+    protected void refused() {
+        UserStrand strand = UserStrand.current();
+        if (strand != null) {
+            strand.disturb();
+        }
+    }
+
+    /** Something of Knotwork's is about to be thrown through it, so it may cut short what its threads are doing. */
+    void disturbed() {
+        function.dispatcher.program.helperCaches.disturbed(this);
     }
 
     /** Notes that it goes through a hash table in an order that an enum decides, and returns whether to reverse that. */
@@ -55,17 +77,33 @@ final class BodyScope extends Scope {
         return parallel ? null : ordering;
     }
 
-    /** Some thread that this program started was refused meanwhile. It may be another body's, so this one should run again. */
-    boolean isSuspect() {
-        return refusal() == null && program.lastStray() != strayBefore;
+    /**
+     * A refusal that some thread other than a strand has met meanwhile, if that could be working for this body. Nothing
+     * says whose it is, so the body is blamed only once it has run alone. Any thread may ask.
+     */
+    @Nullable
+    Throwable stray() {
+        if (refusal() != null || !(hasUsedThreads() || frame.usesCaches)) {
+            return null;
+        }
+        Refusal write = program.lastStray();
+        KnotworkException call = function.dispatcher.lastStray;
+        return write != strayBefore ? write : call != strayCallBefore ? call : null;
     }
 
     /** What the call ends in, given what its code threw. */
     @Nullable
     Throwable verdict(UserStrand strand, @Nullable Throwable thrown, byte[] arguments) {
-        Refusal refusal = isSuspect() ? program.lastStray() : refusal();
+        Throwable stray = strand.taint == null ? stray() : null;
+        if (stray instanceof KnotworkException) {
+            return strand.inherited(stray);
+        }
+        Refusal refusal = stray instanceof Refusal write ? write : refusal();
         if (refusal == null) {
             refusal = program.refusalBehind(thrown);
+        }
+        if (refusal == null) {
+            refusal = SharedCaches.refusalOf(this, thrown != null);
         }
         if (refusal == null) {
             return thrown;

@@ -3,7 +3,6 @@ package dev.knotwork.worker.call;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.branch.Batch;
 import dev.knotwork.code.branch.Limits;
-import dev.knotwork.code.hooks.TailCall;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.Prefetch;
 import dev.knotwork.values.call.Arguments;
@@ -16,7 +15,6 @@ import dev.knotwork.worker.slot.Inbox;
 import dev.knotwork.worker.slot.RunLane;
 import dev.knotwork.worker.slot.Strand;
 import dev.knotwork.worker.slot.Tally;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -36,14 +34,12 @@ import org.jspecify.annotations.Nullable;
  * in a loop. The scheduler forgets items that it may not start, so every turn offers them again as it waits or ends.
  */
 final class Branches extends MapItems {
-    private static final int REQUESTS_PER_TURN = 256;
-    private static final long TURN_NANOS = 500_000;
     private static final int LOOK_AHEAD = 32;
 
     /** How an item ended, if not in a call's {@link Outcome}. */
-    private record Returned(@Nullable Object result) {}
+    record Returned(@Nullable Object result) {}
 
-    private record Threw(Throwable thrown, @Nullable Throwable taint) {}
+    record Threw(Throwable thrown, @Nullable Throwable taint) {}
 
     private record Joiner(Thread thread, @Nullable Joiner next) {}
 
@@ -54,7 +50,7 @@ final class Branches extends MapItems {
     private final @Nullable ClassLoader loader = Thread.currentThread().getContextClassLoader();
     private final @Nullable Tally tally;
     private final @Nullable Function owner;
-    private final Batch batch;
+    final Batch batch;
     private final int size;
     private final Footprint footprint = new Footprint();
     private final AtomicReferenceArray<@Nullable Object> endings;
@@ -65,7 +61,7 @@ final class Branches extends MapItems {
     private final AtomicInteger turnsUnderWay = new AtomicInteger();
     private final AtomicReference<@Nullable Joiner> joiners = new AtomicReference<>();
 
-    private final Order order;
+    final Order order;
     private final AtomicInteger limit;
 
     private volatile boolean anyThrew;
@@ -111,8 +107,13 @@ final class Branches extends MapItems {
         }
     }
 
-    private void offer(UserStrand strand, List<Request> requests) {
+    void offer(UserStrand strand, List<Request> requests) {
         strand.post(scheduler -> scheduler.offer(this, requests));
+    }
+
+    /** Any thread may call this one. */
+    void offer(List<Request> requests) {
+        lane.post(Inbox.NO_SLOT, scheduler -> scheduler.offer(this, requests));
     }
 
     /** Waits for the items, and hands the batch their results. */
@@ -125,6 +126,18 @@ final class Branches extends MapItems {
 
     /** Takes turns, and waits for all the items that matter. */
     void run(UserStrand parent) {
+        setKeeping(size > 1);
+        try {
+            join(parent);
+            parent.awaitRoom();
+        } finally {
+            if (setKeeping(false)) {
+                parent.post(_ -> dropResults());
+            }
+        }
+    }
+
+    private void join(UserStrand parent) {
         parent.waits++;
         if (parent.turn != null) {
             parent.turn.beforeWaiting(null);
@@ -154,7 +167,7 @@ final class Branches extends MapItems {
     private void takeTurn(UserStrand strand) {
         soleIsBusy = sole != null;
         soleIsWanted = false;
-        new Turn(strand, sole == null).take();
+        new Turn(this, strand, sole == null).take();
     }
 
     /** Lets the trips to memory for the next few outcomes overlap. */
@@ -191,7 +204,8 @@ final class Branches extends MapItems {
         if (ending instanceof Threw threw) {
             if (threw.taint() instanceof Body.StartOver) {
                 parent.taint = threw.taint();
-            } else if (threw.taint() != null) {
+            }
+            if (threw.taint() != null) {
                 parent.inherited(threw.taint());
             }
             throw threw.thrown();
@@ -205,7 +219,7 @@ final class Branches extends MapItems {
         throw (T) thrown;
     }
 
-    private void end(int index, Object ending) {
+    void end(int index, Object ending) {
         if (ending instanceof Threw || (ending instanceof Outcome outcome && Outcomes.isThrown(outcome.bytes))) {
             withdrawFrom(index + 1);
             anyThrew = true;
@@ -272,7 +286,7 @@ final class Branches extends MapItems {
         return Math.min(remaining(), admissible());
     }
 
-    private int remaining() {
+    int remaining() {
         return soleIsBusy ? 0 : Math.max(0, limit.get() - next.get());
     }
 
@@ -284,7 +298,7 @@ final class Branches extends MapItems {
 
     @Override
     protected int requestsPerTurn() {
-        return batch.isDeferring() ? REQUESTS_PER_TURN : 1;
+        return batch.isDeferring() ? Turn.MOST_REQUESTS : 1;
     }
 
     @Override
@@ -317,11 +331,12 @@ final class Branches extends MapItems {
             protected void work() {
                 tally = Branches.this.tally;
                 function = owner;
-                footprint = Branches.this.footprint;
                 useLoader(loader);
+                awaitRoom();
                 queuedTurns.decrementAndGet();
                 if (admissible() > 0) {
-                    new Turn(this, false).take();
+                    footprint = Branches.this.footprint;
+                    new Turn(Branches.this, this, false).take();
                 }
             }
         });
@@ -337,140 +352,48 @@ final class Branches extends MapItems {
         }
     }
 
-    /** One strand's go at the next few items. */
-    final class Turn {
-        private final UserStrand strand;
-        private List<Request> made = new ArrayList<>();
-        private boolean itemHasWaited;
-
-        /** A parent takes no item ahead of its turn, since it must be free to withdraw one that never ends. */
-        private final boolean onlyInTurn;
-
-        private Turn(UserStrand strand, boolean onlyInTurn) {
-            this.strand = strand;
-            this.onlyInTurn = onlyInTurn;
+    /** The next item to run. It is at or past the limit if there is none. */
+    int takeIndex(boolean onlyInTurn) {
+        if (!onlyInTurn) {
+            return next.getAndIncrement();
         }
+        int index = next.get();
+        return order.isNext(index) && next.compareAndSet(index, index + 1) ? index : size;
+    }
 
-        private int takeIndex() {
-            if (!onlyInTurn) {
-                return next.getAndIncrement();
-            }
-            int index = next.get();
-            return order.isNext(index) && next.compareAndSet(index, index + 1) ? index : size;
-        }
+    /** Leaves out the items that have not started. */
+    void stop() {
+        end = Math.min(size, next.getAndSet(size));
+        limit.accumulateAndGet(end, Math::min);
+        unfinished.addAndGet(end - size);
+    }
 
-        private void take() {
-            Turn outer = strand.turn;
-            Throwable outerTaint = strand.taint;
-            Order.Place outerPlace = strand.place;
-            EarlyCalls outerEarly = strand.early;
-            strand.early = null;
-            strand.turn = this;
-            turnsUnderWay.incrementAndGet();
-            try {
-                long began = System.nanoTime();
-                long before = began;
-                for (int index; (index = takeIndex()) < limit.get(); ) {
-                    runItem(index);
-                    long now = System.nanoTime();
-                    if (now - before > Limits.SLOW_ITEM_NANOS) {
-                        batch.slow();
-                    }
-                    before = now;
-                    if (batch.hasStopped()) {
-                        stop();
-                    } else if (made.size() >= REQUESTS_PER_TURN || now - began > TURN_NANOS) {
-                        break;
-                    }
-                }
-                if (sole != null) {
-                    soleIsBusy = false;
-                }
-                turnsUnderWay.decrementAndGet();
-                flush();
-            } finally {
-                strand.turn = outer;
-                strand.place = outerPlace;
-                strand.early = outerEarly;
-                strand.taint = outerTaint;
-            }
-        }
+    void turnBegins() {
+        turnsUnderWay.incrementAndGet();
+    }
 
-        /** Leaves out the items that have not started. */
-        private void stop() {
-            end = Math.min(size, next.getAndSet(size));
-            limit.accumulateAndGet(end, Math::min);
-            unfinished.addAndGet(end - size);
+    void turnEnds() {
+        if (sole != null) {
+            soleIsBusy = false;
         }
+        turnsUnderWay.decrementAndGet();
+    }
 
-        private void runItem(int index) {
-            strand.taint = null;
-            itemHasWaited = false;
-            strand.place = new Order.Place(order, index);
-            try {
-                Object result = batch.run(index);
-                if (strand.taint != null) {
-                    throw strand.taint;
-                }
-                if (result instanceof TailCall call) {
-                    defer(index, call);
-                } else {
-                    end(index, new Returned(result));
-                }
-            } catch (Throwable thrown) {
-                end(index, new Threw(thrown, strand.taint));
-            }
-            if (strand.early != null) {
-                strand.early.withdrawAll();
-            }
+    /** Notes the call that an item ends with. Returns the request for it, unless that is needless or must come later. */
+    @Nullable
+    Request defer(int index, Function function, Key key, Arguments arguments) {
+        callees[index] = function;
+        Outcome known = function.recall(key);
+        if (known != null) {
+            end(index, known.answering(arguments));
+            return null;
         }
-
-        private void defer(int index, TailCall call) {
-            try {
-                Function function = Function.of(call.function());
-                Arguments arguments = CallDispatcher.request(strand, function, call.arguments());
-                Key key = function.keyOf(arguments.bytes(), strand);
-                callees[index] = function;
-                Outcome known = function.recall(key);
-                if (known != null) {
-                    end(index, known.answering(arguments));
-                } else if (arguments.isDurable()) {
-                    made.add(new Deferred(function, key, arguments, index));
-                } else {
-                    List<Request> late = List.of(new Deferred(function, key, arguments, index));
-                    arguments.whenDurable(
-                            () -> lane.post(Inbox.NO_SLOT, scheduler -> scheduler.offer(Branches.this, late)),
-                            failure -> end(index, new Threw(failure, failure)));
-                }
-            } catch (RuntimeException | Error failure) {
-                strand.tainted(failure);
-                throw failure;
-            }
+        Request request = new Deferred(function, key, arguments, index);
+        if (arguments.isDurable()) {
+            return request;
         }
-
-        /**
-         * Hands over what this turn has made, since its strand is about to wait. An item's first call goes with them,
-         * to be queued or lent like any other, but a later one is started work and is not held up.
-         *
-         * @return whether the request was taken
-         */
-        boolean beforeWaiting(@Nullable Request request) {
-            boolean taken = request != null && !itemHasWaited;
-            itemHasWaited = true;
-            batch.waiting();
-            if (request != null && taken) {
-                made.add(request);
-            }
-            flush();
-            return taken;
-        }
-
-        private void flush() {
-            if (!made.isEmpty() || remaining() > 0) {
-                offer(strand, made);
-                made = new ArrayList<>();
-            }
-        }
+        arguments.whenDurable(() -> offer(List.of(request)), failure -> end(index, new Threw(failure, failure)));
+        return null;
     }
 
     /** The call that an item ends with. */
@@ -506,6 +429,7 @@ final class Branches extends MapItems {
 
         @Override
         protected void answer(Outcome outcome) {
+            keepResult(outcome.bytes.length);
             end(index, outcome.answering(passed));
         }
     }

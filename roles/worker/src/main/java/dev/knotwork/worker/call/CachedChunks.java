@@ -145,6 +145,14 @@ final class CachedChunks implements ChunkStore {
     }
 
     @Override
+    public void delivering() {
+        UserStrand strand = UserStrand.current();
+        if (strand != null) {
+            strand.awaitRoomIfBlocked();
+        }
+    }
+
+    @Override
     public void fetchFailed(Throwable failure) {
         UserStrand strand = UserStrand.current();
         if (strand != null) {

@@ -3,9 +3,12 @@ package dev.knotwork.worker.call;
 import dev.knotwork.Fork;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.branch.Batch;
+import dev.knotwork.code.branch.Lessons;
 import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.code.hooks.Dispatcher;
+import dev.knotwork.code.hooks.Hooks;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.inputs.CallInputs;
 import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.code.inputs.PassingFault;
 import dev.knotwork.guard.runtime.CacheWrites;
@@ -16,17 +19,22 @@ import dev.knotwork.values.KeyCache;
 import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.worker.core.Outcome;
+import dev.knotwork.worker.slot.RunLane;
 import dev.knotwork.worker.slot.Tally;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Where one program's calls arrive on a worker. */
 final class CallDispatcher implements Dispatcher {
+    private static final StackWalker STACK = StackWalker.getInstance(
+            Set.of(StackWalker.Option.RETAIN_CLASS_REFERENCE, StackWalker.Option.DROP_METHOD_INFO));
+
     /** The latest refusal of a call from a thread that is no strand. */
     volatile @Nullable KnotworkException lastStray;
 
@@ -48,7 +56,16 @@ final class CallDispatcher implements Dispatcher {
         CacheWrites.listen(() -> {
             UserStrand strand = UserStrand.current();
             if (strand != null) {
-                strand.usingCache();
+                strand.usingCache(true);
+                CallInputs inputs = strand.frame.inputsIfAny();
+                if (inputs != null && strand.function != null && strand.initializers == 0) {
+                    strand.function.dispatcher.machine().fillingCache(inputs);
+                }
+            } else if (Scope.current() == null) {
+                CallDispatcher nearest = onStack();
+                if (nearest != null) {
+                    nearest.program.helperCaches.using();
+                }
             }
         });
     }
@@ -56,6 +73,16 @@ final class CallDispatcher implements Dispatcher {
     CallDispatcher(KeyCache<Outcome> cache, LoadedProgram program) {
         this.program = program;
         this.cache = cache;
+    }
+
+    /** That of the innermost program on this thread's stack. Nothing else says for which a pool's thread is working. */
+    static @Nullable CallDispatcher onStack() {
+        Object nearest = STACK.walk(
+                        frames -> frames.map(frame -> frame.getDeclaringClass().getClassLoader())
+                                .filter(Hooks.Host.class::isInstance)
+                                .findFirst())
+                .orElse(null);
+        return nearest instanceof Hooks.Host host && host.dispatcher() instanceof CallDispatcher its ? its : null;
     }
 
     Machine machine() {
@@ -124,13 +151,14 @@ final class CallDispatcher implements Dispatcher {
     private KnotworkException stray(String message) {
         KnotworkException refusal = new KnotworkException(message);
         lastStray = refusal;
+        program.strayed(refusal);
         return refusal;
     }
 
     @Override
     public boolean mayBranch() {
         UserStrand strand = UserStrand.current();
-        return strand != null && strand.locks == 0 && strand.initializers == 0;
+        return strand != null && !strand.holdsLock() && strand.initializers == 0;
     }
 
     @Override
@@ -152,7 +180,7 @@ final class CallDispatcher implements Dispatcher {
         UserStrand strand = strand();
         Function forker = Objects.requireNonNull(strand.function);
         Branches branches = new Branches(strand, batch);
-        if (forker.joinsUnderLock) {
+        if (program.lessons.joinUnderLock.contains(forker.name())) {
             branches.run(strand);
         } else {
             branches.start(strand);
@@ -169,7 +197,7 @@ final class CallDispatcher implements Dispatcher {
                     }
                     if (!branches.isFinished()) {
                         if (joiner.locks > 0) {
-                            forker.joinsUnderLock = true;
+                            program.lessons.joinUnderLock.add(forker.name());
                             throw conflict("A Fork was joined under a lock. Join it before taking the lock.");
                         }
                         branches.run(joiner);
@@ -217,13 +245,27 @@ final class CallDispatcher implements Dispatcher {
     public RuntimeException conflict(String message) {
         Body.StartOver startOver = new Body.StartOver(message);
         strand().taint = startOver;
-        return startOver;
+        return strand().inherited(startOver);
+    }
+
+    @Override
+    public Lessons lessons() {
+        return program.lessons;
+    }
+
+    @Override
+    public void spoil() {
+        program.spoil();
     }
 
     @Override
     public void notice(String message) {
+        notice(strand().lane, message);
+    }
+
+    static void notice(RunLane lane, String message) {
         byte[] line = ("knotwork: " + message + "\n").getBytes(StandardCharsets.UTF_8);
-        strand().lane.record.print(line, 0, line.length);
+        lane.record.print(line, 0, line.length);
     }
 
     @Override
@@ -232,6 +274,8 @@ final class CallDispatcher implements Dispatcher {
         if (strand != null) {
             strand.initializers += change;
             program.initializers.addAndGet(change);
+        } else if (change < 0) {
+            program.helperCaches.keeping();
         }
     }
 
@@ -240,6 +284,15 @@ final class CallDispatcher implements Dispatcher {
         UserStrand strand = UserStrand.current();
         if (strand != null) {
             strand.locks = Math.max(0, strand.locks + change);
+        }
+    }
+
+    @Override
+    public void unlocked() {
+        locking(-1);
+        UserStrand strand = UserStrand.current();
+        if (strand != null) {
+            strand.awaitRoomIfBlocked();
         }
     }
 
@@ -272,7 +325,7 @@ final class CallDispatcher implements Dispatcher {
     public void usingCache() {
         UserStrand strand = UserStrand.current();
         if (strand != null) {
-            strand.usingCache();
+            strand.usingCache(false);
             return;
         }
         Scope scope = Scope.current();
@@ -284,6 +337,12 @@ final class CallDispatcher implements Dispatcher {
     @Override
     public boolean mayUseCaches() {
         return program.mayUseCaches(UserStrand.current());
+    }
+
+    @Override
+    public @Nullable Throwable doom() {
+        UserStrand strand = UserStrand.current();
+        return strand == null || strand.initializers > 0 || strand.taint instanceof PassingFault ? null : strand.taint;
     }
 
     @Override
@@ -321,6 +380,18 @@ final class CallDispatcher implements Dispatcher {
     public @Nullable Routine running() {
         UserStrand strand = UserStrand.current();
         return strand == null || strand.function == null ? null : strand.function.routine;
+    }
+
+    @Override
+    public @Nullable CallInputs inputs() {
+        UserStrand strand = UserStrand.current();
+        return strand == null ? null : strand.frame.inputs();
+    }
+
+    @Override
+    public boolean hasUsedCache() {
+        UserStrand strand = UserStrand.current();
+        return strand != null && strand.frame.usesCaches;
     }
 
     @Override

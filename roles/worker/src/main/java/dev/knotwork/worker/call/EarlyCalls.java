@@ -54,7 +54,7 @@ final class EarlyCalls extends Lookahead<Key, EarlyCalls.Early> {
             strand.early = new EarlyCalls(strand, caller);
         }
         if (strand.early.group.frame == strand.frame) {
-            strand.early.beforeWaiting(strand.locks > 0);
+            strand.early.beforeWaiting(strand.holdsLock());
         }
     }
 

@@ -1,13 +1,18 @@
 package dev.knotwork.worker.call;
 
+import dev.knotwork.KnotworkException;
 import dev.knotwork.code.ahead.Forecast;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.inputs.Machine;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
 import dev.knotwork.values.LoneCounter;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Received;
 import dev.knotwork.values.content.Recomputable;
+import dev.knotwork.values.content.Signpost;
+import dev.knotwork.values.content.Stamped;
+import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.Callee;
 import dev.knotwork.worker.core.Lane;
 import dev.knotwork.worker.core.Outcome;
@@ -50,6 +55,10 @@ final class Function implements Callee {
     final OrderCheck orderCheck = new OrderCheck(this);
     final Forecast forecast = new Forecast();
     final Footprint footprint = new Footprint();
+
+    /** How much more its threads hold at one wait than at the one before. */
+    final Footprint growth = new Footprint();
+
     private final KeyCache<Outcome> cache;
 
     /**
@@ -59,9 +68,6 @@ final class Function implements Callee {
     private volatile boolean worthCaching;
 
     private final LoneCounter credit = new LoneCounter();
-
-    /** It has been seen to join a fork under a lock that the branch may need, so its forks run where they are made. */
-    volatile boolean joinsUnderLock;
 
     private volatile @Nullable Tally lastTally;
 
@@ -139,7 +145,18 @@ final class Function implements Callee {
     @Override
     public @Nullable Key keyInstead(Outcome outcome) {
         byte[] stamp = outcome.stamp;
-        return stamp == null ? null : dispatcher.machine().stamps().keyInstead(outcome.key(), stamp);
+        Key instead = stamp == null ? null : dispatcher.machine().stamps().keyInstead(outcome.key(), stamp);
+        if (instead == null && outcome.assumptions != null) {
+            instead = dispatcher.machine().stamps().keyIfContradicted(outcome.key(), outcome.assumptions);
+        }
+        return instead == null && Signpost.isForgotten(outcome.bytes)
+                ? Key.ofCall(outcome.key(), outcome.bytes)
+                : instead;
+    }
+
+    @Override
+    public boolean acceptsFirstAnswer() {
+        return routine.acceptsFirstAnswer();
     }
 
     @Override
@@ -163,6 +180,15 @@ final class Function implements Callee {
     /** Gives a caller its result, or throws it its exception. */
     @Nullable
     Object deliver(Outcome outcome, UserStrand caller) throws Throwable {
+        if (outcome.assumptions != null) {
+            caller.frame.inputs().assumptions.inherit(outcome.assumptions);
+            KnotworkException stale = dispatcher.acceptsFirstAnswer()
+                    ? dispatcher.machine().faultInFirstAnswer(outcome.assumptions)
+                    : null;
+            if (stale != null) {
+                throw caller.tainted(stale);
+            }
+        }
         try {
             boolean isDear = Outcomes.isSpilled(outcome.bytes) || (worthCaching && outcome.bytes.length >= DEAR_BYTES);
             return isDear && outcome.decoded != COPIED ? decodeLarge(outcome) : decode(outcome);
@@ -224,10 +250,26 @@ final class Function implements Callee {
         return null;
     }
 
-    /** An outcome in the form in which it is saved. */
-    byte[] toSave(byte[] outcome) {
-        byte[] stamped = dispatcher.machine().stamps().apply(outcome);
-        return routine.acceptsFirstAnswer() ? stamped : Recomputable.marked(stamped);
+    /** A first answer stands whatever becomes of the files that it asked about. A failure may come of a wrong assumption. */
+    byte[] withAssumptions(byte[] outcome, Attempt frame) {
+        return routine.acceptsFirstAnswer() && !Outcomes.isFailure(outcome)
+                ? outcome
+                : Stamped.withAssumptions(outcome, dispatcher.machine().assumptionsOf(frame.inputsIfAny()));
+    }
+
+    /** An outcome in the form in which it is saved, or a failure if it may not be. */
+    byte[] toSave(byte[] outcome, Attempt frame) {
+        Machine machine = dispatcher.machine();
+        if (!routine.acceptsFirstAnswer()) {
+            return Recomputable.marked(machine.stamps().apply(withAssumptions(outcome, frame)));
+        }
+        KnotworkException stale = machine.faultInFirstAnswer(machine.assumptionsOf(null));
+        if (stale == null) {
+            stale = machine.askCallerFirst(frame.inputs());
+        }
+        return stale == null
+                ? machine.stamps().applyToFirstAnswer(outcome)
+                : withAssumptions(Outcomes.failure(String.valueOf(stale.getMessage())), frame);
     }
 
     /** The outcome of a call that threw. After a failure of circumstance it is a failure, whatever was thrown. */

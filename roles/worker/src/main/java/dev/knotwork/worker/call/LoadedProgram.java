@@ -2,8 +2,10 @@ package dev.knotwork.worker.call;
 
 import dev.knotwork.code.BundleLoader;
 import dev.knotwork.code.Program;
+import dev.knotwork.code.branch.Lessons;
 import dev.knotwork.code.deadlock.Suspects;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.guard.runtime.ProgramThreads;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
 import dev.knotwork.values.content.ChunkStore;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Unloading ends a program's threads, after which its code may misbehave. So a run claims a program before any of its
  * code runs there, and a sound program is unloaded only while no open run has claimed it.
  *
- * <p>A copy is <em>spoiled</em> once an attempt that has used a cache is stopped or meets a fault. The cache may then
+ * <p>A copy is <em>spoiled</em> once an attempt that has used a cache is stopped, starts over or meets a fault. The cache may then
  * hold a fallback, a failed future, or one that nobody will complete. Nothing says who has seen that, so {@link Body}
  * accepts no further outcome from the copy, and runs each attempt again in another.
  */
@@ -33,17 +35,24 @@ final class LoadedProgram {
      * Names a copy.
      *
      * @param tier how many spoiled copies its attempts have had to leave. Keeping those apart from new calls, their own
-     *     callees included, lets them end however often new calls are stopped.
+     *     callees included, lets them end however often new calls are stopped. It is {@link #ALONE} for the copy that
+     *     has one thread at a time.
      */
     record Name(Key bundle, int tier) {}
 
+    private static final int ALONE = -1;
+
     final Name name;
+    final Turnstile turnstile = new Turnstile(this);
+    final HelperCaches helperCaches = new HelperCaches(this);
     final CallDispatcher dispatcher;
+    final Lessons lessons;
 
     /** How many initializers its attempts are in. Those cannot be stopped, and may be waiting for the program's threads. */
     final AtomicInteger initializers = new AtomicInteger();
 
     private final Programs programs;
+    private final int lessonsAtFirst;
 
     private final Set<RunLane> runs = ConcurrentHashMap.newKeySet();
 
@@ -60,6 +69,14 @@ final class LoadedProgram {
     /** A cache has been used on a thread that the program started, for an attempt that nobody can name. */
     private volatile boolean anyMayUseCaches;
 
+    private volatile boolean hasUsedCaches;
+
+    /** An attempt that gave work to other threads has been abandoned since the copy was last idle. */
+    private volatile boolean mayHaveOrphans;
+
+    /** The latest refusal or passing fault on such a thread. Only its words are kept, which hold no class. */
+    private volatile @Nullable String stray;
+
     /** When it was last seen in use. Only the scheduler's thread uses this and {@link #weighed}. */
     long usedAt;
 
@@ -68,8 +85,10 @@ final class LoadedProgram {
     /** What its static fields held when it was last weighed. */
     volatile long heapBytes;
 
-    LoadedProgram(Name name, Programs programs, KeyCache<Outcome> results) {
+    LoadedProgram(Name name, Programs programs, KeyCache<Outcome> results, Lessons lessons) {
         this.name = name;
+        this.lessons = lessons;
+        lessonsAtFirst = lessons.count();
         this.programs = programs;
         this.dispatcher = new CallDispatcher(results, this);
     }
@@ -82,6 +101,20 @@ final class LoadedProgram {
     /** The like of one of its functions in a copy of the next tier. */
     Function afresh(Function function, RunLane run) {
         return programs.again(function, name.tier + 1, run);
+    }
+
+    /** The like of a function in the copy for those that run {@link Alone}. */
+    Function alone(Function function, RunLane run) {
+        return programs.again(function, ALONE, run);
+    }
+
+    /** Whether a new copy would begin with more {@link Lessons} than this one did. */
+    boolean isOutlearned() {
+        return lessons.count() > lessonsAtFirst;
+    }
+
+    boolean hasUsedCaches() {
+        return hasUsedCaches;
     }
 
     /** Keeps it loaded for as long as a run is open. Returns false if it is too late for that. */
@@ -104,6 +137,32 @@ final class LoadedProgram {
     boolean isIdle(Set<RunLane> open) {
         runs.retainAll(open);
         return runs.isEmpty();
+    }
+
+    boolean hasOpenRuns() {
+        return !runs.isEmpty();
+    }
+
+    /**
+     * An attempt that gave work to other threads has been abandoned. Stopping those costs the copy, so it is put off
+     * until that is idle, unless the attempt had to be stopped itself.
+     */
+    void mayHaveOrphans(boolean isUrgent) {
+        mayHaveOrphans = true;
+        if (isUrgent) {
+            stopOrphans();
+        }
+    }
+
+    void stopOrphans() {
+        ClassLoader loader = dispatcher.loader;
+        if (mayHaveOrphans && loader != null) {
+            mayHaveOrphans = false;
+            if (ProgramThreads.mayBeBusy(loader)) {
+                spoil();
+                Orphans.stop(dispatcher, loader);
+            }
+        }
     }
 
     /** Returns false if a run has just claimed it. */
@@ -137,6 +196,29 @@ final class LoadedProgram {
         if (!anyMayUseCaches) {
             anyMayUseCaches = true;
         }
+        helperCaches.using();
+    }
+
+    void usingCache() {
+        if (!hasUsedCaches) {
+            hasUsedCaches = true;
+        }
+        if (stray != null) {
+            spoil();
+        }
+    }
+
+    /** Nothing says whose thread has been disturbed, so it may be that of any attempt that uses a cache. */
+    void strayed(Throwable cause) {
+        stray = cause.getMessage();
+        if (hasUsedCaches) {
+            spoil();
+        }
+    }
+
+    @Nullable
+    String stray() {
+        return stray;
     }
 
     /** Whether this attempt's code may have got hold of something that a cache shares. */

@@ -49,7 +49,7 @@ final class OrderCheck {
 
     private boolean repeats(UserStrand strand, Ended call, boolean backwards) {
         Received received = function.routine.signature().receive(call.arguments);
-        BodyScope scope = new BodyScope(function);
+        BodyScope scope = new BodyScope(function, strand.frame);
         scope.backwards = backwards;
         Object again;
         Inputs.addReversing(1);

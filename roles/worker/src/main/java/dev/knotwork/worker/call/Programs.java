@@ -1,8 +1,10 @@
 package dev.knotwork.worker.call;
 
-import dev.knotwork.code.BundleLoader;
-import dev.knotwork.code.Program;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import dev.knotwork.code.branch.Lessons;
 import dev.knotwork.protocol.Task;
+import dev.knotwork.values.Key;
 import dev.knotwork.values.KeyCache;
 import dev.knotwork.values.content.Abridged;
 import dev.knotwork.values.content.ChunkStore;
@@ -44,6 +46,10 @@ public final class Programs {
     /** Those, and any that has been replaced but is still in use. */
     private final Set<LoadedProgram> all = ConcurrentHashMap.newKeySet();
 
+    /** By bundle, for as long as any copy of it lives. */
+    private final LoadingCache<Key, Lessons> lessons =
+            Caffeine.newBuilder().weakValues().build(_ -> new Lessons());
+
     /** Tasks come in long rows with the same function. */
     private volatile @Nullable Function last;
 
@@ -64,6 +70,10 @@ public final class Programs {
             claim(loaded.name, lane);
         }
         return new TaskStrand(lane, frame, task, this);
+    }
+
+    public void dropResults() {
+        results.clear();
     }
 
     /** The cluster's content, behind this worker's cache. */
@@ -100,9 +110,7 @@ public final class Programs {
     }
 
     private Function functionIn(LoadedProgram loaded, String routine) {
-        Program program = loaded.load(chunks);
-        // Comparing a client's static fields with ours initializes their classes.
-        return Function.of(((BundleLoader) program.loader()).asContext(() -> program.routine(routine)));
+        return Function.of(loaded.load(chunks).routine(routine));
     }
 
     private LoadedProgram find(LoadedProgram.Name name) {
@@ -113,7 +121,7 @@ public final class Programs {
                     if (known != null && !known.isSpoiled()) {
                         return known;
                     }
-                    LoadedProgram made = new LoadedProgram(name, this, results);
+                    LoadedProgram made = new LoadedProgram(name, this, results, lessons.get(name.bundle()));
                     all.add(made);
                     return made;
                 });
@@ -136,6 +144,7 @@ public final class Programs {
                 loaded.weighed = false;
             } else {
                 idle.add(loaded);
+                loaded.stopOrphans();
                 if (!loaded.weighed) {
                     loaded.usedAt = now;
                     loaded.weighed = true;

@@ -1,5 +1,6 @@
 package dev.knotwork.worker.call;
 
+import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -13,28 +14,40 @@ public final class Stopped extends Error {
         super("The call was cancelled.", null, false, false);
     }
 
-    /** Stops this thread's loop if its time has come, unless that could leave a class or what a lock guards half made. */
+    /** Stops this thread's loop if its time has come, unless that could leave a class half made. */
     public static void ifUnwanted() {
         UserStrand strand = UserStrand.current();
-        if (strand != null) {
-            strand.stopIfAheadOfFork();
+        if (strand == null) {
+            if (Orphans.includeThisThread()) {
+                throw new Stopped();
+            }
+            return;
         }
-        if (strand != null
-                && strand.initializers == 0
-                && (strand.isInSpoiledProgram() || (strand.frame.mustStop() && strand.locks <= strand.callersLocks))) {
+        strand.stopIfAheadOfFork();
+        if (isDue(strand)) {
             throw in(strand);
         }
+        strand.giveWayIfAsked();
     }
 
-    /** Whether a strand is to stop where it is about to park. A sleep is the only wait that has no blocker. */
+    /** Whether a strand is to stop where it is about to park. */
     static boolean isDueAtWait(UserStrand strand) {
+        return isDue(strand) || strand.isAheadOfFork();
+    }
+
+    private static boolean isDue(UserStrand strand) {
         return strand.initializers == 0
-                && (strand.isInSpoiledProgram()
-                        || strand.isAheadOfFork()
-                        || (strand.frame.mustStop() && LockSupport.getBlocker(Thread.currentThread()) == null));
+                && (strand.isToStop() || strand.isInSpoiledProgram() || strand.isInUnreachedItem());
     }
 
     static Stopped in(UserStrand strand) {
+        LoadedProgram copy = strand.copy();
+        // What a lock guards may be half made, and a condition would pass its lock to a thread that has gone.
+        if (copy != null
+                && ((strand.isToStop() && strand.locks > strand.callersLocks)
+                        || LockSupport.getBlocker(Thread.currentThread()) instanceof Condition)) {
+            copy.spoil();
+        }
         return strand.tainted(new Stopped());
     }
 }

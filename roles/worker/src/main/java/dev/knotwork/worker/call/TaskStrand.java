@@ -1,9 +1,11 @@
 package dev.knotwork.worker.call;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.statics.Doubts;
 import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.values.content.Stamped;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.ChildAttempt;
 import dev.knotwork.worker.core.Outcome;
@@ -12,6 +14,7 @@ import dev.knotwork.worker.slot.Inbox;
 import dev.knotwork.worker.slot.RunLane;
 import dev.knotwork.worker.slot.Tally;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Starts a task from the hub: loads its program, and then makes its call or runs its client's lambda. */
 final class TaskStrand extends UserStrand {
@@ -31,6 +34,7 @@ final class TaskStrand extends UserStrand {
             if (frame instanceof ChildAttempt isolated && function.routine.isKnot()) {
                 // The worker holds its claim.
                 isolated.resolve(function);
+                awaitRoom(function.footprint);
                 Body.execute(this, frame);
                 return;
             }
@@ -39,19 +43,22 @@ final class TaskStrand extends UserStrand {
                 if (mayCrash && !frame.isAllowedInWorker()) {
                     post(_ -> lane.isolation.run(frame));
                 } else if (isAdmitted(function)) {
-                    finish(Body.evaluate(this, function, programs.argumentsOf(task)));
+                    Doubts doubts = function.routine.compareStatics(task.routine());
+                    byte[] outcome = Body.evaluate(this, function, programs.argumentsOf(task));
+                    Function ran = Objects.requireNonNull(this.function);
+                    finish(ran.withAssumptions(doubts == null ? outcome : settled(outcome, doubts, ran), frame));
                 }
                 return;
             }
+            Doubts doubts = function.routine.compareStatics(task.routine());
             if (task.ticket() != null) {
                 function.tally(lane.record).add(slotIndex, Tally.Figure.REQUESTS, 1);
             }
-            Request request = new Forwarded(this, function, programs.argumentsOf(task));
+            Request request = new Forwarded(this, function, programs.argumentsOf(task), doubts);
             post(scheduler -> scheduler.ask(request));
         } catch (RuntimeException | Error failure) {
             tainted(failure);
-            String reason = failure instanceof KnotworkException ? failure.getMessage() : null;
-            finish(Outcomes.failure(reason != null ? reason : task.routine() + " cannot run: " + failure));
+            finish(failed(task.routine(), failure));
         }
     }
 
@@ -59,10 +66,32 @@ final class TaskStrand extends UserStrand {
         post(new Inbox.Finished(frame, outcome));
     }
 
+    /** An outcome, or else a refusal if it may owe something to static state that is not its caller's. */
+    private static byte[] settled(byte[] outcome, Doubts doubts, Function function) {
+        try {
+            if (!Outcomes.isFailure(outcome)) {
+                doubts.settle(function.dispatcher.machine().stamps());
+            }
+            return outcome;
+        } catch (RuntimeException | Error failure) {
+            return failed(function.name(), failure);
+        }
+    }
+
+    private static byte[] failed(String routine, Throwable failure) {
+        String reason = failure instanceof KnotworkException ? failure.getMessage() : null;
+        return Outcomes.failure(reason != null ? reason : routine + " cannot run: " + failure);
+    }
+
     /** A call whose outcome is the task's, as it stands, so no thread waits to decode it. */
     private static final class Forwarded extends Request {
-        Forwarded(UserStrand strand, Function function, byte[] arguments) {
-            super(strand.frame, function, function.keyOf(arguments, strand), arguments);
+        private final Function function;
+        private final @Nullable Doubts doubts;
+
+        Forwarded(UserStrand strand, Function function, byte[] arguments, @Nullable Doubts doubts) {
+            super(strand.frame, function, function.keyOf(Relay.keyed(function.routine, arguments), strand), arguments);
+            this.function = function;
+            this.doubts = doubts;
         }
 
         @Override
@@ -82,7 +111,18 @@ final class TaskStrand extends UserStrand {
 
         @Override
         protected void answer(Outcome outcome) {
-            ((RunLane) frame.lane()).post(Inbox.NO_SLOT, new Inbox.Finished(frame, outcome.bytes));
+            Doubts left = doubts;
+            if (left == null) {
+                finish(outcome.forClient());
+            } else {
+                // The scheduler's thread must not wait for that.
+                Thread.startVirtualThread(() ->
+                        finish(Stamped.withAssumptions(settled(outcome.bytes, left, function), outcome.assumptions)));
+            }
+        }
+
+        private void finish(byte[] outcome) {
+            ((RunLane) frame.lane()).post(Inbox.NO_SLOT, new Inbox.Finished(frame, outcome));
         }
     }
 }

@@ -4,6 +4,9 @@ import dev.knotwork.code.branch.Sequence;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.slot.RunLane;
 import dev.knotwork.worker.slot.Strand;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A strand that runs user code, and what that code is in the middle of. */
@@ -13,10 +16,16 @@ abstract class UserStrand extends Strand {
     Function function;
 
     /** The turn of a {@code map} or {@code fork} that it is in the middle of. */
-    Branches.@Nullable Turn turn;
+    @Nullable
+    Turn turn;
 
     /** The item that it is running, if any. */
     volatile Order.@Nullable Place place;
+
+    /** The item that it was running at the last look, and one that is to stop since it goes on although withdrawn. */
+    private Order.@Nullable Place seen;
+
+    private volatile Order.@Nullable Place unreached;
 
     /** How often it has waited for a call or a branch. */
     long waits;
@@ -41,6 +50,24 @@ abstract class UserStrand extends Strand {
     /** How many of those locks belong to the callers that wait further down its stack. */
     int callersLocks;
 
+    /** The copy of its program that it has to itself, if it runs {@link Alone}. */
+    @Nullable
+    LoadedProgram alone;
+
+    /** The innermost body whose own code it is in. */
+    @Nullable
+    BodyScope body;
+
+    /** The nearest of the callers that wait further down its stack. */
+    @Nullable
+    Level caller;
+
+    /** An attempt on this strand's stack. */
+    record Level(
+            Attempt frame,
+            @Nullable Function function,
+            @Nullable Level caller) {}
+
     UserStrand(RunLane lane, Attempt frame) {
         super(lane, frame);
     }
@@ -50,15 +77,59 @@ abstract class UserStrand extends Strand {
         return (UserStrand) ofThisThread();
     }
 
+    /** The attempts on its stack, from the outermost. */
+    final List<Level> levels() {
+        List<Level> levels = new ArrayList<>(1);
+        for (Level level = new Level(frame, function, caller); level != null; level = level.caller) {
+            levels.add(level);
+        }
+        return levels.reversed();
+    }
+
+    /** Whether other threads could be waiting for it, so that its lambdas and callees must run on its own. */
+    final boolean holdsLock() {
+        return locks > 0 || alone != null;
+    }
+
+    final @Nullable LoadedProgram copy() {
+        Function running = function;
+        return running == null ? null : running.dispatcher.program;
+    }
+
     /** Whether there is memory for it to run a function now. If not, it has handed its attempt back, and must end. */
     final boolean isAdmitted(Function next) {
-        footprint = next.footprint;
         long bytes = next.footprint.bytes();
         boolean admitted = frame.mayHold(bytes);
-        if (!admitted) {
+        if (admitted) {
+            footprint = next.footprint;
+        } else {
             post(scheduler -> scheduler.postpone(frame, bytes));
         }
         return admitted;
+    }
+
+    /** It is about to go on after a wait, or to begin a lambda. Under a lock it must, since others may wait for that. */
+    final void awaitRoom() {
+        Function running = function;
+        if (running != null && !holdsLock() && initializers == 0) {
+            awaitRoom(running.growth);
+        }
+    }
+
+    /** The same, if it has just had to wait for a lock or for content, as a crowd of others may have. */
+    final void awaitRoomIfBlocked() {
+        if (hasBlocked()) {
+            if (turn != null) {
+                turn.handOver();
+            }
+            awaitRoom();
+        }
+    }
+
+    @Override
+    protected final boolean isWithdrawn() {
+        Order.Place item = place;
+        return item != null && item.isWithdrawn();
     }
 
     @Override
@@ -71,6 +142,53 @@ abstract class UserStrand extends Strand {
     protected final boolean isAheadOfFork() {
         Sequence running = sequence;
         return running != null && initializers == 0 && running.isAheadOfFork();
+    }
+
+    @Override
+    protected final boolean lookAtItem() {
+        Order.Place item = place;
+        boolean lasts = item != null && item.equals(seen);
+        seen = item;
+        Turn taken = turn;
+        if (lasts && taken != null) {
+            taken.handOver();
+        }
+        unreached = item != null && lasts && item.isWithdrawn() ? item : null;
+        return isInUnreachedItem();
+    }
+
+    @Override
+    protected final boolean isSuspect() {
+        BodyScope scope = body;
+        return scope != null && scope.stray() != null;
+    }
+
+    @Override
+    protected final void stopSuspect() {
+        BodyScope scope = body;
+        if (scope != null && scope.stray() != null) {
+            scope.isToStop = true;
+        }
+    }
+
+    final boolean isToStop() {
+        BodyScope scope = body;
+        return frame.mustStop() || (scope != null && scope.isToStop);
+    }
+
+    @Override
+    protected final boolean isDearToStop(Collection<Strand> blocked) {
+        LoadedProgram copy = copy();
+        return copy != null
+                && locks > callersLocks
+                && copy.hasOpenRuns()
+                && blocked.stream()
+                        .noneMatch(other -> !other.frame.isUnwanted() && ((UserStrand) other).copy() == copy);
+    }
+
+    final boolean isInUnreachedItem() {
+        Order.Place item = unreached;
+        return item != null && item.equals(place) && initializers == 0;
     }
 
     final void stopIfAheadOfFork() {
@@ -107,20 +225,50 @@ abstract class UserStrand extends Strand {
         if (taint == null) {
             taint = failure;
         }
-        Function running = function;
-        // What a body has learnt by starting over is kept in its copy of the program, so it must stay there.
-        if (running != null && !(failure instanceof Body.StartOver)) {
-            frame.disturbedIn = running.dispatcher.program;
-            running.dispatcher.program.spoilIfLeftHalfMade(frame);
-        }
+        disturb();
         return failure;
     }
 
-    /** Its code is about to use a cache. An initializer runs to its end, whatever becomes of the attempt. */
-    final void usingCache() {
+    /** Notes that something of Knotwork's is about to be thrown through its code, which plain Java would not see. */
+    final void disturb() {
         Function running = function;
-        if (running != null && initializers == 0 && !frame.usesCaches) {
+        if (running == null) {
+            return;
+        }
+        LoadedProgram program = running.dispatcher.program;
+        if (sequence != null && sequence.isTried()) {
+            // Its parent is disturbed only if it comes to need this item.
+            sequence.disturb(!frame.mustStop() && !program.isSpoiled());
+        } else {
+            if (frame.disturbedIn != program) {
+                frame.wasSpoiledFirst = program.isSpoiled();
+                frame.disturbedIn = program;
+            }
+            program.spoilIfLeftHalfMade(frame);
+            if (body != null) {
+                body.disturbed();
+            }
+        }
+    }
+
+    /**
+     * Its code is about to use a cache. An initializer runs to its end, whatever becomes of the attempt.
+     *
+     * @param isLibrarys it is a write to one that Knotwork lists
+     */
+    final void usingCache(boolean isLibrarys) {
+        Function running = function;
+        if (running == null || initializers > 0) {
+            return;
+        }
+        if (sequence != null && isLibrarys) {
+            sequence.beforeLibraryCacheWrite();
+        } else if (sequence != null) {
+            sequence.beforeCacheUse();
+        }
+        if (!frame.usesCaches) {
             frame.usesCaches = true;
+            running.dispatcher.program.usingCache();
             running.dispatcher.program.spoilIfLeftHalfMade(frame);
         }
     }

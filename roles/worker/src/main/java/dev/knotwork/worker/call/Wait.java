@@ -32,7 +32,9 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
         super(strand.frame, function, key, arguments);
         this.strand = strand;
         place = strand.place;
-        waiter = strand.locks > 0 ? Waiter.LOCK_HOLDER : strand.turn != null ? Waiter.BRANCH : Waiter.BODY;
+        waiter = strand.alone != null
+                ? Waiter.ALONE
+                : strand.locks > 0 ? Waiter.LOCK_HOLDER : strand.turn != null ? Waiter.BRANCH : Waiter.BODY;
     }
 
     static Outcome forCall(UserStrand strand, Function function, Key key, byte[] arguments) {
@@ -44,7 +46,7 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
         Wait wait = new Wait(strand, function, key, arguments);
         strand.waits++;
         wait.isUnforeseen = early == null;
-        Branches.Turn turn = strand.turn;
+        Turn turn = strand.turn;
         if (turn == null || !turn.beforeWaiting(wait.waiter == Waiter.BRANCH ? wait : null)) {
             strand.post(wait);
         }
@@ -57,6 +59,7 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
                 wait.toRunHere = null;
                 runNested(strand, body);
             } else if (outcome != null) {
+                strand.awaitRoom();
                 return outcome;
             } else if (strand.isAheadOfFork()) {
                 wait.isLeft = true;
@@ -72,11 +75,13 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
         Attempt frame = strand.frame;
         Tally tally = strand.tally;
         Function function = strand.function;
-        Branches.Turn turn = strand.turn;
+        Turn turn = strand.turn;
         Throwable taint = strand.taint;
         int callersLocks = strand.callersLocks;
         ClassLoader loader = Thread.currentThread().getContextClassLoader();
         strand.callersLocks = strand.locks;
+        UserStrand.Level caller = strand.caller;
+        strand.caller = new UserStrand.Level(frame, function, caller);
         strand.frame = body;
         Order.Place place = strand.place;
         strand.place = null;
@@ -86,6 +91,7 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
             Body.execute(strand, body);
         } finally {
             strand.frame = frame;
+            strand.caller = caller;
             strand.tally = tally;
             strand.function = function;
             strand.turn = turn;
@@ -124,10 +130,7 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
 
     @Override
     public boolean hasHappened() {
-        return outcome != null
-                || toRunHere != null
-                || shouldLook
-                || (waiter != Waiter.LOCK_HOLDER && strand.isAheadOfFork());
+        return outcome != null || toRunHere != null || shouldLook || (!waiter.runsCallee() && strand.isAheadOfFork());
     }
 
     @Override

@@ -1,13 +1,15 @@
 package dev.knotwork.worker.core;
 
-import dev.knotwork.protocol.CrashCount;
+import dev.knotwork.code.inputs.CallInputs;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Seal;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,6 +51,13 @@ public sealed class Attempt permits ChildAttempt {
     /** It descends from a top-level call on this worker, by calls that were reached and not only foreseen. */
     boolean certain;
 
+    /** The attempt on whose thread it runs, if it has none of its own. */
+    @Nullable
+    Attempt outer;
+
+    /** Its end has been dealt with. A thread that was left behind in it may yet tell of another. */
+    boolean ended;
+
     /** Its groups that are in the backlog. */
     Set<MapItems> groups = Set.of();
 
@@ -69,7 +78,8 @@ public sealed class Attempt permits ChildAttempt {
     /** It was started for an attempt that holds much memory, or for a descendant of one. */
     private boolean nested;
 
-    private boolean forced;
+    /** It is to begin however short memory is. */
+    boolean forced;
 
     private volatile boolean mustStop;
 
@@ -79,27 +89,31 @@ public sealed class Attempt permits ChildAttempt {
     /** The copy of its program in which its code has met something that plain Java would not have, if any. */
     public volatile @Nullable Object disturbedIn;
 
+    /** Whether that copy was already spoiled then, which may be the reason. */
+    public volatile boolean wasSpoiledFirst;
+
     private volatile boolean outOfMemory;
 
     private volatile @Nullable Set<Seal> seals;
+
+    private volatile @Nullable CallInputs inputs;
 
     /** It takes the place of one that ran out of memory. */
     private boolean retry;
 
     private boolean allowedInWorker;
 
-    /** See {@link #isLost}. */
-    boolean lost;
+    /** Its place among lost work, if it is or was such. Only the scheduler's thread changes it. */
+    @Nullable
+    volatile Precedence precedence;
+
+    private boolean isParent;
 
     Attempt(Run run, int depth, @Nullable Call call, @Nullable Task task) {
         this.run = run;
         this.depth = depth;
         this.call = call;
         this.task = task;
-        // A grant that follows a wait, or that bears a loss, was another worker's before.
-        lost = call == null
-                ? Objects.requireNonNull(task).lost()
-                : call.state == Call.State.WAITING || call.crashes != CrashCount.NONE;
         certain = task != null && task.ticket() != null;
         callee = call == null ? null : call.callee;
         arguments = call == null ? Objects.requireNonNull(task).arguments() : call.arguments;
@@ -128,6 +142,17 @@ public sealed class Attempt permits ChildAttempt {
         return Objects.requireNonNullElse(seals, Collections.emptySet());
     }
 
+    /** Its code is about to assume something about its caller's machine, or to write a file. Any thread may call it. */
+    public synchronized CallInputs inputs() {
+        CallInputs known = Objects.requireNonNullElseGet(inputs, CallInputs::new);
+        inputs = known;
+        return known;
+    }
+
+    public @Nullable CallInputs inputsIfAny() {
+        return inputs;
+    }
+
     public Lane lane() {
         return run.lane;
     }
@@ -137,9 +162,30 @@ public sealed class Attempt permits ChildAttempt {
         return depth;
     }
 
-    /** Whether it takes up work that another worker had, which goes before all new work. */
+    /** Whether it takes up work that another worker had, or leads to some. That goes before all new work. */
     public boolean isLost() {
-        return lost;
+        Precedence place = precedence;
+        return place != null && !place.lineage().isOver();
+    }
+
+    /** That of the next call of its lineage, or {@link Task#NEW}. */
+    int rank() {
+        Precedence place = precedence;
+        return place == null || place.lineage().isOver()
+                ? Task.NEW
+                : place.lineage().rank();
+    }
+
+    /** It is about to ask for calls. If it was lost itself, they are to wait for no other call's. */
+    void turnsParent() {
+        Precedence place = precedence;
+        if (place != null && call != null && !isParent) {
+            isParent = true;
+            place.lineage().countLeaves(-1);
+            if (place.lineage().doubtful || !place.inherited()) {
+                precedence = place.alone(place.lineage().rank());
+            }
+        }
     }
 
     public boolean isClosed() {
@@ -149,6 +195,26 @@ public sealed class Attempt permits ChildAttempt {
     /** Whether it is closed, and no other attempt waits for its call. Only the scheduler's thread may ask. */
     public boolean isUnwanted() {
         return closed && (call == null || call.frame != this || call.waiters == null);
+    }
+
+    /** Whether it is another attempt, or runs on that one's thread. */
+    boolean isInside(Attempt other) {
+        Attempt frame = this;
+        while (frame != null && frame != other) {
+            frame = frame.outer;
+        }
+        return frame != null;
+    }
+
+    /** The calls that it has reached and waits for. Only the scheduler's thread may ask. */
+    public List<Key> awaitedCalls() {
+        List<Key> keys = new ArrayList<>();
+        for (Request request = requests; request != null; request = request.nextOfFrame) {
+            if (!request.isEarly()) {
+                keys.add(request.key);
+            }
+        }
+        return keys;
     }
 
     /** Has its code throw at the next check. */
@@ -173,7 +239,6 @@ public sealed class Attempt permits ChildAttempt {
     void startedFor(Attempt parent) {
         nested = parent.nested || parent.holdsMemory;
         forced = call != null && call.forced;
-        lost |= parent.task != null && parent.lost;
     }
 
     /** Whether it may begin, if it is going to hold so many bytes while it waits. Otherwise it is to be postponed. */
@@ -184,6 +249,12 @@ public sealed class Attempt permits ChildAttempt {
     /** How many more of its lambdas may begin that hold so many bytes each while they wait. Any thread may ask. */
     public int admissible(long bytesEach) {
         return bytesEach == 0 ? Integer.MAX_VALUE : lane().admissible(bytesEach, nested);
+    }
+
+    /** How many of its threads may go on that hold so many bytes, and will hold so many more. Any thread may ask. */
+    public int roomToGrow(long held, long growth) {
+        // One that has grown already may be about to end, so it goes on when others could not begin.
+        return closed ? Integer.MAX_VALUE : lane().admissible(growth, nested || held >= growth / 2);
     }
 
     boolean isNested() {

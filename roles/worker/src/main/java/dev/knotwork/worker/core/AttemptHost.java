@@ -24,6 +24,12 @@ public interface AttemptHost {
     /** An attempt has not begun, because there is no room for the bytes that it would hold. */
     void postpone(Attempt attempt, long bytes);
 
+    /** A thread waits for memory. */
+    void pause(Pause pause);
+
+    /** An attempt is in a deadlock. Another takes its place, and nothing that its own threads say counts any longer. */
+    void startAgain(Attempt attempt);
+
     /** An attempt has ended. */
     void finish(Attempt attempt, byte[] outcome);
 }

@@ -3,15 +3,22 @@ package dev.knotwork.worker.core;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** One run's groups that have unopened items, by depth. Their worker takes the deepest, and thieves the shallowest. */
 final class Backlog {
     private final NavigableMap<Integer, ArrayDeque<MapItems>> levels = new TreeMap<>();
+
+    /** Those of lost work, which are in the levels too. */
+    private final Set<MapItems> lost = new LinkedHashSet<>();
 
     /** Requests that are queued in the groups. */
     int queued;
@@ -25,12 +32,10 @@ final class Backlog {
         if (!group.listed) {
             group.listed = true;
             group.frame.add(group);
-            ArrayDeque<MapItems> level = levels.computeIfAbsent(group.frame.depth, _ -> new ArrayDeque<>());
-            if (group.frame.lost) {
-                level.addFirst(group);
-            } else {
-                level.addLast(group);
-            }
+            levels.computeIfAbsent(group.frame.depth, _ -> new ArrayDeque<>()).addLast(group);
+        }
+        if (group.frame.isLost()) {
+            lost.add(group);
         }
         recount(group);
     }
@@ -60,6 +65,25 @@ final class Backlog {
         visit(levels.descendingMap().values(), visitor);
     }
 
+    boolean hasLost() {
+        return !lost.isEmpty();
+    }
+
+    /** Shows all the groups of lost work to a visitor, by rank and then deepest first. */
+    void lostFirst(Consumer<MapItems> visitor) {
+        lost.removeIf(group -> !group.frame.isLost() || (group.queued.isEmpty() && group.counted == 0));
+        // Slots change the ranks, so each is read once.
+        record Ranked(MapItems group, int rank) {}
+        List<Ranked> ranked = lost.stream()
+                .map(group -> new Ranked(group, group.frame.rank()))
+                .sorted(Comparator.comparingInt(Ranked::rank).thenComparingInt(it -> -it.group().frame.depth))
+                .toList();
+        for (Ranked next : ranked) {
+            visitor.accept(next.group());
+            recount(next.group());
+        }
+    }
+
     void shallowestFirst(Predicate<MapItems> visitor) {
         visit(levels.values(), visitor);
     }
@@ -74,6 +98,7 @@ final class Backlog {
                 recount(group);
                 if (group.queued.isEmpty() && group.counted == 0) {
                     group.listed = false;
+                    lost.remove(group);
                     group.frame.groups.remove(group);
                     groups.remove();
                 }

@@ -23,8 +23,11 @@ final class Call extends KeyTable.Entry {
         GONE
     }
 
-    final Callee callee;
-    final byte[] arguments;
+    /** Of the bundle in which it runs here. Requests from others may wait for it too. */
+    Callee callee;
+
+    /** Those of the request that gave it its callee. Others with the same key may differ in what no code can see. */
+    byte[] arguments;
 
     /** The run that it is counted against. */
     Run run;
@@ -34,6 +37,12 @@ final class Call extends KeyTable.Entry {
 
     long lentAt;
     boolean wasLent;
+
+    /** Its loan has run out, and no thief is known to have been granted it. */
+    boolean reclaimed;
+
+    /** Orders calls by when they were made, or last lent. */
+    long order;
 
     /** It is to begin however short memory is. */
     boolean forced;
@@ -53,8 +62,11 @@ final class Call extends KeyTable.Entry {
     @Nullable
     Request waiters;
 
+    final @Nullable Diversion diversion;
+
     Call(Request first) {
         super(first.key);
+        diversion = first.diversion;
         callee = first.callee;
         arguments = first.arguments;
         run = first.frame.run;

@@ -28,6 +28,10 @@ public interface Callee {
     @Nullable
     Outcome recall(Key key);
 
+    default boolean acceptsFirstAnswer() {
+        return false;
+    }
+
     /** Returns null if a stamped outcome holds for this function's program, and otherwise the key to ask for. */
     default @Nullable Key keyInstead(Outcome outcome) {
         return null;

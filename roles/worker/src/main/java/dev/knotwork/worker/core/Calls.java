@@ -124,6 +124,7 @@ final class Calls {
             return null;
         }
         Call made = new Call(request);
+        made.order = outbox.nextOrder();
         table.add(made);
         made.add(request);
         return made;
@@ -174,12 +175,14 @@ final class Calls {
         }
         if (!call.isOurs()) {
             call.crashes = crashes;
+            Diversion.postSigns(call, outbox);
             start(call);
         }
     }
 
     private void notGranted(Call call, KeyMessage message) {
         boolean asked = call.state == State.ASKED;
+        call.reclaimed = false;
         if (asked || call.state == State.HELD) {
             grantsInARow = 0;
         }
@@ -203,6 +206,9 @@ final class Calls {
     }
 
     private void saved(Call call, byte[] value) {
+        if (call.state != State.ASKED || call.wasLent) {
+            Diversion.postSigns(call, outbox); // The result is new.
+        }
         Outcome outcome = new Outcome(call.key(), value);
         call.callee.remember(outcome);
         call.run.window.valueCame(value.length);
@@ -213,7 +219,7 @@ final class Calls {
     private void start(Call call) {
         Request chosen = Objects.requireNonNull(call.waiters);
         for (Request other = chosen.nextOfCall; other != null; other = other.nextOfCall) {
-            if (other.waiter() == Waiter.LOCK_HOLDER) {
+            if (other.waiter().runsCallee() && chosen.waiter() != Waiter.ALONE) {
                 chosen = other;
             }
         }
@@ -228,12 +234,14 @@ final class Calls {
     }
 
     private void fail(Call call, byte[] failure) {
-        outbox.send(new KeyMessage.Fail(call.key(), failure), call.run);
-        end(call, new Outcome(call.key(), failure));
+        byte[] stamped = Outcome.failedIn(call.callee.bundle(), failure);
+        outbox.send(new KeyMessage.Fail(call.key(), stamped), call.run);
+        end(call, new Outcome(call.key(), stamped));
     }
 
     private Attempt hold(Call call, Run run, int depth) {
         Attempt frame = new Attempt(run, depth, call, null);
+        run.lost.place(frame, call);
         run.use(Attempt.BYTES);
         call.frame = frame;
         call.become(State.HELD, run);
@@ -244,7 +252,8 @@ final class Calls {
         Attempt frame = hold(call, request.frame.run, request.frame.depth + 1);
         frame.startedFor(request.frame);
         frame.certain = request.frame.certain && !request.isEarly();
-        if (request.waiter() == Waiter.LOCK_HOLDER) {
+        if (request.waiter().runsCallee()) {
+            frame.outer = request.frame;
             request.nested = frame;
             request.runHere(frame);
         } else {
@@ -262,6 +271,19 @@ final class Calls {
         }
     }
 
+    /** Runs a request's call in its own bundle, unless it is running there already or about to end. */
+    void takeOverFromOtherBundle(Request request) {
+        Call call = request.call;
+        if (call != null
+                && request.nested == null
+                && (call.state == State.WAITING
+                        || (call.state == State.HELD && !call.callee.bundle().equals(request.callee.bundle())))) {
+            call.callee = request.callee;
+            call.arguments = request.arguments;
+            takeOver(call, request);
+        }
+    }
+
     /** A call's body has ended. */
     void finish(Attempt frame, byte[] outcome) {
         Call call = Objects.requireNonNull(frame.call);
@@ -272,6 +294,7 @@ final class Calls {
             call.frame = null;
             frame.run.window.callEnded();
             frame.run.callEndedAt = outbox.now;
+            frame.run.lost.ended(frame);
             if (frame.hasWaited()) {
                 frame.run.surge.parentEnded();
             }
@@ -408,6 +431,10 @@ final class Calls {
         call.remove(request);
         request.frame.remove(request);
         request.frame.activeAt = outbox.now;
+        if (outcome.isOthersFailure(request.callee)) {
+            open(request);
+            return;
+        }
         if (outcome.isCycle && request.isNeeded() && request.isDue()) {
             request.frame.endless = outcome;
         }
@@ -415,8 +442,9 @@ final class Calls {
     }
 
     private void answer(Request request, Outcome outcome) {
-        Key instead = outcome.stamp == null ? null : request.callee.keyInstead(outcome);
+        Key instead = outcome.isConditional() ? request.callee.keyInstead(outcome) : null;
         if (instead != null) {
+            request.diversion = Diversion.by(outcome, request);
             request.key = instead;
             open(request);
 

@@ -1,11 +1,13 @@
 package dev.knotwork.worker.core;
 
 import dev.knotwork.protocol.Task;
+import dev.knotwork.values.Key;
 import dev.knotwork.worker.restart.Restart;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** An attempt as a child process sees it. Its claim and its run are the worker's, which has an attempt of its own. */
@@ -14,7 +16,7 @@ public final class ChildAttempt extends Attempt {
     public final long id;
 
     /** The requests that the worker has not answered, by number. */
-    final Set<Long> open = new HashSet<>();
+    final Map<Long, Request> open = new HashMap<>();
 
     /** How many of those each of its unfinished groups has made. */
     final IdentityHashMap<MapItems, Integer> openByGroup = new IdentityHashMap<>();
@@ -38,6 +40,14 @@ public final class ChildAttempt extends Attempt {
     @Override
     public Callee callee() {
         return Objects.requireNonNull(callee);
+    }
+
+    @Override
+    public List<Key> awaitedCalls() {
+        return open.values().stream()
+                .filter(request -> !request.isEarly())
+                .map(request -> request.key)
+                .toList();
     }
 
     @Override

@@ -5,7 +5,9 @@ import dev.knotwork.protocol.ChildMessage.Execute;
 import dev.knotwork.protocol.ChildMessage.ExecuteNested;
 import dev.knotwork.protocol.ChildMessage.Finished;
 import dev.knotwork.protocol.ChildMessage.Nested;
+import dev.knotwork.protocol.ChildMessage.Proceed;
 import dev.knotwork.protocol.ChildMessage.Resolved;
+import dev.knotwork.protocol.FullCollections;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Outcomes;
@@ -13,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +36,9 @@ public final class ChildScheduler implements AttemptHost {
     private final int slots;
     private final Map<Long, ChildAttempt> attempts = new HashMap<>();
     private final Map<Long, Open> open = new HashMap<>();
+    private final Pauses pauses = new Pauses();
     private long lastRequest;
+    private boolean alone;
 
     /** @param lanes gives the lane of a run */
     public ChildScheduler(Consumer<ChildMessage> worker, LongFunction<Lane> lanes, int slots) {
@@ -47,8 +52,13 @@ public final class ChildScheduler implements AttemptHost {
     }
 
     public void execute(Execute order) {
+        alone = order.alone();
         Task task = new Task(order.bundle(), order.routine(), order.arguments(), order.depth(), null);
-        ChildAttempt attempt = new ChildAttempt(order.attempt(), order.run(), lanes.apply(order.run()), task);
+        begin(order.attempt(), order.run(), task);
+    }
+
+    private void begin(long id, long run, Task task) {
+        ChildAttempt attempt = new ChildAttempt(id, run, lanes.apply(run), task);
         attempts.put(attempt.id, attempt);
         attempt.lane().start(attempt, true);
     }
@@ -85,7 +95,7 @@ public final class ChildScheduler implements AttemptHost {
         attempt.open.remove(resolved.request());
         Outcome outcome = new Outcome(request.key, resolved.outcome());
         // The worker has checked the stamp. Here too it must be seen, since the caller's own stamp has to cover it.
-        Key instead = outcome.stamp == null ? null : request.callee.keyInstead(outcome);
+        Key instead = outcome.isConditional() ? request.callee.keyInstead(outcome) : null;
         if (instead != null) {
             request.key = instead;
             if (!send(request, answered.group()) && answered.group() != null) {
@@ -121,10 +131,51 @@ public final class ChildScheduler implements AttemptHost {
     /** The worker goes on with the calls until their parent ends. */
     @Override
     public void withdrawn(Attempt attempt) {
-        for (long id : List.copyOf(((ChildAttempt) attempt).open)) {
+        for (long id : List.copyOf(((ChildAttempt) attempt).open.keySet())) {
             Open waiting = open.get(id);
             if (waiting != null && waiting.request().isWithdrawn()) {
                 resolve(new Resolved(id, Outcome.ABANDONED.bytes));
+            }
+        }
+    }
+
+    /** A child that runs one call at a time is sent no other until that waits for a call, so it pauses nothing. */
+    @Override
+    public void pause(Pause pause) {
+        if (alone) {
+            pause.end(true);
+        } else {
+            pauses.add(pause);
+        }
+    }
+
+    /** Lets the threads go on that there is room for, beside so many steps that wait for a slot. */
+    public void resume(int ready) {
+        pauses.resume(ready);
+    }
+
+    /** Call it about ten times a second. */
+    public void tidy() {
+        pauses.sweep();
+        if (!pauses.isEmpty()) {
+            FullCollections.request(FullCollections.Reason.HELD_UP_RUN);
+        }
+    }
+
+    /**
+     * See {@link Proceed}. If it waits for no call and nothing runs, it waits for a thread that may be paused.
+     *
+     * @param stuck see {@link Engine#isStuck}
+     */
+    public void proceed(long id, boolean stuck) {
+        ChildAttempt attempt = attempts.get(id);
+        if (attempt != null && stuck) {
+            attempt.lane().promote(Set.of(attempt));
+        }
+        if (attempt != null && !pauses.forceDue(attempt) && attempt.open.isEmpty()) {
+            Lane.Load load = attempt.lane().load();
+            if (load.ready() + load.running() == 0 && load.blocked() > 0) {
+                pauses.forceOldest();
             }
         }
     }
@@ -137,9 +188,22 @@ public final class ChildScheduler implements AttemptHost {
     @Override
     public void finish(Attempt ended, byte[] outcome) {
         ChildAttempt attempt = (ChildAttempt) ended;
-        attempts.remove(attempt.id);
-        close(attempt);
-        worker.accept(new Finished(attempt.id, outcome));
+        if (attempts.remove(attempt.id, attempt)) {
+            close(attempt);
+            worker.accept(new Finished(attempt.id, outcome));
+        }
+    }
+
+    /** The worker goes on with the calls that it had made, and their answers are dropped. */
+    @Override
+    public void startAgain(Attempt stuck) {
+        ChildAttempt attempt = (ChildAttempt) stuck;
+        if (attempt.closed) {
+            finish(attempt, Outcome.ABANDONED.bytes);
+        } else if (attempts.remove(attempt.id, attempt)) {
+            close(attempt);
+            begin(attempt.id, attempt.runId(), Objects.requireNonNull(attempt.task()));
+        }
     }
 
     /** Returns false if it has answered the request instead. */
@@ -150,7 +214,7 @@ public final class ChildScheduler implements AttemptHost {
             return false;
         }
         open.put(++lastRequest, new Open(request, group));
-        attempt.open.add(lastRequest);
+        attempt.open.put(lastRequest, request);
         Callee callee = request.callee;
         worker.accept(new Nested(
                 lastRequest,
@@ -187,7 +251,7 @@ public final class ChildScheduler implements AttemptHost {
         attempt.markClosed();
         attempt.openByGroup.keySet().forEach(MapItems::abandon);
         attempt.openByGroup.clear();
-        for (long request : attempt.open) {
+        for (long request : attempt.open.keySet()) {
             Objects.requireNonNull(open.remove(request)).request().answer(Outcome.ABANDONED);
         }
         attempt.open.clear();

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * Keeps one run's early work, which may never end, from holding up the call that plain Java would be running. From a
  * call that is named as due, it follows the requests that are due. It opens the last whatever the window, gives it a
  * reserve slot if all the others are stuck, and names it to the other workers if it is not here.
+ *
+ * <p>Due work never waits for memory. While other work does, one of the memory's holders counts as due too. It then
+ * ends in no more memory than plain Java would need for it, and the next holder takes its place.
  */
 final class DueWork {
     private static final long LOOK_NANOS = 100_000_000;
@@ -33,7 +37,11 @@ final class DueWork {
     /** Until when each key that is elsewhere need not be named again. */
     private final Map<Key, Long> told = new HashMap<>();
 
+    /** The holder that counts as due, and the frames that it was last found to wait for, in order. */
+    private final SequencedSet<Attempt> line = new LinkedHashSet<>();
+
     private long lookAt;
+    private long chooseAt;
 
     DueWork(Run run, Engine engine, Calls calls, Outbox outbox) {
         this.run = run;
@@ -54,18 +62,41 @@ final class DueWork {
         }
         lookAt = outbox.now + LOOK_NANOS;
         named.values().removeIf(until -> outbox.now >= until);
-        told.values().removeIf(until -> outbox.now >= until);
         Set<Attempt> due = new LinkedHashSet<>();
         for (Object name : named.keySet()) {
             Attempt frame = name instanceof Ticket ticket ? frameOf(ticket) : frameOf(calls.find((Key) name));
             while (frame != null && due.add(frame)) {
-                frame = follow(frame);
+                frame = follow(frame, LOOK_NANOS);
             }
         }
+        due.forEach(engine.isolation()::urge);
         if (engine.isStuck()) {
             // A call that this run needs may have been started by another.
             due.stream().map(Attempt::lane).distinct().forEach(lane -> lane.promote(due));
         }
+    }
+
+    /** For when some of the run waits for memory. */
+    void followHolder() {
+        while (!line.isEmpty() && line.getLast().closed) {
+            line.removeLast();
+        }
+        Attempt frame;
+        if (line.isEmpty() || outbox.now >= chooseAt) {
+            chooseAt = outbox.now + LOOK_NANOS;
+            line.clear();
+            frame = run.lane.deepestHolder();
+        } else {
+            frame = line.removeLast();
+        }
+        while (frame != null && line.add(frame)) {
+            frame = follow(frame, REPEAT_NANOS);
+        }
+    }
+
+    /** Whether work that is due could be left unopened for long. */
+    private boolean isHeldUp(Run owner) {
+        return engine.isStuck() || !owner.postponed.isEmpty() || !owner.hasMemory();
     }
 
     private @Nullable Attempt frameOf(Ticket ticket) {
@@ -75,19 +106,28 @@ final class DueWork {
                 return frame;
             }
         }
-        Task queued = engine.isStuck() ? run.tasks.remove(ticket) : null;
+        Task queued = isHeldUp(run) ? run.tasks.remove(ticket) : null;
         if (queued != null) {
             run.start(queued);
         }
         return null;
     }
 
-    private static @Nullable Attempt frameOf(@Nullable Call call) {
-        return call == null ? null : call.frame;
+    private @Nullable Attempt frameOf(@Nullable Call call) {
+        if (call == null) {
+            return null;
+        }
+        run.postponed.force(call);
+        return call.frame;
     }
 
-    /** Returns the frame of the call that this one needs next, if that is here. */
-    private @Nullable Attempt follow(Attempt frame) {
+    /**
+     * Returns the frame of the call that this one needs next, if that is here.
+     *
+     * @param patience how long it may wait for a call elsewhere before that is named
+     */
+    private @Nullable Attempt follow(Attempt frame, long patience) {
+        frame.run.postponed.force(frame);
         Request oldest = null;
         for (Request request = frame.requests; request != null; request = request.nextOfFrame) {
             oldest = request.isDue() ? request : oldest;
@@ -97,16 +137,17 @@ final class DueWork {
             openNext(frame);
             return null;
         }
-        if (call.state == Call.State.WAITING
-                && outbox.now >= frame.activeAt + LOOK_NANOS
-                && told.putIfAbsent(call.key(), outbox.now + REPEAT_NANOS) == null) {
-            outbox.send(new WorkMessage.Due(run.id, List.of(), List.of(call.key())), 0);
+        if (call.state == Call.State.WAITING && outbox.now >= frame.activeAt + patience) {
+            told.values().removeIf(until -> outbox.now >= until);
+            if (told.putIfAbsent(call.key(), outbox.now + REPEAT_NANOS) == null) {
+                outbox.send(new WorkMessage.Due(run.id, List.of(), List.of(call.key())), 0);
+            }
         }
-        return call.frame;
+        return frameOf(call);
     }
 
     private void openNext(Attempt frame) {
-        if (!engine.isStuck()) {
+        if (!isHeldUp(frame.run)) {
             return;
         }
         for (MapItems group : List.copyOf(frame.groups)) {

@@ -2,6 +2,8 @@ package dev.knotwork.worker.core;
 
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Message;
+import dev.knotwork.values.Key;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Whatever runs frames for a {@link Scheduler}: slots and user code in a worker, a script in the simulator. */
@@ -24,6 +26,9 @@ public interface Engine {
     /** Whether every slot is in the middle of something long. */
     boolean isStuck();
 
+    /** While this is on and no lost work is ready, the slots take nothing. The reserves are not affected. */
+    default void holdSlots(boolean on) {}
+
     /** How much memory calls in flight may use, given how much they are thought to use now. */
     long budget(long usedBytes);
 
@@ -32,6 +37,12 @@ public interface Engine {
 
     /** Takes a message about a key that is no call's. Returns whether it knew the key. */
     boolean received(KeyMessage message);
+
+    /** The control leader has found that these calls, for which holders of locks wait here, need blocked ones. */
+    default void deadlocked(List<Key> calls) {}
+
+    /** Empties its cache of saved results, some of which may have been forgotten. */
+    void dropResults();
 
     /** Repeats what it is waiting for, on a new link. */
     void repeat();

@@ -1,6 +1,9 @@
 package dev.knotwork.worker.core;
 
+import java.util.List;
 import java.util.Set;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +17,34 @@ public interface Lane {
     /** Takes back the frame of a call whose body has not begun, if there is one. */
     @Nullable
     Attempt takeBack();
+
+    /** See {@link LostSteps#showOverdue}. They are frames of calls whose bodies have not begun. */
+    default void showOverdue(long before, ObjIntConsumer<Attempt> viewer) {}
+
+    /** Takes back those of such frames that are chosen. */
+    default List<Attempt> takeBackLost(Predicate<Attempt> chosen) {
+        return List.of();
+    }
+
+    /** The same among all calls whose bodies have not begun, lost or not. It looks at every one. */
+    default List<Attempt> takeBackAny(Predicate<Attempt> chosen) {
+        return List.of();
+    }
+
+    /** The frames whose steps were on slots a moment ago. */
+    default List<Attempt> onSlots() {
+        return List.of();
+    }
+
+    /** See {@link LostSteps#countUpTo}. */
+    default int lostStepsUpTo(int rank, int most) {
+        return 0;
+    }
+
+    /** How many of the steps that wait for a slot are lost work. */
+    default int lostSteps() {
+        return 0;
+    }
 
     /** Every slot is stuck, so the steps that these frames need next are to have a reserve. */
     default void promote(Set<Attempt> due) {}
@@ -42,6 +73,16 @@ public interface Lane {
      */
     default int admissible(long bytesEach, boolean nested) {
         return Integer.MAX_VALUE;
+    }
+
+    /** The deepest of its open attempts that hold much memory while they wait. */
+    default @Nullable Attempt deepestHolder() {
+        return null;
+    }
+
+    /** How many of its steps have been on their slots for long. */
+    default int longSteps() {
+        return 0;
     }
 
     /** The run is over. Its frames still drain. */

@@ -1,12 +1,16 @@
 package dev.knotwork.worker.core;
 
 import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The items of one {@code map} or {@code fork}. An item has no key until its lambda has run as far as a call. Lambdas
  * are run in <em>turns</em> of a few items, and each turn hands its requests to {@link Scheduler#offer}.
  */
 public abstract class MapItems {
+    /** Smaller results take no more than their requests did. */
+    private static final int LEAST_KEPT_BYTES = 1024;
+
     public final Attempt frame;
 
     /** Requests that are not open yet. */
@@ -18,8 +22,34 @@ public abstract class MapItems {
     /** What the backlog last counted as {@link #untouched}. */
     int counted;
 
+    /** The bytes of results that are counted against the run's memory, and whether more may be. */
+    private final AtomicLong kept = new AtomicLong();
+
+    private volatile boolean isKeeping;
+
     protected MapItems(Attempt frame) {
         this.frame = frame;
+    }
+
+    /** Its parent begins or ends its wait for the results. Returns whether {@link #dropResults} is due. */
+    protected final boolean setKeeping(boolean now) {
+        isKeeping = now && !(frame instanceof ChildAttempt);
+        return kept.get() > 0;
+    }
+
+    /** A result has come, and stays until the parent has them all. This and the next are for the scheduler's thread. */
+    protected final void keepResult(int bytes) {
+        if (bytes >= LEAST_KEPT_BYTES && isKeeping) {
+            kept.addAndGet(bytes);
+            frame.run.use(bytes);
+            if (!isKeeping) {
+                dropResults();
+            }
+        }
+    }
+
+    protected final void dropResults() {
+        frame.run.use(-kept.getAndSet(0));
     }
 
     /** How many items no turn has taken yet. */

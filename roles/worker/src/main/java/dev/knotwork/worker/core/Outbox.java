@@ -41,14 +41,31 @@ final class Outbox {
     /** Some run has more work here than the slots can take, so none of them idles while another run waits. */
     boolean busy;
 
+    /** A slot is being kept for an answer, so nothing waits for company. */
+    boolean hurried;
+
+    /** No slot has come free for a while. */
+    boolean jammed;
+
+    private long order;
+
     Outbox(Uplink uplink, int batching, boolean local) {
         this.local = local;
         this.batching = batching;
         this.uplink = uplink;
     }
 
+    long worker() {
+        return uplink.number();
+    }
+
+    /** A number that is higher than any before, for keeping calls in the order in which they came. */
+    long nextOrder() {
+        return ++order;
+    }
+
     void send(Message message, Run run) {
-        send(message, run.window.patience);
+        send(message, hurried ? 0 : run.window.patience);
     }
 
     void send(Message message, long patience) {

@@ -6,6 +6,7 @@ import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.content.Recomputable;
 import dev.knotwork.values.content.Stamped;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** How a call ended, encoded. All the callers on a worker get the same object. */
@@ -18,6 +19,12 @@ public final class Outcome extends Keyed {
 
     /** What it assumed about its caller's machine, if anything. See {@link Callee#keyInstead}. */
     public final byte @Nullable [] stamp;
+
+    /** For a failure that is passed to all who waited, the bundle in which it arose. */
+    private final @Nullable Long failedIn;
+
+    /** What it assumed that only the caller's process can confirm, if anything. */
+    public final byte @Nullable [] assumptions;
 
     /** Where the engine keeps a decoded result that callers may share. */
     public volatile @Nullable Object decoded;
@@ -32,20 +39,52 @@ public final class Outcome extends Keyed {
     private Outcome(Key key, byte[] saved, @Nullable Arguments passed) {
         super(key);
         boolean stamped = Stamped.is(saved);
-        this.bytes = stamped ? Stamped.outcomeOf(saved) : saved;
-        this.stamp = stamped ? Stamped.stampOf(saved) : null;
+        byte[] inner = stamped ? Stamped.outcomeOf(saved) : saved;
+        boolean assumes = Stamped.hasAssumptions(inner);
+        this.bytes = assumes ? Stamped.withoutAssumptions(inner) : inner;
+        this.assumptions = assumes ? Stamped.assumptionsOf(inner) : null;
+        boolean failed = Outcomes.isFailure(bytes);
+        this.stamp = stamped && !failed ? Stamped.stampOf(saved) : null;
+        this.failedIn = stamped && failed
+                ? Long.valueOf(ByteBuffer.wrap(Stamped.stampOf(saved)).getLong())
+                : null;
         this.passed = passed;
         isCycle = Outcomes.Failure.CYCLE.is(bytes);
     }
 
+    /** A failure as it is passed to all who waited. Its stamp names the bundle, since a failure does not say what it read. */
+    static byte[] failedIn(Key bundle, byte[] failure) {
+        return Stamped.wrap(
+                failure, ByteBuffer.allocate(Long.BYTES).putLong(bundle.low()).array());
+    }
+
+    /** Whether it is a failure that another environment may have caused. A crash or endless recursion is too dear to repeat. */
+    boolean isOthersFailure(Callee asked) {
+        return failedIn != null && failedIn != asked.bundle().low() && !isTooDeep() && !isCrash();
+    }
+
     /** This outcome as the caller who passed these arguments must decode it. */
     public Outcome answering(@Nullable Arguments arguments) {
-        return arguments != null && Outcomes.needsArguments(bytes) ? new Outcome(key(), bytes, arguments) : this;
+        return arguments != null && Outcomes.needsArguments(bytes) ? new Outcome(key(), forClient(), arguments) : this;
     }
 
     /** As it was saved, with its stamp. */
     public byte[] saved() {
-        return stamp == null ? bytes : Stamped.wrap(bytes, stamp);
+        return stamp == null ? forClient() : Stamped.wrap(forClient(), stamp);
+    }
+
+    /** With its assumptions, but without the stamp, which a worker has checked. */
+    public byte[] forClient() {
+        return Stamped.withAssumptions(bytes, assumptions);
+    }
+
+    /** Whether it may hold for some callers only. */
+    boolean isConditional() {
+        return stamp != null || assumptions != null;
+    }
+
+    boolean isFailure() {
+        return Outcomes.isFailure(bytes);
     }
 
     boolean isTooDeep() {

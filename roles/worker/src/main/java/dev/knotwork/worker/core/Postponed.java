@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,16 +20,19 @@ import org.jspecify.annotations.Nullable;
  * worker's memory. It is claimed again once there is room. Every other time the choice is random: neighbours in a
  * {@code map} tend to wait for the same child, and a memory full of them would leave the slots idle.
  *
- * <p>The memory may be held by the very parents that wait for a postponed call. So when nothing else here moves, a
- * call whose parent has no other under way begins whatever the memory, as it would in plain Java. That is done at once
- * if a holder on this worker is known to wait for it. A holder elsewhere is not known, so any other such call begins
- * after a delay that doubles for as long as no call ends.
+ * <p>The memory may be held by the very parents that wait for a postponed call, or for a {@link Pause}. {@link DueWork}
+ * keeps those going. It cannot see what a thread waits for if that is a future or a permit, so while such threads wait
+ * and nothing moves, something begins now and then whatever the memory.
  */
 final class Postponed {
     /** For each slot. It is many, so that the random choice reaches beyond one neighbourhood. */
     private static final int MOST = 512;
 
+    private static final long SWEEP_NANOS = 100_000_000;
     private static final long FIRST_DELAY_NANOS = 1_000_000_000;
+    private static final long LONGEST_DELAY_NANOS = 8_000_000_000L;
+
+    final Pauses pauses = new Pauses();
 
     private final Run run;
     private final Outbox outbox;
@@ -46,7 +50,8 @@ final class Postponed {
     private long bytesEach;
     private int depth;
     private boolean oldestNext;
-    private long forcedAt;
+    private long sweepAt;
+    private long movedAt;
     private long delay = FIRST_DELAY_NANOS;
 
     Postponed(Run run, Outbox outbox, int slots) {
@@ -61,6 +66,11 @@ final class Postponed {
         return nested.size() + others.size() + lambdas.size();
     }
 
+    /** Whether nothing of the run waits for memory. */
+    boolean isEmpty() {
+        return size() == 0 && pauses.isEmpty();
+    }
+
     /** Whether no more calls should be opened from parents at this depth. */
     boolean isFull(int parentDepth) {
         return size() >= most && parentDepth < Math.max(1, depth);
@@ -68,8 +78,8 @@ final class Postponed {
 
     /** Takes an attempt that has not begun, and that would hold about so many bytes. */
     void add(Attempt attempt, long bytes) {
-        if (size() == 0) {
-            forcedAt = outbox.now;
+        if (isEmpty()) {
+            movedAt = outbox.now;
         }
         bytesEach = bytes;
         depth = attempt.depth;
@@ -85,8 +95,15 @@ final class Postponed {
         (attempt.isNested() ? nested : others).add(call);
     }
 
-    /** Starts as many as there is room for, beside so many attempts that are on their way to a slot. */
-    void resume(int underWay) {
+    /** Starts as many as there is room for, beside so many steps that are on their way to a slot. */
+    void resume(int steps) {
+        if (outbox.now >= sweepAt) {
+            sweepAt = outbox.now + SWEEP_NANOS;
+            nested.removeIf(call -> call.state != State.POSTPONED);
+            others.removeIf(call -> call.state != State.POSTPONED);
+            pauses.sweep();
+        }
+        int underWay = pauses.resume(steps);
         int room = run.lane.admissible(bytesEach, true) - underWay;
         for (; room > 0 && !nested.isEmpty(); room--, underWay++) {
             claim(nested.removeLast());
@@ -101,23 +118,44 @@ final class Postponed {
         }
     }
 
-    /** For when nothing of the run is moving here: begins one call that a parent cannot do without. */
-    void force() {
-        if (run.callEndedAt > forcedAt) {
-            forcedAt = run.callEndedAt;
+    /**
+     * For when the run leaves slots idle for want of memory.
+     *
+     * @param blocked nothing of it is moving, and some of its threads wait for something other than a call
+     */
+    void heldUp(boolean blocked) {
+        if (run.callEndedAt > movedAt) {
             delay = FIRST_DELAY_NANOS;
         }
-        Call chosen = deepestNeeded(nested);
-        if (chosen == null && outbox.now >= forcedAt + delay) {
-            forcedAt = outbox.now;
-            delay *= 2;
-            // What seems to be held may be garbage, and an idle worker would never collect it.
-            FullCollections.request(FullCollections.Reason.HELD_UP_RUN);
-            chosen = deepestNeeded(others);
+        if (outbox.now < movedAt + delay) {
+            return;
         }
-        if (chosen != null) {
-            chosen.forced = true;
-            claim(chosen);
+        movedAt = outbox.now;
+        delay = Math.min(2 * delay, LONGEST_DELAY_NANOS);
+        // What seems to be held may be garbage, and an idle worker would never collect it.
+        FullCollections.request(FullCollections.Reason.HELD_UP_RUN);
+        if (blocked && !pauses.forceOldest()) {
+            Call chosen = deepestNeeded();
+            if (chosen != null) {
+                force(chosen);
+            }
+        }
+    }
+
+    /** Begins a call whatever the memory, if it is postponed by any run. */
+    void force(Call call) {
+        if (call.state == State.POSTPONED) {
+            call.forced = true;
+            claim(call);
+        }
+    }
+
+    /** Lets a frame do what plain Java would do next in it, whatever the memory. */
+    void force(Attempt frame) {
+        pauses.forceDue(frame);
+        if (frame.call == null && lambdas.remove(frame)) {
+            frame.forced = true;
+            run.lane.start(frame, false);
         }
     }
 
@@ -138,6 +176,7 @@ final class Postponed {
         nested.forEach(this::claim);
         others.forEach(this::claim);
         lambdas.forEach(attempt -> run.lane.start(attempt, false));
+        pauses.sweep();
     }
 
     private void claim(Call call) {
@@ -147,11 +186,11 @@ final class Postponed {
         }
     }
 
-    private static @Nullable Call deepestNeeded(Iterable<Call> calls) {
+    private @Nullable Call deepestNeeded() {
         Map<Attempt, Boolean> stuck = new HashMap<>();
         Call deepest = null;
         int deepestDepth = -1;
-        for (Call call : calls) {
+        for (Call call : Stream.concat(nested.stream(), others.stream()).toList()) {
             Request waiter = call.state == State.POSTPONED ? call.waiters : null;
             for (; waiter != null; waiter = waiter.nextOfCall) {
                 Attempt parent = waiter.frame;

@@ -15,6 +15,10 @@ public abstract class Request {
     /** It changes if what is saved under it was computed for another environment. */
     public Key key;
 
+    /** How it came to that key, if it did not begin there. */
+    @Nullable
+    Diversion diversion;
+
     /** The call that it waits for, while it is open. */
     @Nullable
     Call call;
@@ -58,7 +62,13 @@ public abstract class Request {
         /** A thread of its own, inside the lambda of a {@code map} or {@code fork}. */
         BRANCH,
         /** A thread that holds a lock. The callee may need that lock, so it runs on this thread. */
-        LOCK_HOLDER
+        LOCK_HOLDER,
+        /** A thread that runs alone after a deadlock. It runs the callee too, and does not wait for others who have it. */
+        ALONE;
+
+        public boolean runsCallee() {
+            return this == LOCK_HOLDER || this == ALONE;
+        }
     }
 
     protected abstract Waiter waiter();
@@ -66,9 +76,14 @@ public abstract class Request {
     /** Called on the scheduler's thread, so it must be quick. */
     protected abstract void answer(Outcome outcome);
 
-    /** Tells a {@link Waiter#LOCK_HOLDER} to run the call itself. It is answered afterwards, as usual. */
+    /** Tells a waiter that {@linkplain Waiter#runsCallee may} to run the call itself. It is answered afterwards, as usual. */
     protected void runHere(Attempt body) {
         throw new IllegalStateException("Only a lock holder runs its callee");
+    }
+
+    /** Whether its thread is in a child process, where it can run even a callee that may crash. */
+    protected boolean isIsolated() {
+        return false;
     }
 
     /** Whether its outcome can still matter. It cannot once an earlier item of the same {@code map} has thrown. */

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's share of one run: decides what to start next, depth first and within the budget, and what to lend. */
@@ -38,6 +39,8 @@ final class Run {
     final DeepRequests deep;
     final DueWork due;
     final UnwantedWork unwanted;
+    final LostWork lost;
+    final Announcer announcer;
     final TaskQueue tasks = new TaskQueue();
     final Set<Attempt> taskFrames = new LinkedHashSet<>();
     private final Engine engine;
@@ -93,6 +96,8 @@ final class Run {
         deep = new DeepRequests(this, calls);
         due = new DueWork(this, engine, calls, outbox);
         unwanted = new UnwantedWork(this, calls, outbox);
+        lost = new LostWork(this, loans, outbox, engine.slots());
+        announcer = new Announcer(this, outbox);
         lane = engine.lane(id);
         load = lane.load();
         window = new Window(engine.slots());
@@ -108,7 +113,11 @@ final class Run {
 
     /** Whether it has nothing at all to do here. */
     boolean isEmpty() {
-        return usedBytes == 0 && tasks.isEmpty() && backlog.isEmpty() && load.ready() + load.running() == 0;
+        return usedBytes == 0
+                && postponed.isEmpty()
+                && tasks.isEmpty()
+                && backlog.isEmpty()
+                && load.ready() + load.running() == 0;
     }
 
     /** Whether it has been taking on work too fast. While calls are dealt, it works in bursts of a window. */
@@ -147,17 +156,18 @@ final class Run {
         }
         expected = load.ready() + load.blocked();
         surge.update(Math.max(0, held - load.ready() - load.running()), window.callNanos(), outbox.now);
-        // New work may have filled the window, so lost work has one of its own on top.
-        while (tasks.hasLost() && room(1) > -Math.min(window.size, width(1))) {
-            start(tasks.remove());
+        scattered = null;
+        fillLost();
+        if (!postponed.isEmpty()) {
+            postponed.resume(asking + load.ready());
         }
-        if (postponed.size() > 0) {
-            postponed.resume(asking + load.unstarted());
+        if (deep.nextDepth() > 0) {
+            // A step that lasts adds nothing to any chain meanwhile.
+            deep.resume(expected - load.blocked() + Math.max(0, load.running() - lane.longSteps()));
         }
-        deep.resume(expected - load.blocked() + load.running());
         if (!backlog.isEmpty()) {
             scattered = shouldScatter() ? new Gift(Submit.MAX_TASKS) : null;
-            backlog.deepestFirst(this::fillFrom);
+            backlog.deepestFirst(group -> fillFrom(group, () -> room(group.frame.depth)));
             if (scattered != null && !scattered.tasks.isEmpty()) {
                 outbox.send(new WorkMessage.Scatter(id, scattered.tasks), 0);
             }
@@ -169,13 +179,57 @@ final class Run {
         while (!tasks.isEmpty() && !postponed.isFull(0) && room(1) > 0 && recentTasks < window.sizeInTasks()) {
             start(tasks.remove());
         }
-        plenty = (dealing || backlog.queued > 0) && width(backlog.deepest()) >= window.size && postponed.size() == 0;
-        if (load.ready() + load.running() + asking + committing == 0 && expected == load.blocked()) {
+        plenty = (dealing || backlog.queued > 0) && width(backlog.deepest()) >= window.size && postponed.isEmpty();
+        boolean still = load.ready() + load.running() + asking + committing == 0 && expected == load.blocked();
+        if (still) {
             backlog.deepestFirst(this::unblock);
-            if (asking == 0 && postponed.size() > 0) {
-                postponed.force();
+        }
+        if (!postponed.isEmpty() && load.ready() + asking == 0) {
+            due.followHolder();
+            if (engine.idleSlots() > 0) {
+                postponed.heldUp(still && load.blocked() > 0);
             }
         }
+    }
+
+    /** New work may have filled the window, so lost work has one of its own. */
+    private void fillLost() {
+        if (!tasks.hasLost() && !backlog.hasLost()) {
+            return;
+        }
+        int before = expected;
+        while (tasks.rank() <= 0) {
+            start(tasks.remove());
+        }
+        backlog.lostFirst(group -> {
+            int rank = group.frame.rank();
+            int depth = group.frame.depth;
+            startLost(rank, before);
+            Lineage lineage = Objects.requireNonNull(group.frame.precedence).lineage();
+            int most = postponed.isFull(depth) ? 0 : (int) Math.min(lineage.searchWidth(), width(depth));
+            for (; asking < most && !group.queued.isEmpty(); lineage.asked++) {
+                calls.open(backlog.takeFirst(group));
+            }
+            if (asking < most && group.queuedTurns() == 0 && group.untouched() > 0) {
+                group.queueTurn();
+            }
+            int room = lostRoom(depth, rank);
+            fillFrom(group, () -> room - asking - (expected - before));
+        });
+        startLost(Task.NEW, before);
+    }
+
+    private void startLost(int belowRank, int expectedBefore) {
+        while (tasks.rank() < belowRank
+                && lostRoom(1, tasks.rank()) > asking + (expected - expectedBefore) + load.blocked()) {
+            start(tasks.remove());
+        }
+    }
+
+    /** How many steps of lost work of a rank may be on their way at a depth, beside those that are ahead of them. */
+    private int lostRoom(int depth, int rank) {
+        int most = 2 * (int) Math.min(window.size, width(depth));
+        return postponed.isFull(depth) ? 0 : most - lane.lostStepsUpTo(rank, most);
     }
 
     /** How long it can do without a turn, if no news comes. */
@@ -209,11 +263,10 @@ final class Run {
         return free <= 0 ? 0 : 1 + free / (2L * Attempt.BYTES * Math.max(1, depth - SHALLOW));
     }
 
-    private boolean fillFrom(MapItems group) {
-        int depth = group.frame.depth;
-        for (int taken = 0; !group.queued.isEmpty() && room(depth) > 0; taken++) {
+    private boolean fillFrom(MapItems group, IntSupplier room) {
+        for (int taken = 0; !group.queued.isEmpty() && room.getAsInt() > 0; taken++) {
             if (taken % LOOK_AHEAD == 0) {
-                lookAhead(group, Math.min(LOOK_AHEAD, room(depth)));
+                lookAhead(group, Math.min(LOOK_AHEAD, room.getAsInt()));
             }
             if (scattered != null && scattered.hasRoom()) {
                 scattered.add(loans.lend(backlog.takeFirst(group)));
@@ -224,11 +277,11 @@ final class Run {
                 return false;
             }
         }
-        int room = room(depth);
-        if (room > 0) {
-            queueTurns(group, room);
+        int left = room.getAsInt();
+        if (left > 0) {
+            queueTurns(group, left);
         }
-        return room(depth) > 0;
+        return room.getAsInt() > 0;
     }
 
     /** Lets the trips to memory for a group's next few requests overlap. */
@@ -284,6 +337,7 @@ final class Run {
     Attempt frameFor(Task task) {
         Attempt frame = new Attempt(this, task.depth(), null, task);
         use(Attempt.BYTES);
+        lost.place(frame, task);
         taskFrames.add(frame);
         return frame;
     }

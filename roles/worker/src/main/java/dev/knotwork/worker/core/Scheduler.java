@@ -36,6 +36,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
     private final Loans loans;
     private final Stalls stalls;
     private final Budget budget = new Budget();
+    private final SlotHold hold = new SlotHold();
     private final CounterAudit audit = new CounterAudit();
     private Map<Long, StealClient> runs = new LinkedHashMap<>();
     private long reportAt;
@@ -57,6 +58,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
 
     @Override
     public void ask(Request request) {
+        request.frame.turnsParent();
         request.charge();
         if (request.frame.run.unwanted.drops(request)) {
             request.settle(Outcome.ABANDONED);
@@ -64,8 +66,8 @@ public final class Scheduler implements Endpoint, AttemptHost {
         }
         calls.open(request);
         request.frame.run.idleTimeWork.add(request);
-        if (request.waiter() == Request.Waiter.LOCK_HOLDER) {
-            stalls.watchLockHolder(request);
+        if (request.waiter() == Request.Waiter.ALONE) {
+            stalls.watchAlone(request);
         }
     }
 
@@ -81,6 +83,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
             requests.forEach(this::ask);
             return;
         }
+        group.frame.turnsParent();
         requests.forEach(Request::charge);
         group.frame.run.backlog.add(group, requests);
     }
@@ -100,7 +103,31 @@ public final class Scheduler implements Endpoint, AttemptHost {
     }
 
     @Override
+    public void pause(Pause pause) {
+        pause.frame.run.postponed.pauses.add(pause);
+    }
+
+    /** Tells the control leader of calls that are blocked by locks. */
+    public void report(WorkMessage.LockWait wait) {
+        outbox.send(wait, 0);
+    }
+
+    @Override
+    public void startAgain(Attempt frame) {
+        Task task = frame.task();
+        if (task != null && !frame.closed) {
+            frame.run.start(task);
+        }
+        frame.markClosed();
+        finish(frame, Outcome.ABANDONED.bytes);
+    }
+
+    @Override
     public void finish(Attempt frame, byte[] outcome) {
+        if (frame.ended) {
+            return;
+        }
+        frame.ended = true;
         Task task = frame.task();
         if (task == null) {
             calls.finish(frame, outcome);
@@ -133,7 +160,9 @@ public final class Scheduler implements Endpoint, AttemptHost {
     public void opened(Link link) {
         uplink.opened();
         calls.repeat();
+        runs.values().forEach(trader -> trader.run.announcer.repeat());
         engine.repeat();
+        engine.dropResults();
         report(true, 0);
     }
 
@@ -183,11 +212,16 @@ public final class Scheduler implements Endpoint, AttemptHost {
             case WorkMessage.Abstain order -> ifOpen(order.run(), trader -> trader.run.abstain(AFTER_CYCLE_NANOS));
             case WorkMessage.Unwanted news -> ifOpen(news.run(), trader -> trader.run.unwanted.received(news));
             case WorkMessage.Due news -> ifOpen(news.run(), trader -> trader.run.due.received(news));
+            case WorkMessage.Overdue dealt ->
+                ifOpen(dealt.run(), trader -> trader.run.lost.dealtElsewhere(dealt.tasks()));
+            case WorkMessage.Running lost -> ifOpen(lost.run(), trader -> trader.run.lost.wereRunning(lost.tasks()));
             case WorkMessage.Break order -> stalls.breakCycle(order);
+            case WorkMessage.Deadlocked news -> engine.deadlocked(news.awaited());
             case NodeMessage.Poll poll -> {
                 report(true, 0);
                 outbox.send(new NodeMessage.Polled(poll.id()), 0);
             }
+            case NodeMessage.Retired _ -> engine.dropResults();
             case NodeMessage other -> uplink.received(link, other);
             default -> throw new IllegalArgumentException("A worker has no use for " + message.getClass());
         }
@@ -210,6 +244,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
                 trader = new StealClient(new Run(each.run(), engine, calls, loans, outbox, budget), engine, outbox);
             }
             trader.run.dealing = each.backlog();
+            trader.run.lost.waitsElsewhere = each.overdue();
             runs.put(each.run(), trader);
         }
         ended.values().forEach(trader -> trader.run.close());
@@ -239,21 +274,33 @@ public final class Scheduler implements Endpoint, AttemptHost {
             audit.check(runs.values().stream().map(client -> client.run).toList(), calls.all(), budget, now);
         }
         long pause = reportAt - now;
-        boolean anyBlocked = false;
+        holdSlots(now);
         for (StealClient trader : runs.values()) {
             if (drain != null) {
                 trader.withdraw();
             }
             pause = Math.min(pause, advance(trader));
-            anyBlocked |= trader.run.load.blocked() > 0;
         }
-        stalls.rescueLockHolders(anyBlocked);
+        stalls.takeOverForAlone();
         engine.dispatch();
         if (drain != null && !left) {
             pause = Math.min(pause, LEISURE_NANOS);
             leaveIfDone(drain, now);
         }
         return Math.min(now + pause, uplink.tick(now));
+    }
+
+    private void holdSlots(long now) {
+        boolean waiting = false;
+        long cameAt = Long.MIN_VALUE;
+        for (StealClient trader : runs.values()) {
+            waiting |= trader.run.lost.waitsElsewhere || trader.run.lost.waitsHere();
+            cameAt = Math.max(cameAt, trader.run.lost.cameAt);
+        }
+        hold.update(now, engine.isStuck(), waiting, cameAt);
+        engine.holdSlots(hold.isOn());
+        outbox.hurried = hold.isOn() && engine.idleSlots() > 0;
+        outbox.jammed = hold.isJammed();
     }
 
     private void leaveIfDone(Drain drain, long now) {
@@ -272,9 +319,11 @@ public final class Scheduler implements Endpoint, AttemptHost {
         boolean empty = run.isEmpty();
         if (!empty) {
             run.measure();
+            run.lost.look();
             run.fill();
             run.due.look();
         }
+        run.announcer.look();
         run.unwanted.flush();
         boolean newsHeldBack = uplink.isOpen() && trader.update();
         if (!empty && run.window.patience == 0 && outbox.lastPatience > 0 && engine.idleSlots() > 0) {

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Finds the waits that may never end by themselves: those in a cycle, and those of a thread that holds a lock. */
+/** Finds the waits that may never end by themselves: those in a cycle, and those of a thread that runs alone. */
 final class Stalls {
     private static final long STALLED_NANOS = 1_000_000_000;
     private static final long REPEAT_NANOS = 4_000_000_000L;
@@ -20,18 +20,9 @@ final class Stalls {
 
     private static final long RELAXED_LOOK_NANOS = 40_000;
 
-    /** How long a lock holder waits for a call on this worker that waits for no other, and so may need the lock. */
-    private static final long LOCK_NANOS = 50_000_000;
-
-    /** How long it waits for any other call, which is long enough for a cycle to be found first. */
-    private static final long LONG_LOCK_NANOS = 5_000_000_000L;
-
-    private record LockHolder(Request request, long since) {}
-
     private final Calls calls;
     private final Outbox outbox;
-    private final ArrayDeque<LockHolder> lockHolders = new ArrayDeque<>();
-    private long rescuingUntil;
+    private final ArrayDeque<Request> alone = new ArrayDeque<>();
     private long lookedAt;
 
     Stalls(Calls calls, Outbox outbox) {
@@ -69,7 +60,12 @@ final class Stalls {
                 }
                 request.reportAt = outbox.now + REPEAT_NANOS;
                 edges.add(new WorkMessage.Edge(
-                        frame.run.id, parent.key(), parent.callee.label(), child.key(), child.callee.label()));
+                        frame.run.id,
+                        request.callee.bundle().low(),
+                        parent.key(),
+                        parent.callee.label(),
+                        child.key(),
+                        child.callee.label()));
             }
         }
         for (int from = 0; from < edges.size(); from += EDGES_IN_A_MESSAGE) {
@@ -89,36 +85,42 @@ final class Stalls {
         }
         List<Request> closing = new ArrayList<>();
         for (Request request = parent.frame.requests; request != null; request = request.nextOfFrame) {
-            if (request.key.equals(order.child())) {
+            if (request.key.equals(order.child()) && request.callee.bundle().low() == order.bundle()) {
                 closing.add(request);
             }
+        }
+        if (order.message().isEmpty()) {
+            closing.stream().findFirst().ifPresent(calls::takeOverFromOtherBundle);
+            return;
         }
         Outcome cycle = new Outcome(order.child(), Outcomes.Failure.CYCLE.outcome(order.message()));
         closing.stream().filter(request -> request.call != null).forEach(request -> calls.refuse(request, cycle));
     }
 
-    void watchLockHolder(Request request) {
-        lockHolders.add(new LockHolder(request, outbox.now));
+    void watchAlone(Request request) {
+        alone.add(request);
     }
 
-    /** While threads here are blocked, a lock holder that has waited too long runs its callee itself. */
-    void rescueLockHolders(boolean anyBlocked) {
-        for (int i = lockHolders.size(); i > 0; i--) {
-            LockHolder holder = lockHolders.remove();
-            Request request = holder.request();
+    /** A thread that runs alone takes its callee from whoever else has it, since they may be waiting for their turn. */
+    void takeOverForAlone() {
+        for (int i = alone.size(); i > 0; i--) {
+            Request request = alone.remove();
             Call call = request.call;
-            if (call == null || call.state == Call.State.COMMITTING || request.nested != null) {
+            if (call == null) {
                 continue;
             }
-            boolean nearby = call.frame != null && call.frame.requests == null && call.crashes != CrashCount.OVER_LIMIT;
-            // Where workers have just had to free each other's locks once, they will have to again.
-            boolean again = call.frame == null && outbox.now < rescuingUntil;
-            if (anyBlocked && outbox.now >= holder.since() + (nearby || again ? LOCK_NANOS : LONG_LOCK_NANOS)) {
-                rescuingUntil = nearby ? rescuingUntil : outbox.now + LONG_LOCK_NANOS;
+            Attempt rival = call.frame;
+            boolean isOthers = switch (call.state) {
+                case WAITING, LENT, POSTPONED -> true;
+                case HELD -> rival != null && !request.frame.isInside(rival);
+                case ASKED, COMMITTING, GONE -> false;
+            };
+            // Its thread may be in an attempt that was taken from it, and has yet to come out.
+            boolean isFree = request.nested == null || request.nested.ended;
+            if (isOthers && isFree && (call.crashes != CrashCount.OVER_LIMIT || request.isIsolated())) {
                 calls.takeOver(call, request);
-            } else {
-                lockHolders.add(holder);
             }
+            alone.add(request);
         }
     }
 }

@@ -101,7 +101,7 @@ final class StealClient {
                 || (!run.dealing && magnitude(spare(!barren)) != magnitude(toldSpare))
                 || (idleChanged && outbox.now >= toldAt + IDLE_NEWS_NANOS)) {
             boolean firstOffer = !run.dealing && toldSpare == 0 && spare(!barren) > 0;
-            tell(run.window.patience / (firstOffer ? OFFER_HASTE : 1));
+            tell(outbox.hurried ? 0 : run.window.patience / (firstOffer ? OFFER_HASTE : 1));
             return false;
         }
         return idleChanged;
@@ -116,7 +116,7 @@ final class StealClient {
     }
 
     private boolean isIdle() {
-        return !withdrawn && inHand() < engine.idleSlots();
+        return !withdrawn && (outbox.hurried || inHand() < engine.idleSlots());
     }
 
     private long inHand() {
@@ -125,8 +125,21 @@ final class StealClient {
     }
 
     private int want() {
+        return Math.max(wantOverdue(), wantAny());
+    }
+
+    /** The control leader deals those first, and they are worth having however much else is in hand. */
+    private int wantOverdue() {
+        boolean hasRoom = !withdrawn && !outbox.jammed && run.hasMemory() && !run.postponed.isFull(0);
+        return run.lost.waitsElsewhere && hasRoom && run.lost.hasRoom() ? Math.max(1, engine.idleSlots()) : 0;
+    }
+
+    private int wantAny() {
+        if (outbox.hurried) {
+            return 0;
+        }
         boolean stuckHere = engine.isStuck() && run.load.running() > 0;
-        if (run.dealing ? run.postponed.isFull(0) : outbox.now < run.abstainUntil || run.postponed.size() > 0) {
+        if (run.dealing ? run.postponed.isFull(0) : outbox.now < run.abstainUntil || !run.postponed.isEmpty()) {
             return 0;
         }
         boolean isShort = run.dealing

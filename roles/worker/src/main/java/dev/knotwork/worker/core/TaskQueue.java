@@ -4,57 +4,79 @@ import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The tasks that a worker has not started. Lost ones come first, and each kind keeps its order. */
+/** The tasks that a worker has not started, by rank. Those of one rank keep their order. */
 final class TaskQueue {
-    private final ArrayDeque<Task> lost = new ArrayDeque<>();
+    /** None of these is empty. */
+    private final NavigableMap<Integer, ArrayDeque<Task>> lost = new TreeMap<>();
+
     private final ArrayDeque<Task> fresh = new ArrayDeque<>();
+    private int size;
 
     void addAll(List<Task> tasks) {
         for (Task task : tasks) {
-            (task.lost() ? lost : fresh).add(task);
+            (task.lost() ? lost.computeIfAbsent(task.rank(), _ -> new ArrayDeque<>()) : fresh).add(task);
         }
+        size += tasks.size();
     }
 
     boolean hasLost() {
         return !lost.isEmpty();
     }
 
+    /** That of the one to start next. */
+    int rank() {
+        return hasLost() ? lost.firstKey() : Task.NEW;
+    }
+
     boolean isEmpty() {
-        return lost.isEmpty() && fresh.isEmpty();
+        return size == 0;
     }
 
     int size() {
-        return lost.size() + fresh.size();
+        return size;
     }
 
     /** The one to start next. */
     Task remove() {
-        return (hasLost() ? lost : fresh).remove();
+        return removed((hasLost() ? lost.firstEntry().getValue() : fresh).remove());
     }
 
     /** Takes a top-level call out of its turn, if it is here. */
     @Nullable
     Task remove(Ticket ticket) {
-        Task found = Stream.concat(lost.stream(), fresh.stream())
-                .filter(task -> ticket.equals(task.ticket()))
-                .findFirst()
-                .orElse(null);
-        if (found != null) {
-            (found.lost() ? lost : fresh).remove(found);
+        for (ArrayDeque<Task> tasks :
+                Stream.concat(lost.values().stream(), Stream.of(fresh)).toList()) {
+            for (Task task : tasks) {
+                if (ticket.equals(task.ticket())) {
+                    tasks.remove(task);
+                    return removed(task);
+                }
+            }
         }
-        return found;
+        return null;
     }
 
     /** The one that would have started last. */
     Task removeLast() {
-        return (fresh.isEmpty() ? lost : fresh).removeLast();
+        return removed((fresh.isEmpty() ? lost.lastEntry().getValue() : fresh).removeLast());
+    }
+
+    private Task removed(Task task) {
+        size--;
+        if (task.lost()) {
+            lost.computeIfPresent(task.rank(), (_, tasks) -> tasks.isEmpty() ? null : tasks);
+        }
+        return task;
     }
 
     void clear() {
         lost.clear();
         fresh.clear();
+        size = 0;
     }
 }

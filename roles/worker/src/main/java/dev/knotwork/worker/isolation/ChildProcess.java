@@ -36,6 +36,9 @@ public final class ChildProcess {
 
     public static final String LAST_CALLS = "last-calls";
 
+    /** A worker needs this folder anyway, whereas users' functions may fill the temporary one. */
+    private static final Path IN_MEMORY = Path.of("/dev/shm");
+
     /** The status of a process that could not be started. */
     private static final int NOT_STARTED = -1;
 
@@ -79,7 +82,7 @@ public final class ChildProcess {
         if (command.isEmpty()) {
             throw new IOException("this worker shares its JVM");
         }
-        Path folder = Files.createTempDirectory("knotwork");
+        Path folder = Files.createTempDirectory(IN_MEMORY, "knotwork");
         LastCallFile lastCalls;
         SocketChannel channel;
         try (ServerSocketChannel door = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {

@@ -111,6 +111,16 @@ final class ChildSession {
         child.pipe.send(new Abandon(isolated.id));
     }
 
+    void urge(Attempt attempt) {
+        attempts.values().stream()
+                .filter(isolated -> isolated.attempt == attempt)
+                .forEach(isolated -> child.pipe.send(new ChildMessage.Proceed(isolated.id)));
+    }
+
+    void dropResults() {
+        child.pipe.send(new ChildMessage.DropResults());
+    }
+
     /** Whether no attempt has ended or made a call in it yet, so it may still be loading their program. */
     boolean isCold() {
         return !hasAnswered;
@@ -214,6 +224,11 @@ final class ChildSession {
         @Override
         protected Waiter waiter() {
             return waiter;
+        }
+
+        @Override
+        protected boolean isIsolated() {
+            return true;
         }
 
         @Override

@@ -21,6 +21,9 @@ final class IsolatedAttempt {
     /** How often the child was killed while this ran alone in it. */
     int kills;
 
+    /** How often it ran out of memory there while others waited beside it. */
+    int pardons;
+
     /** The child that has it, or null while it waits for one. */
     @Nullable
     ChildSession session;

@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -42,6 +43,9 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
 
     /** A kill from outside says little about the call, unless it keeps happening, as it does for want of memory. */
     private static final int KILLS_FOR_BLAME = 10;
+
+    /** One that runs out of memory again when it has gone first is most likely the cause. */
+    private static final int MOST_PARDONS = 1;
 
     /** After this many children in a row that got as far as no call, the waiting attempts fail. */
     private static final int MOST_FALSE_STARTS = 10;
@@ -115,6 +119,18 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
         return new IsolatedAttempt(++lastId, nested);
     }
 
+    @Override
+    public void urge(Attempt attempt) {
+        if (shared != null) {
+            shared.urge(attempt);
+        }
+    }
+
+    /** Has the children empty their caches of results. */
+    public void dropResults() {
+        Stream.of(shared, solo).filter(Objects::nonNull).forEach(ChildSession::dropResults);
+    }
+
     /** Hands waiting attempts to the children. Call it in every turn. */
     public void dispatch(long time) {
         now = time;
@@ -173,6 +189,7 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
                 : ending.lastCalls().stream()
                         .flatMap(id -> Stream.ofNullable(session.attempts.get(id)))
                         .toList();
+        boolean pardoned = wasSolo && ending.status() == Restart.EXHAUSTED && pardon(running, session);
         requeue(session, running, wasSolo);
         falseStarts = ending.lastCalls().isEmpty() ? falseStarts + 1 : 0;
         if (falseStarts >= MOST_FALSE_STARTS) {
@@ -181,13 +198,29 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
                     "A call may have crashed a worker, and no child process to run it in will start. See the worker's log.");
             takeWaiting(_ -> true).forEach(isolated -> finished(isolated, failure));
         } else if (wasSolo && !running.isEmpty()) {
-            blame(running.getFirst(), ending.status());
+            if (!pardoned) {
+                blame(running.getFirst(), ending.status());
+            }
         } else if (!running.isEmpty() && ending.status() != Restart.EXHAUSTED && !KILLED.contains(ending.status())) {
             // A lack of memory is left out, since an attempt that waits may be the one that holds it.
             clear(other -> other.crash == crashes
                     && !functions.isListed(other.function)
                     && running.stream().noneMatch(suspect -> suspect.function == other.function));
         }
+    }
+
+    /**
+     * Whether an attempt that ran out of memory in the solo child is to go first in the next one, because others waited
+     * there and may have held that memory. Shallower ones may be its callers, whose memory counts in plain Java too.
+     */
+    private static boolean pardon(List<IsolatedAttempt> running, ChildSession session) {
+        if (running.isEmpty()) {
+            return false;
+        }
+        IsolatedAttempt victim = running.getFirst();
+        return session.attempts.values().stream()
+                        .anyMatch(other -> other != victim && other.attempt.depth() >= victim.attempt.depth())
+                && ++victim.pardons <= MOST_PARDONS;
     }
 
     /** Queues a dead child's attempts again, with those that were running at the very front. */

@@ -28,6 +28,7 @@ public final class Restart {
     public static final int ON_PURPOSE = 72;
 
     private static final int FAULTY = 70;
+    private static final int MOST_CAUSES = 100;
     private static final long POLL_NANOS = 100_000_000;
 
     /** The supervisor sets this to the number of JVMs that it has started before this one. */
@@ -36,6 +37,7 @@ public final class Restart {
     private static final Path SHARED_FILE = Path.of("/proc/self/fd/3");
     private static final int REPLACE_AT = 0;
     private static final int BLAMELESS_AT = 1;
+    private static final int ROOM_AT = 8;
     private static final int HEADER_BYTES = 64;
 
     /** A cause that is no fault. It is not reported, and no function is isolated for it. */
@@ -77,6 +79,15 @@ public final class Restart {
         return !System.getenv().getOrDefault(VARIABLE, "0").equals("0");
     }
 
+    /** How many bytes this JVM or the last could not write to its cache, or zero. */
+    public static long roomLacked() {
+        return header.getLong(ROOM_AT);
+    }
+
+    public static void noteRoomLacked(long bytes) {
+        header.putLong(ROOM_AT, bytes);
+    }
+
     /** Memory that holds what the last JVM left there if it crashed, and otherwise zeros. */
     public static synchronized ByteBuffer keptMemory(int bytes) {
         ByteBuffer memory = shared(HEADER_BYTES, bytes);
@@ -110,7 +121,7 @@ public final class Restart {
         runtime.removeShutdownHook(Thread.currentThread());
         Thread.ofPlatform().name("restart").daemon().start(() -> {
             // A rehearsal, since the first use of a class's name takes memory.
-            int status = statusOf(new OutOfMemoryError());
+            int status = statusOf(new IllegalStateException(new OutOfMemoryError()));
             try {
                 Throwable failure;
                 while ((failure = cause) == null) {
@@ -131,10 +142,16 @@ public final class Restart {
         });
     }
 
-    /** An exception is a fault in the worker. An error is taken for exhaustion. */
+    /** An exception is a fault in the worker. An error is taken for exhaustion, also if reflection has wrapped it. */
     @SuppressWarnings("ReferenceEquality")
-    private static int statusOf(Throwable failure) {
-        return failure == PLANNED ? ON_PURPOSE : failure instanceof Error ? EXHAUSTED : FAULTY;
+    static int statusOf(Throwable failure) {
+        Throwable inner = failure;
+        for (int depth = 0; inner != null && depth < MOST_CAUSES; depth++, inner = inner.getCause()) {
+            if (inner instanceof Error) {
+                return inner == PLANNED ? ON_PURPOSE : EXHAUSTED;
+            }
+        }
+        return FAULTY;
     }
 
     @SuppressWarnings("CatchAndPrintStackTrace")

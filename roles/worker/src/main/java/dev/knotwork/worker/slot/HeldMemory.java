@@ -33,6 +33,10 @@ public final class HeldMemory {
         bytes.addAndGet(change);
     }
 
+    boolean isShort() {
+        return admissible(LEAST_BYTES, false) == 0;
+    }
+
     /** How many more strands may begin that will hold so much each. */
     int admissible(long bytesEach, boolean nested) {
         double factor = nested ? NESTED_FACTOR : 1;

@@ -3,14 +3,21 @@ package dev.knotwork.worker.slot;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.Isolation;
 import dev.knotwork.worker.core.Lane;
+import dev.knotwork.worker.core.LostSteps;
 import dev.knotwork.worker.restart.Restart;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.jctools.queues.MpmcUnboundedXaddArrayQueue;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +41,7 @@ public final class RunLane implements Lane, FairShare.Contender {
     private final Inbox inbox;
     private final AtomicInteger blocked = new AtomicInteger();
     private final AtomicLong heldBytes = new AtomicLong();
+    private final Set<Strand> holders = ConcurrentHashMap.newKeySet();
     volatile boolean listed;
 
     /** Its run has ended. Only the scheduler's thread uses this. */
@@ -44,8 +52,11 @@ public final class RunLane implements Lane, FairShare.Contender {
     /** Steps that plain Java would be running, while every slot is stuck. They go first, and on any reserve. */
     private final Queue<Object> due = new ConcurrentLinkedQueue<>();
 
-    private final Queue<Strand> lostTasks = newQueue();
-    private final Queue<Attempt> lostBodies = newQueue();
+    /** Strands that have {@linkplain GivingWay given way}. They go after other started work, and before new work. */
+    private final Queue<Strand> gaveWay = new ConcurrentLinkedQueue<>();
+
+    private final LostSteps<Strand> lostStrands = LostSteps.of(strand -> strand.frame);
+    private final LostSteps<Attempt> lostBodies = LostSteps.ofBodies();
     private final Queue<Strand> started = newQueue();
     private final Queue<Attempt> awaited = newQueue();
     private final Queue<Attempt> others = newQueue();
@@ -87,9 +98,11 @@ public final class RunLane implements Lane, FairShare.Contender {
         // A call that is cleared of a crash must not be lent, since any other worker would run it in a new child
         // process.
         if (frame.task() != null || frame.isAllowedInWorker()) {
-            queue(frame.isLost() ? lostTasks : started, owner.strandFor(this, frame));
+            resume(owner.strandFor(this, frame));
+        } else if (frame.isLost()) {
+            queue(LostSteps::add, lostBodies, frame);
         } else {
-            queue(frame.isLost() ? lostBodies : isAwaited ? awaited : others, frame);
+            queue(isAwaited ? awaited : others, frame);
         }
     }
 
@@ -99,18 +112,40 @@ public final class RunLane implements Lane, FairShare.Contender {
     }
 
     void setBlocked(Strand strand, boolean now) {
-        countBlocked(now ? 1 : -1);
-        if (now) {
-            slots.blocked.add(strand);
-        } else {
-            slots.blocked.remove(strand);
+        if (now ? !strand.isLeftBehind() && slots.blocked.add(strand) : slots.blocked.remove(strand)) {
+            countBlocked(now ? 1 : -1);
         }
     }
 
-    /** Changes how much memory its waiting strands are taken to hold. */
-    void countHeld(long change) {
+    /** A strand is now taken to hold another amount of memory. */
+    void countHeld(Strand strand, long before) {
+        long change = strand.counted - before;
         heldBytes.addAndGet(change);
         slots.memory.add(change);
+        if (strand.counted == 0) {
+            holders.remove(strand);
+        } else if (before == 0) {
+            holders.add(strand);
+        }
+    }
+
+    HeldMemory memory() {
+        return slots.memory;
+    }
+
+    @Override
+    public @Nullable Attempt deepestHolder() {
+        return holders.stream()
+                .filter(strand -> !strand.frame.isClosed())
+                .max(Comparator.comparingInt((Strand strand) -> strand.frame.depth())
+                        .thenComparingLong(strand -> strand.counted))
+                .map(strand -> strand.frame)
+                .orElse(null);
+    }
+
+    @Override
+    public int longSteps() {
+        return slots.longSteps(this);
     }
 
     /** A run that holds nothing may always begin one, so that another run's memory cannot shut it out. */
@@ -121,13 +156,25 @@ public final class RunLane implements Lane, FairShare.Contender {
 
     /** Queues a strand that carries on work already begun. */
     public void resume(Strand strand) {
-        queue(started, strand);
+        if (strand.frame.isLost()) {
+            queue(LostSteps::add, lostStrands, strand);
+        } else {
+            queue(started, strand);
+        }
+    }
+
+    void gaveWay(Strand strand) {
+        queue(gaveWay, strand);
+    }
+
+    private <T> void queue(Queue<T> queue, T step) {
+        queue(Queue::add, queue, step);
     }
 
     @SuppressWarnings("StaticAssignmentOfThrowable") // There may be no stack left for a call.
-    private <T> void queue(Queue<T> queue, T step) {
+    private <Q, T> void queue(BiConsumer<Q, T> add, Q queue, T step) {
         try {
-            queue.add(step);
+            add.accept(queue, step);
             if (!listed) {
                 slots.list(this);
             }
@@ -149,12 +196,24 @@ public final class RunLane implements Lane, FairShare.Contender {
         if (!due.isEmpty() && take(due, hand, 0, 1) == 1) {
             return 1;
         }
-        int most = handful;
+        if (!gaveWay.isEmpty() && !hasResumed() && (reserve || !hasLost()) && take(gaveWay, hand, 0, 1) == 1) {
+            return 1;
+        }
         if (hasLost()) {
-            int tasks = take(lostTasks, hand, 0, most);
-            int lost = reserve && !started.isEmpty() ? tasks : take(lostBodies, hand, tasks, most);
-            if (lost > 0) {
-                return lost;
+            // Only a call that may have been running goes before work that has begun, and holds memory.
+            int rank = lostBodies.rank();
+            boolean bodyFirst = !reserve && rank <= 0;
+            hand[0] = bodyFirst && rank < lostStrands.rank() ? null : lostStrands.poll();
+            hand[0] = hand[0] == null && (bodyFirst || started.isEmpty()) ? lostBodies.poll() : hand[0];
+            if (hand[0] != null) {
+                return 1;
+            }
+        }
+        int most = handful;
+        if (!lostBodies.isEmpty()) {
+            int resumed = take(started, hand, 0, most);
+            if (resumed > 0) {
+                return resumed;
             }
         }
         int half = Math.ceilDiv(most, 2);
@@ -183,9 +242,9 @@ public final class RunLane implements Lane, FairShare.Contender {
     /** Queues again what a slot took and has not run. */
     void putBack(Strand strand) {
         if (strand.isBody() && !strand.hasBegun()) {
-            queue(strand.frame.isLost() ? lostBodies : awaited, strand.frame);
+            queue(awaited, strand.frame);
         } else {
-            queue(started, strand);
+            resume(strand);
         }
     }
 
@@ -198,23 +257,65 @@ public final class RunLane implements Lane, FairShare.Contender {
 
     @Override
     public void promote(Set<Attempt> frames) {
+        slots.givingWay.noteDue(frames);
         if (!due.isEmpty()) {
             return;
         }
-        for (Queue<Strand> strands : List.of(lostTasks, started)) {
-            promote(strands, strand -> frames.contains(strand.frame) && strand.isDue());
-        }
-        for (Queue<Attempt> bodies : List.of(lostBodies, awaited, others)) {
-            promote(bodies, frames::contains);
-        }
+        Predicate<Strand> isDue = strand -> frames.contains(strand.frame) && strand.isDue();
+        lostStrands.takeIf(isDue).forEach(strand -> queue(due, strand));
+        promote(started, isDue);
+        promote(gaveWay, isDue);
+        lostBodies.takeIf(frames::contains).forEach(frame -> queue(due, frame));
+        promote(awaited, frames::contains);
+        promote(others, frames::contains);
+    }
+
+    @Override
+    public void showOverdue(long before, ObjIntConsumer<Attempt> viewer) {
+        lostBodies.showOverdue(before, viewer);
+    }
+
+    @Override
+    public List<Attempt> takeBackLost(Predicate<Attempt> chosen) {
+        return lostBodies.takeIf(chosen);
+    }
+
+    @Override
+    public List<Attempt> takeBackAny(Predicate<Attempt> chosen) {
+        List<Attempt> frames = new ArrayList<>(lostBodies.takeIf(chosen));
+        takeIf(awaited, chosen, frames::add);
+        takeIf(others, chosen, frames::add);
+        return frames;
+    }
+
+    @Override
+    public List<Attempt> onSlots() {
+        return slots.carried().stream()
+                .filter(strand -> strand.lane == this)
+                .map(strand -> strand.frame)
+                .toList();
+    }
+
+    @Override
+    public int lostStepsUpTo(int rank, int most) {
+        return lostStrands.countUpTo(rank, most) + lostBodies.countUpTo(rank, most);
+    }
+
+    @Override
+    public int lostSteps() {
+        return lostStrands.size() + lostBodies.size();
+    }
+
+    private <T> void promote(Queue<T> queue, Predicate<T> isDue) {
+        takeIf(queue, isDue, step -> queue(due, step));
     }
 
     /** These queues give up only their heads, so it goes once round. */
-    private <T> void promote(Queue<T> queue, Predicate<T> isDue) {
+    private <T> void takeIf(Queue<T> queue, Predicate<T> chosen, Consumer<T> taker) {
         T step;
         for (int left = queue.size(); left > 0 && (step = queue.poll()) != null; left--) {
-            if (isDue.test(step)) {
-                queue(due, step);
+            if (chosen.test(step)) {
+                taker.accept(step);
             } else {
                 queue(queue, step);
             }
@@ -223,16 +324,42 @@ public final class RunLane implements Lane, FairShare.Contender {
 
     /** How many more slots it could use, given that some are in short steps and will soon come for more. */
     int slotsWanted(int moving) {
-        int ready = due.size() + lostTasks.size() + started.size() + unstarted();
+        int ready = underWay() + unstarted();
         return stepsToWakeFor == 1 ? ready : Math.max(0, Math.ceilDiv(ready, stepsToWakeFor) - moving);
     }
 
     boolean hasWork() {
-        return !others.isEmpty() || !started.isEmpty() || !awaited.isEmpty() || hasLost() || !due.isEmpty();
+        return !others.isEmpty() || hasBegunWork() || !awaited.isEmpty() || !lostBodies.isEmpty() || hasDue();
+    }
+
+    boolean hasDue() {
+        return !due.isEmpty();
+    }
+
+    boolean hasBegunWork() {
+        return hasResumed() || !gaveWay.isEmpty();
+    }
+
+    boolean hasResumed() {
+        return !started.isEmpty() || !lostStrands.isEmpty();
     }
 
     boolean hasLost() {
-        return !lostBodies.isEmpty() || !lostTasks.isEmpty();
+        return !lostBodies.isEmpty() || !lostStrands.isEmpty();
+    }
+
+    /** Whether its next step goes before other runs' work. */
+    boolean isUrgent() {
+        return hasLost() && (lostStrands.isUrgent() || lostBodies.isUrgent());
+    }
+
+    /** Whether it has a step for a slot that is {@linkplain Slots#hold held}. */
+    boolean needsHeldSlot() {
+        return hasLost() || !due.isEmpty();
+    }
+
+    private int underWay() {
+        return due.size() + lostStrands.size() + started.size() + gaveWay.size();
     }
 
     private int unstarted() {
@@ -240,9 +367,7 @@ public final class RunLane implements Lane, FairShare.Contender {
     }
 
     boolean needsReserve(boolean evenIfRunning) {
-        return (evenIfRunning && !(started.isEmpty() && lostTasks.isEmpty()))
-                || !due.isEmpty()
-                || (hasWork() && counters.total(RUNNING) == 0);
+        return (evenIfRunning && hasBegunWork()) || hasDue() || (hasWork() && counters.total(RUNNING) == 0);
     }
 
     boolean wasQuiet() {
@@ -270,7 +395,7 @@ public final class RunLane implements Lane, FairShare.Contender {
     @Override
     public Load load() {
         int unstarted = unstarted();
-        int ready = unstarted + due.size() + lostTasks.size() + started.size();
+        int ready = unstarted + underWay();
         return new Load(
                 ready,
                 unstarted,

@@ -9,6 +9,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** What a worker has to tell about one run: each function's figures, and what the functions printed. */
@@ -16,6 +17,9 @@ public final class RunRecord {
     /** What is printed beyond this between two reports is dropped. */
     private static final int MOST_PRINTED_BYTES = 32 * 1024;
 
+    private static final AtomicLong SERIES = new AtomicLong();
+
+    private final long series = SERIES.getAndIncrement();
     private final long run;
     private final int slots;
     private final Map<String, Tally> tallies = new ConcurrentHashMap<>();
@@ -41,7 +45,7 @@ public final class RunRecord {
     /** Adds its figures to a report if they have changed or all are wanted, and sends what was printed. */
     public void report(boolean evenIfUnchanged, List<Usage> report, Consumer<Message> hub) {
         List<Usage> usage = tallies.entrySet().stream()
-                .map(entry -> entry.getValue().usage(run, entry.getKey()))
+                .map(entry -> entry.getValue().usage(run, entry.getKey(), series))
                 .toList();
         if (evenIfUnchanged || !usage.equals(reported)) {
             report.addAll(usage);

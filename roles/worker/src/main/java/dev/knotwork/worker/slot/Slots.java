@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,16 +39,23 @@ public final class Slots {
     /** How many reserves a worker has, and how many of them serve a run that is on some slot already. */
     public static final int RESERVES = 6;
 
-    private static final int OPEN_RESERVES = 2;
+    static final int OPEN_RESERVES = 2;
 
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     final HeldMemory memory;
+    final GivingWay givingWay = new GivingWay(this);
 
     private final Slot[] slots;
 
     /** The strands that wait for something other than a call, such as a lock or a future. */
     final Set<Strand> blocked = ConcurrentHashMap.newKeySet();
+
+    /** The threads that have given up a slot, and have not ended. */
+    private final Set<StrandThread> parked = ConcurrentHashMap.newKeySet();
+
+    /** How often {@link #lookAtBlocked} has been called. Unlike a clock, it stands still while the whole process does. */
+    private volatile int looks;
 
     private final int regular;
     private final Witness witness;
@@ -59,6 +67,8 @@ public final class Slots {
 
     /** How many slots, counting from the first, are all stuck. */
     private volatile int stuck;
+
+    private volatile boolean held;
 
     /** How many slots the watchdog last found in short steps. */
     private int moving;
@@ -99,6 +109,17 @@ public final class Slots {
         return stuck >= regular;
     }
 
+    /** See {@link dev.knotwork.worker.core.Engine#holdSlots}. */
+    public void hold(boolean on) {
+        if (held != on) {
+            held = on;
+        }
+    }
+
+    private boolean areHeld() {
+        return held && Stream.of(lanes).noneMatch(RunLane::needsHeldSlot);
+    }
+
     /** The time that the regular slots have spent carrying strands. */
     public long busyNanos() {
         long now = System.nanoTime();
@@ -111,6 +132,50 @@ public final class Slots {
     /** The strands that were on slots a moment ago. */
     List<Strand> carried() {
         return Stream.of(slots).<Strand>mapMulti(Slot::showCarried).toList();
+    }
+
+    /** The strands that have been on the first so many reserves for a time, or none unless all of those are stuck. */
+    List<Strand> stuckOnReserves(int reserves, long nanos) {
+        long now = System.nanoTime();
+        return Stream.of(slots)
+                .skip(regular)
+                .limit(stuck < regular + reserves ? 0 : reserves)
+                .filter(slot -> slot.nanosInStep(now) > nanos)
+                .<Strand>mapMulti(Slot::showCarried)
+                .toList();
+    }
+
+    boolean anyLane(Predicate<RunLane> test) {
+        return Stream.of(lanes).anyMatch(test);
+    }
+
+    int longSteps(RunLane lane) {
+        long now = System.nanoTime();
+        int count = 0;
+        for (Slot slot : slots) {
+            Strand strand = slot.carried;
+            count += strand != null && strand.lane == lane && slot.nanosInStep(now) > STUCK_NANOS ? 1 : 0;
+        }
+        return count;
+    }
+
+    /** The strands that have been blocked since the time before that this was called. Only one thread may call it. */
+    @SuppressWarnings("NonAtomicVolatileUpdate")
+    public List<Strand> lookAtBlocked() {
+        looks++;
+        return blocked.stream().filter(strand -> looksAtRest(strand) > 0).toList();
+    }
+
+    /** For how many whole spans between those looks a strand has been unable to run. */
+    public int looksAtRest(Strand strand) {
+        StrandThread thread = strand.thread;
+        return thread == null ? 0 : thread.looksAtRest(looks);
+    }
+
+    /** The strands that have begun and not ended. */
+    public List<Strand> begun() {
+        return Stream.concat(carried().stream(), parked.stream().map(StrandThread::strand))
+                .toList();
     }
 
     /** The call that has computed for longest without a wait, of those on a slot now. */
@@ -191,7 +256,7 @@ public final class Slots {
             for (RunLane lane : lanes) {
                 wanted += lane.slotsWanted(moving);
             }
-            while (wanted > 0 && wakeOne()) {
+            while (wanted > 0 && !areHeld() && wakeOne()) {
                 wanted--;
             }
         } else if (queuedInTurn) {
@@ -250,6 +315,18 @@ public final class Slots {
             long before = allocated;
             allocated = THREADS.getCurrentThreadAllocatedBytes();
             return allocated - before;
+        }
+
+        int looks() {
+            return looks;
+        }
+
+        Set<StrandThread> parked() {
+            return parked;
+        }
+
+        boolean areAllStuck() {
+            return isStuck();
         }
 
         private void showCarried(Consumer<Strand> to) {
@@ -367,14 +444,14 @@ public final class Slots {
 
         private @Nullable Strand next() {
             boolean reserve = index >= regular;
-            if (reserve && stuck < index) {
+            if (reserve ? stuck < index : areHeld()) {
                 return null;
             }
             while (true) {
                 RunLane[] listed = lanes;
                 // A lane that is alone is simply tried, since asking whether it has work costs as much.
                 boolean alone = listed.length == 1 && !reserve;
-                RunLane chosen = alone || reserve ? null : fairShare.chooseUrgent(listed, RunLane::hasLost, now);
+                RunLane chosen = alone || reserve ? null : fairShare.chooseUrgent(listed, RunLane::isUrgent, now);
                 if (chosen == null) {
                     chosen = fairShare.choose(
                             listed,

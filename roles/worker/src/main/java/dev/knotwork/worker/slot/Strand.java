@@ -1,7 +1,9 @@
 package dev.knotwork.worker.slot;
 
+import dev.knotwork.guard.runtime.ThreadWait;
 import dev.knotwork.values.Key;
 import dev.knotwork.worker.core.Attempt;
+import java.util.Collection;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * wait at all gives the slot back, except a sleep, which keeps it as work would.
  */
 public abstract class Strand {
+    private static final long MOST_BYTES_WHEN_BLOCKED = 1 << 20;
+
     public final RunLane lane;
 
     /** The frame that its requests belong to. */
@@ -23,13 +27,35 @@ public abstract class Strand {
     @Nullable
     public Footprint footprint;
 
-    /** What it has allocated before its waits, and how much of that its lane has counted. */
+    /** Where to record how much it grows between two waits, and what it held when it last went on. */
+    private @Nullable Footprint growth;
+
+    private long wentOnWith;
+
+    /** What it has allocated, how much of that before its last wait for a call, and how much its lane has counted. */
     private long allocated;
 
-    private long counted;
+    private long held;
+    long counted;
+
+    /** It waits for memory, which says nothing of what others like it hold. */
+    private boolean paused;
+
+    private boolean hasBlocked;
+
+    /** It has slept since its attempt first used a cache. */
+    boolean hasSleptSinceCache;
 
     /** Which slot carries it. */
     public int slotIndex;
+
+    /** Its code has ended with a lock in hand, which must not pass to the next strand on its thread. */
+    public boolean hasLeftLock;
+
+    private volatile boolean isLeftBehind;
+
+    /** It has been asked to leave its slot, by {@link GivingWay}. */
+    volatile boolean isToGiveWay;
 
     /** The thread that it has begun on. */
     @Nullable
@@ -42,7 +68,37 @@ public abstract class Strand {
 
     /** The strand that this thread is running, or null for any other thread. */
     protected static @Nullable Strand ofThisThread() {
-        return StrandThread.currentStrand();
+        return of(Thread.currentThread());
+    }
+
+    public static @Nullable Strand of(Thread thread) {
+        return StrandThread.strandOf(thread);
+    }
+
+    /** What it waits for, if that is Knotwork's to bring about. This and the next two are for the scheduler's thread. */
+    public final @Nullable Awaited awaited() {
+        return thread == null ? null : thread.awaited();
+    }
+
+    /** What the JVM says of it, or null unless it is {@linkplain Slots#looksAtRest at rest}. It is dear the first time. */
+    public final @Nullable ThreadWait readWait() {
+        return thread == null ? null : thread.readWait();
+    }
+
+    public final boolean isWaitRead() {
+        return thread != null && thread.isWaitRead();
+    }
+
+    /** It may never go on, so it no longer counts against its run or the worker's memory. */
+    public final void leaveBehind() {
+        isLeftBehind = true;
+        lane.setBlocked(this, false);
+        setCounted(0);
+        nudge();
+    }
+
+    public final boolean isLeftBehind() {
+        return isLeftBehind;
     }
 
     final boolean hasBegun() {
@@ -59,16 +115,62 @@ public abstract class Strand {
         return thread == null ? 0 : thread.prefetchToWake();
     }
 
-    /** It is about to wait, and has allocated so many bytes since it last did. */
-    final void waitsHolding(long bytes) {
+    /** Its slot has counted so many more bytes that it allocated. */
+    final void allocated(long bytes) {
         allocated += bytes;
-        if (allocated - counted >= HeldMemory.LEAST_BYTES) {
-            lane.countHeld(allocated - counted);
-            counted = allocated;
+    }
+
+    /** It is about to wait for a call. */
+    final void waits() {
+        held = allocated;
+        count(held);
+        if (counted != 0) {
             frame.noteHeldMemory();
         }
-        if (footprint != null) {
-            footprint.note(allocated);
+        if (!paused) {
+            note(footprint, held);
+            note(growth, held - wentOnWith);
+        }
+    }
+
+    /** It begins or ends a wait for something else, such as a lock. Most are short, so it counts only meanwhile. */
+    final void blocks(boolean now) {
+        count(now ? allocated : held);
+        hasBlocked = true;
+        if (now) {
+            raise(footprint, allocated);
+            raise(growth, allocated - wentOnWith);
+        }
+    }
+
+    /** A call that only computes may have made much garbage by now, and others like it must not wait for so much room. */
+    private void raise(@Nullable Footprint figure, long bytes) {
+        long capped = Math.min(bytes, MOST_BYTES_WHEN_BLOCKED);
+        if (figure != null && capped > figure.bytes()) {
+            note(figure, capped);
+        }
+    }
+
+    /** Whether it has waited for something other than a call since it last looked for room. */
+    protected final boolean hasBlocked() {
+        return hasBlocked;
+    }
+
+    private void count(long bytes) {
+        if (Math.abs(bytes - counted) >= HeldMemory.LEAST_BYTES) {
+            setCounted(bytes < HeldMemory.LEAST_BYTES ? 0 : bytes);
+        }
+    }
+
+    private synchronized void setCounted(long bytes) {
+        long before = counted;
+        counted = isLeftBehind ? 0 : bytes;
+        lane.countHeld(this, before);
+    }
+
+    private void note(@Nullable Footprint figure, long bytes) {
+        if (figure != null) {
+            figure.note(bytes, lane.memory());
         }
     }
 
@@ -76,8 +178,30 @@ public abstract class Strand {
     final void run() {
         work();
         if (counted != 0) {
-            lane.countHeld(-counted);
+            setCounted(0);
         }
+        note(footprint, held);
+        note(growth, 0);
+    }
+
+    /**
+     * Gives the slot back until there is room for what such strands have lately taken between two waits. Only its own
+     * thread may call this.
+     */
+    protected final void awaitRoom(Footprint usualGrowth) {
+        paused = true;
+        hasBlocked = false;
+        for (long bytes; (bytes = usualGrowth.bytes()) > 0 && frame.roomToGrow(held, bytes) == 0; ) {
+            StrandPause pause = new StrandPause(this, held, bytes);
+            post(scheduler -> scheduler.pause(pause));
+            await(pause);
+            if (pause.isForced()) {
+                break;
+            }
+        }
+        paused = false;
+        growth = usualGrowth;
+        wentOnWith = held;
     }
 
     /** Has a sleep or a wait look whether it is to stop. An interrupt would be seen by the program, which may carry on. */
@@ -85,6 +209,14 @@ public abstract class Strand {
         StrandThread own = thread;
         if (own != null) {
             own.nudge();
+        }
+    }
+
+    /** Leaves its slot for a while, if it has been asked to. Only its own thread may call this. */
+    @SuppressWarnings("ThreadPriorityCheck") // A park could use up a permit that the program needs.
+    public final void giveWayIfAsked() {
+        if (isToGiveWay) {
+            Thread.yield();
         }
     }
 
@@ -98,6 +230,23 @@ public abstract class Strand {
         return false;
     }
 
+    /** Comes ten times a second. Returns whether it is to stop an item that plain Java never reaches. */
+    protected boolean lookAtItem() {
+        return false;
+    }
+
+    /** Whether its body will have to run again, since a thread that may be working for it has been refused. */
+    protected boolean isSuspect() {
+        return false;
+    }
+
+    protected void stopSuspect() {}
+
+    /** Whether stopping it would make calls that are wanted run again, while it holds up none of these. */
+    protected boolean isDearToStop(Collection<Strand> blocked) {
+        return false;
+    }
+
     protected boolean isInInitializer() {
         return false;
     }
@@ -105,6 +254,11 @@ public abstract class Strand {
     /** Whether plain Java would be running its code now, if it were in its frame. Any thread may ask. */
     protected boolean isDue() {
         return true;
+    }
+
+    /** Whether it is in an item that plain Java never reaches. Any thread may ask. */
+    protected boolean isWithdrawn() {
+        return false;
     }
 
     /** The function that it is running, as people know it, or an empty text if it has not said yet. */

@@ -1,5 +1,6 @@
 package dev.knotwork.worker.slot;
 
+import dev.knotwork.guard.runtime.ThreadWait;
 import dev.knotwork.worker.restart.Restart;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -22,6 +23,9 @@ final class StrandThread implements Executor, Runnable {
     /** It was woken before its slot let go, so that slot runs it again. */
     private static final int WOKEN = 2;
 
+    /** About how long it takes to read a stack. */
+    private static final long READ_NANOS = 100_000;
+
     private static final AtomicIntegerFieldUpdater<StrandThread> STATE =
             AtomicIntegerFieldUpdater.newUpdater(StrandThread.class, "state");
 
@@ -39,16 +43,63 @@ final class StrandThread implements Executor, Runnable {
     private boolean blocked;
     private Strand.@Nullable Awaited awaited;
 
+    /** Whether it has ever given up its slot before its end, and at which look it last did. */
+    private boolean hasParked;
+
+    private int leftAt;
+
+    /** No slot may run it just now, since its stack is being read. */
+    private volatile boolean isBeingRead;
+
+    /** What was last read, and the {@link #leftAt} for which that holds. Only the scheduler's thread uses these. */
+    private @Nullable ThreadWait wait;
+
+    private int readAt = -1;
+
     private StrandThread(Strand first, Slots.Slot slot) {
         strand = first;
         this.slot = slot;
     }
 
-    static @Nullable Strand currentStrand() {
-        Thread current = Thread.currentThread();
-        return VirtualThreads.schedulerOf(current) instanceof StrandThread ours && ours.thread == current
+    static @Nullable Strand strandOf(Thread thread) {
+        return VirtualThreads.schedulerOf(thread) instanceof StrandThread ours && ours.thread == thread
                 ? ours.strand
                 : null;
+    }
+
+    Strand strand() {
+        return strand;
+    }
+
+    Strand.@Nullable Awaited awaited() {
+        return awaited;
+    }
+
+    int looksAtRest(int looks) {
+        boolean rests = state == OFF_SLOT && thread.getState() != Thread.State.RUNNABLE && thread.isAlive();
+        return rests ? Math.max(0, looks - leftAt - 1) : 0;
+    }
+
+    boolean isWaitRead() {
+        return readAt == leftAt;
+    }
+
+    /** For one that has been at rest for a look. Returns null if it is no longer. */
+    @Nullable
+    ThreadWait readWait() {
+        isBeingRead = true;
+        try {
+            if (looksAtRest(slot.looks()) == 0) {
+                return null;
+            }
+            if (!isWaitRead()) {
+                wait = ThreadWait.of(thread);
+                readAt = leftAt;
+            }
+            return wait;
+        } finally {
+            isBeingRead = false;
+        }
     }
 
     /** Runs a strand on the calling slot, and any that follow it on its thread, until that waits or ends. */
@@ -62,12 +113,27 @@ final class StrandThread implements Executor, Runnable {
         own.slot = slot;
         do {
             own.state = ON_SLOT;
-            Objects.requireNonNull(own.continuation).run();
-            long allocated = slot.takeAllocated();
-            if (own.awaited != null) {
-                own.strand.waitsHolding(allocated);
+            while (own.isBeingRead) {
+                LockSupport.parkNanos(READ_NANOS);
             }
-        } while (!own.leaveSlot());
+            Objects.requireNonNull(own.continuation).run();
+            own.strand.allocated(slot.takeAllocated());
+            if (own.awaited != null) {
+                own.strand.waits();
+            }
+        } while (!own.leaveSlot() && !own.givesWay());
+    }
+
+    /** For one that could go on at once. Queues it instead if it has been asked to give way, and returns whether so. */
+    private boolean givesWay() {
+        Strand asked = strand;
+        if (!asked.isToGiveWay) {
+            return false;
+        }
+        asked.isToGiveWay = false;
+        state = OFF_SLOT;
+        asked.lane.gaveWay(asked);
+        return true;
     }
 
     void nudge() {
@@ -87,7 +153,8 @@ final class StrandThread implements Executor, Runnable {
     public void run() {
         try {
             strand.run();
-            for (Strand next; VirtualThreads.isAsNew(thread) && (next = slot.turnToUnbegun()) != null; ) {
+            for (Strand next;
+                    !strand.hasLeftLock && VirtualThreads.isAsNew(thread) && (next = slot.turnToUnbegun()) != null; ) {
                 next.thread = this;
                 strand = next;
                 next.run();
@@ -96,16 +163,22 @@ final class StrandThread implements Executor, Runnable {
             Restart.after(unanswered);
         } finally {
             accountedFor = true;
+            if (hasParked) {
+                slot.parked().remove(this);
+            }
         }
     }
 
     private boolean leaveSlot() {
+        leftAt = slot.looks();
+        if (!hasParked && (awaited != null || !accountedFor)) {
+            hasParked = true;
+            slot.parked().add(this);
+        }
         if (accountedFor) {
             return STATE.compareAndSet(this, ON_SLOT, OFF_SLOT);
         }
-        // A sleep stands for work, and keeps its slot. A timed wait for a lock or a future must not, since the thread
-        // that would end it may need that very slot. Caffeine waits for its own lock in this way, for 30 seconds.
-        if (thread.getState() == Thread.State.TIMED_WAITING && LockSupport.getBlocker(thread) == null) {
+        if (keepsSlot()) {
             while (state == ON_SLOT) {
                 LockSupport.park();
             }
@@ -119,8 +192,25 @@ final class StrandThread implements Executor, Runnable {
         return false;
     }
 
+    /**
+     * A sleep stands for work, and keeps its slot. A timed wait for a lock, a future or a notification must not, since
+     * the thread that would end it may need that very slot. Caffeine waits for its own lock in this way, for 30 seconds.
+     * So may a thread that has used a cache, which is all that calls share, and then sleeps again and again.
+     */
+    private boolean keepsSlot() {
+        if (thread.getState() != Thread.State.TIMED_WAITING
+                || LockSupport.getBlocker(thread) != null
+                || VirtualThreads.isInTimedWait(thread)) {
+            return false;
+        }
+        boolean mayPoll = strand.hasSleptSinceCache;
+        strand.hasSleptSinceCache = strand.frame.usesCaches;
+        return !(mayPoll && slot.areAllStuck());
+    }
+
     private void setBlocked(boolean now) {
         blocked = now;
+        strand.blocks(now);
         strand.lane.setBlocked(strand, now);
     }
 

@@ -74,14 +74,15 @@ public final class Tally {
         return claimNanos;
     }
 
-    Usage usage(long runId, String function) {
+    Usage usage(long runId, String function, long series) {
         return new Usage(
                 runId,
                 function,
                 total(Figure.REQUESTS) - unanswered.get(),
                 total(Figure.EXECUTIONS),
                 total(Figure.NANOS),
-                total(Figure.RESULT_BYTES));
+                total(Figure.RESULT_BYTES),
+                series);
     }
 
     long total(Figure figure) {

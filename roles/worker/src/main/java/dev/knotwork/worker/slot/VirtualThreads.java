@@ -1,6 +1,7 @@
 package dev.knotwork.worker.slot;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.inputs.RunningCall;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -16,11 +17,18 @@ final class VirtualThreads {
      */
     private static final int INHERIT_FROM_SLOT = 0;
 
-    private static final String NAME = "knot";
+    private static final String NAME = RunningCall.THREAD_NAME;
 
     private static final MethodHandle CREATE;
     private static final VarHandle SCHEDULER;
     private static final VarHandle CONTINUATION;
+
+    /** {@code getName} would walk the stack, to see whether a program asks. */
+    private static final VarHandle THREAD_NAME;
+
+    private static final VarHandle STATE;
+    private static final int IN_TIMED_WAIT;
+
     private static final VarHandle LOCALS;
     private static final VarHandle INHERITABLE_LOCALS;
     private static final VarHandle HANDLER;
@@ -34,8 +42,12 @@ final class VirtualThreads {
             CREATE = lookup.findConstructor(type, shape).asType(shape.changeReturnType(Thread.class));
             SCHEDULER = lookup.findVarHandle(type, "scheduler", Executor.class);
             CONTINUATION = lookup.findVarHandle(type, "cont", Class.forName("jdk.internal.vm.Continuation"));
+            STATE = lookup.findVarHandle(type, "state", int.class);
+            IN_TIMED_WAIT = (int)
+                    lookup.findStaticVarHandle(type, "TIMED_WAIT", int.class).get();
             Class<?> map = Class.forName("java.lang.ThreadLocal$ThreadLocalMap");
             MethodHandles.Lookup inThread = MethodHandles.privateLookupIn(Thread.class, MethodHandles.lookup());
+            THREAD_NAME = inThread.findVarHandle(Thread.class, "name", String.class);
             LOCALS = inThread.findVarHandle(Thread.class, "threadLocals", map);
             INHERITABLE_LOCALS = inThread.findVarHandle(Thread.class, "inheritableThreadLocals", map);
             HANDLER = inThread.findVarHandle(
@@ -64,7 +76,12 @@ final class VirtualThreads {
                 && INHERITABLE_LOCALS.get(current) == null
                 && HANDLER.get(current) == null
                 && !current.isInterrupted()
-                && NAME.equals(current.getName());
+                && NAME.equals(THREAD_NAME.get(current));
+    }
+
+    /** Whether a thread is in {@code Object.wait} with a limit, which its public state does not tell from a sleep. */
+    static boolean isInTimedWait(Thread thread) {
+        return (int) STATE.getVolatile(thread) == IN_TIMED_WAIT;
     }
 
     /** Reads the object that a thread is resumed from, and returns any number made from that. */

@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.KeyMessage;
+import dev.knotwork.protocol.WorkMessage;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -43,27 +46,129 @@ class PostponedTest {
         assertThat(postponed.size()).isEqualTo(3);
     }
 
-    @Test
-    void aCallThatAHolderHereWaitsForIsForcedAtOnce() {
-        Attempt holder = body(1);
-        holder.noteHeldMemory();
-        postpone(holder, 2);
-        worker.roomForHolders = 0;
-
-        postponed.force();
-        assertThat(worker.takeSent()).containsExactly(new KeyMessage.Claim(key(2)));
-        assertThat(worker.grant(2).mayHold(8 << 20)).isTrue();
+    private void turn() {
+        worker.run.measure();
+        worker.run.fill();
     }
 
     @Test
-    void anyOtherIsForcedAfterADelay() {
-        postpone(body(1), 2);
-        postponed.force();
-        assertThat(worker.takeSent()).isEmpty();
+    void aChainBeneathAHolderGoesOnAtOnceAlthoughItWasPostponedForOthers() {
+        Attempt root = body(100);
+        for (int key = 1; key <= 10; key++) {
+            postpone(root, key);
+        }
+        Attempt link = body(11);
+        worker.holder = link;
+        worker.roomForHolders = 0;
+        for (int key = 10; key > 0; key--) {
+            worker.ask(link, key);
+            worker.takeSent();
+            turn();
+            assertThat(worker.takeSent()).containsExactly(new KeyMessage.Claim(key(key)));
+            link = worker.grant(key);
+            assertThat(link.mayHold(8 << 20)).isTrue();
+        }
+    }
 
-        worker.outbox.now += 1000 * MILLI;
-        postponed.force();
+    @Test
+    void nothingIsForcedWhileTheHolderWaitsForACallElsewhere() {
+        Attempt holder = body(1);
+        worker.ask(holder, 2);
+        worker.calls.received(new KeyMessage.Wait(key(2)));
+        Attempt root = body(3);
+        root.noteHeldMemory();
+        worker.ask(root, 4);
+        postpone(worker.grant(4), 5);
+        worker.holder = holder;
+        worker.roomForHolders = 0;
+        worker.idleSlots = TestWorker.SLOTS;
+
+        worker.outbox.now += 60_000 * MILLI;
+        turn();
+        assertThat(worker.takeSent()).containsExactly(new WorkMessage.Due(1, List.of(), List.of(key(2))));
+    }
+
+    @Test
+    void whatAHolderElsewhereNeedsGoesOnBesideALongStep() {
+        Attempt frame = body(1);
+        Paused needed = new Paused(frame, 0);
+        Paused other = new Paused(body(2), 0);
+        worker.roomForHolders = 0;
+        worker.longSteps = 1;
+        turn();
+        assertThat(needed.ends).isEmpty();
+
+        worker.run.due.received(new WorkMessage.Due(1, List.of(), List.of(key(1))));
+        worker.run.due.look();
+        assertThat(needed.ends).containsExactly(true);
+        assertThat(other.ends).isEmpty();
+    }
+
+    @Test
+    void pausedThreadsGoOnFattestFirstOrWhenNobodyWantsThem() {
+        Paused thin = new Paused(body(1), 0);
+        Paused fat = new Paused(body(2), 1 << 20);
+        worker.roomForHolders = 1;
+        turn();
+        assertThat(fat.ends).containsExactly(false);
+        assertThat(thin.ends).isEmpty();
+
+        worker.roomForHolders = 0;
+        worker.calls.close(thin.frame);
+        worker.outbox.now += 100 * MILLI;
+        turn();
+        assertThat(thin.ends).containsExactly(true);
+    }
+
+    @Test
+    void aRunIsNotEmptyWhileItKeepsACallThatAnotherRunWants() {
+        Run other =
+                new Run(2, worker, worker.calls, new Loans(worker.calls, worker.outbox), worker.outbox, worker.budget);
+        Attempt parent = worker.parent();
+        postpone(parent, 1);
+        worker.ask(other.frameFor(TestWorker.task()), 1);
+        worker.calls.close(parent);
+        worker.run.use(-Attempt.BYTES);
+
+        assertThat(worker.run.isEmpty()).isFalse();
+    }
+
+    @Test
+    void deepChainsGoOnBesideALongStep() {
+        Attempt deep = new Attempt(worker.run, 100, null, TestWorker.task());
+        worker.budget.limit = 0;
+        worker.ask(worker.parent(), 1);
+        worker.ask(deep, 2);
+        worker.grant(1);
+        worker.longSteps = 1;
+        assertThat(worker.takeSent()).containsExactly(new KeyMessage.Claim(key(1)));
+
+        turn();
         assertThat(worker.takeSent()).containsExactly(new KeyMessage.Claim(key(2)));
+    }
+
+    private final class Paused extends Pause {
+        final List<Boolean> ends = new ArrayList<>();
+
+        Paused(Attempt frame, long held) {
+            super(frame, held, 8 << 20);
+            postponed.pauses.add(this);
+        }
+
+        @Override
+        protected boolean isDue() {
+            return true;
+        }
+
+        @Override
+        protected boolean isWithdrawn() {
+            return false;
+        }
+
+        @Override
+        protected void end(boolean forced) {
+            ends.add(forced);
+        }
     }
 
     @Test

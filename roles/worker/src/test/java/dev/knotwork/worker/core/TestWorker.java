@@ -33,6 +33,10 @@ final class TestWorker implements Engine, Lane, Callee {
     int idleSlots;
     int roomForHolders = Integer.MAX_VALUE;
     int unanswered;
+    int longSteps;
+
+    @Nullable
+    Attempt holder;
 
     private final List<Message> sent = new ArrayList<>();
 
@@ -191,6 +195,9 @@ final class TestWorker implements Engine, Lane, Callee {
     }
 
     @Override
+    public void dropResults() {}
+
+    @Override
     public void repeat() {}
 
     @Override
@@ -205,11 +212,21 @@ final class TestWorker implements Engine, Lane, Callee {
 
     @Override
     public Load load() {
-        return new Load(ready.size(), ready.size(), 0, 0, 0, 0);
+        return new Load(ready.size(), ready.size(), longSteps, 0, 0, 0);
     }
 
     @Override
     public void pace(long patience, long stepNanos, int steps) {}
+
+    @Override
+    public int longSteps() {
+        return longSteps;
+    }
+
+    @Override
+    public @Nullable Attempt deepestHolder() {
+        return holder;
+    }
 
     @Override
     public int admissible(long bytesEach, boolean nested) {

@@ -5,6 +5,7 @@ import dev.knotwork.replication.driver.MemberContext;
 import dev.knotwork.replication.driver.RaftNode;
 import dev.knotwork.replication.link.Connection;
 import dev.knotwork.replication.link.Connection.RefusedException;
+import dev.knotwork.replication.raft.HardState;
 import dev.knotwork.replication.raft.Position;
 import dev.knotwork.values.DamagedDataException;
 import java.io.IOException;
@@ -85,7 +86,8 @@ final class Fetcher implements RaftNode.Checkpoints {
             return new Ready(at, true);
         }
         Thread running = thread;
-        if (running == null && leader >= 0) {
+        // A request names the cluster that is on the disk, where a new member may not have written it yet.
+        if (running == null && leader >= 0 && context.folder().cluster() != HardState.NO_CLUSTER) {
             cancelled = false;
             thread = context.spawn("fetch", this::run);
         } else if (running != null && !running.isAlive() && fetched == null) {

@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -160,6 +161,7 @@ final class Member implements Group {
                     -1,
                     seats.addresses(),
                     true,
+                    List.of(),
                     recovery.isDamaged(),
                     why == null ? null : sentence(why));
         }
@@ -170,6 +172,7 @@ final class Member implements Group {
                 raft.progress(seats.own()).applied(),
                 seats.addresses(),
                 !caughtUp || fetcher.isBusy(),
+                raft.laggards().stream().map(seats::address).toList(),
                 recovery.isDamaged(),
                 obstacle(raft)));
     }

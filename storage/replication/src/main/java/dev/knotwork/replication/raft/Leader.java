@@ -51,6 +51,12 @@ final class Leader {
         boolean blank;
 
         long heardAt = local.now();
+
+        /** What was committed when it last reached its goal, which was then. */
+        long goal = local.log.lastIndex();
+
+        long keptUpAt = local.now() - Timing.KEEP_UP_MILLIS;
+
         long sentAt;
         long pausedUntil = local.now();
 
@@ -98,6 +104,7 @@ final class Leader {
     void forget(int seat) {
         Peer follower = followers[seat];
         follower.progress = Progress.NONE;
+        follower.keptUpAt = local.now() - Timing.KEEP_UP_MILLIS;
         follower.stranded = false;
         lost(seat);
         probe(follower, local.log.lastIndex() + 1);
@@ -139,6 +146,10 @@ final class Leader {
         }
         follower.progress = new Progress(
                 Math.max(synced, follower.progress.synced()), reply.progress().applied());
+        if (follower.progress.synced() >= follower.goal) {
+            follower.goal = local.commit;
+            follower.keptUpAt = local.now();
+        }
         while (!follower.underWay.isEmpty() && follower.underWay.getFirst() <= synced) {
             follower.underWay.removeFirst();
         }
@@ -203,6 +214,14 @@ final class Leader {
                 .filter(seat -> local.now() - followers[seat].heardAt < Timing.ELECTION_MAX_MILLIS)
                 .count();
         return heard + 1 >= local.majority;
+    }
+
+    /** The followers that would not keep a majority going, since they are silent or behind. */
+    List<Integer> laggards() {
+        return local.others.stream()
+                .filter(seat -> local.now() - followers[seat].heardAt >= Timing.ELECTION_MAX_MILLIS
+                        || local.now() - followers[seat].keptUpAt >= Timing.KEEP_UP_MILLIS)
+                .toList();
     }
 
     Progress progress(int seat) {

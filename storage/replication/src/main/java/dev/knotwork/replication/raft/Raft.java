@@ -246,6 +246,11 @@ public final class Raft {
         return leading == null ? Progress.NONE : leading.progress(seat);
     }
 
+    /** If it leads, the seats that it cannot count on. */
+    public List<Integer> laggards() {
+        return leading == null ? List.of() : leading.laggards();
+    }
+
     public boolean wouldLead(int seat) {
         return leading != null && seat != local.seat && !leading.isResting(seat) && leading.hasState(seat);
     }

@@ -27,6 +27,9 @@ public final class Timing {
     /** The witnesses get every entry until the holders have kept up for this long. */
     static final int STAND_IN_MILLIS = 2000;
 
+    /** A follower that has not synced within this time what was committed cannot be counted on. */
+    static final int KEEP_UP_MILLIS = 5000;
+
     /** How often a member that waits for its peers asks them again. */
     static final int SURVEY_MILLIS = 100;
 

@@ -58,13 +58,15 @@ public final class Guard {
         endWrite();
     }
 
-    /** For a writer: makes a change while there is no reader. */
+    /** Makes a change while there is no reader and no other writer. A writer searches too, and is not among the readers. */
     public void swap(Runnable change) {
+        writing.lock();
         reading.writeLock().lock();
         try {
             change.run();
         } finally {
             reading.writeLock().unlock();
+            writing.unlock();
         }
     }
 

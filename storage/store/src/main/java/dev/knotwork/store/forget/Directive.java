@@ -25,6 +25,18 @@ record Directive(Frame.Kind kind, long ticket, long time, long sweptBefore, List
         return new Directive(Frame.Kind.CUT, ticket, before, sweptBefore, List.of());
     }
 
+    static Directive mended(long ticket, long now) {
+        return new Directive(Frame.Kind.MENDED, ticket, now, 0, List.of());
+    }
+
+    static Directive startAfresh(long mendedAt) {
+        return new Directive(Frame.Kind.START_AFRESH, 0, mendedAt, 0, List.of());
+    }
+
+    static Directive trim(long before) {
+        return new Directive(Frame.Kind.TRIM, 0, before, 0, List.of());
+    }
+
     static Directive of(Frame frame) {
         ByteBuffer body = frame.body().duplicate();
         return new Directive(

@@ -5,6 +5,7 @@ import dev.knotwork.store.log.Batch;
 import dev.knotwork.store.log.Log;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Content;
+import dev.knotwork.values.content.Signpost;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -44,6 +45,11 @@ public final class Forget {
 
         /** Returns once nothing that a hub of an earlier epoch than the store's has sent can still be appended. */
         void shutOutOldHubs();
+
+        /** False for a key that has moved to another stripe, which counts it. */
+        default boolean owns(Key key) {
+            return true;
+        }
     }
 
     private final Retirement retirement;
@@ -158,6 +164,7 @@ public final class Forget {
     private ShardOrder.State resume(long ticket) throws IOException {
         long next = Tickets.afterDoubt(ticket);
         if (look().marks().ticket() == ticket) {
+            append(Directive.mended(ticket, calendar.millis()));
             append(Directive.retire(next, retirement.marks().retiredBefore()));
         }
         requireHeld(next);
@@ -254,11 +261,12 @@ public final class Forget {
             latest = savedMillis;
             int bytes = Key.BYTES + value.length;
             readBytes += bytes;
+            boolean counts = leader.owns(key) && !Signpost.is(key, value);
             if (retirement.stands(key, value)) {
                 (bytes <= SMALL_BYTES ? keptSmall : kept).add(key);
-                firstAnswers++;
+                firstAnswers += counts ? 1 : 0;
             } else if (!key.equals(Key.ofContent(value))) {
-                results++;
+                results += counts ? 1 : 0;
                 resultBytes += bytes;
             } else if (savedMillis >= sweptBefore) {
                 kept.add(key);

@@ -50,6 +50,9 @@ public final class Forgetting {
 
         Epochs epochs() throws IOException;
 
+        /** Some first answers may be gone, and what was computed from them would not agree with their successors. */
+        void dropWhatCameOfFirstAnswers() throws IOException;
+
         default List<State> giveAll(ShardOrder<State> order) throws IOException {
             List<State> states = new ArrayList<>();
             for (int shard = 0; shard < shards(); shard++) {
@@ -116,10 +119,12 @@ public final class Forgetting {
     }
 
     private Outcome forget(long before) throws IOException {
+        dropIfFreeing(); // It may be stopped when only some shards have retired.
         List<State> states = cluster.giveAll(new ShardOrder.Retire(ticket, before));
         if (states.stream().allMatch(state -> state.retiredBytes() == 0)) {
             return new Outcome(before, true, Step.NONE);
         }
+        dropIfFreeing();
         long start = System.nanoTime();
         Optional<List<Key>> held = cluster.takeCensus(ticket);
         while (held.isEmpty() && cluster.pauseToRetry(Duration.ofNanos(System.nanoTime() - start))) {
@@ -148,6 +153,12 @@ public final class Forgetting {
             } while (!total.last());
         }
         return new Outcome(before, swept, total);
+    }
+
+    private void dropIfFreeing() throws IOException {
+        if (!Tickets.keepsFirstAnswers(ticket)) {
+            cluster.dropWhatCameOfFirstAnswers();
+        }
     }
 
     /** The logs themselves are the queue of what is yet to trace, so it needs no memory for the names it has seen. */

@@ -18,6 +18,7 @@ import java.util.Set;
  *
  * <ol>
  *   <li>Every shard is put in doubt, durably, and stops serving. So nobody can store or read anything meanwhile.
+ *   <li>What may have been computed from a first answer is dropped, since that may be among what was lost.
  *   <li>An epoch begins with no census, which shuts out every process that may hold a name.
  *   <li>Whatever names missing content gets a {@link Tombstone}, until nothing does. Only a shard's own leader says that
  *       a chunk is missing, so what is merely out of reach is waited for.
@@ -71,6 +72,7 @@ public final class Mending {
 
     private long mend() throws IOException {
         cluster.giveAll(new ShardOrder.Doubt(ticket));
+        cluster.dropWhatCameOfFirstAnswers();
         cluster.beginEpoch(ticket);
         long total = 0;
         for (long ended; (ended = endDangling()) > 0; ) {

@@ -10,6 +10,7 @@ import dev.knotwork.store.log.Log;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Content;
 import dev.knotwork.values.content.Recomputable;
+import dev.knotwork.values.content.Signpost;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -71,8 +72,19 @@ public final class Retirement {
         return keepsFirstAnswers() && !Recomputable.is(value) && !key.equals(Key.ofContent(value));
     }
 
-    /** The key's value, unless it has none or that counts as absent. The caller holds the guard. */
+    /** The key's value, or else the stub of its {@link Signpost}, unless those count as absent. The caller holds the guard. */
     public byte @Nullable [] find(Key key) throws IOException {
+        byte[] value = valueOf(key);
+        return value != null ? value : stubOf(key);
+    }
+
+    private byte @Nullable [] stubOf(Key key) throws IOException {
+        Key beside = Signpost.beside(key);
+        byte[] signpost = valueOf(beside);
+        return signpost != null && Signpost.is(beside, signpost) ? Signpost.stubOf(signpost) : null;
+    }
+
+    private byte @Nullable [] valueOf(Key key) throws IOException {
         long retiredTo = end;
         byte[] live = lastRecord(key, retiredTo);
         // A cut waits for readers, so a first answer that is copied meanwhile is still among the retired.
@@ -98,6 +110,9 @@ public final class Retirement {
 
     /** Whether a new record loses to an earlier one. A retired first answer lets only its own copy pass. For the writer. */
     public boolean beats(Key key, byte[] value) throws IOException {
+        if (Signpost.is(key, value)) {
+            return false;
+        }
         byte[] live = lastRecord(key, end);
         if (Tombstone.is(key, value)) {
             return live != null && !mayBeFollowed(key, live);
@@ -105,7 +120,7 @@ public final class Retirement {
             return !Tombstone.is(key, live);
         }
         byte[] first = standing(key, end);
-        return first != null && !Arrays.equals(first, value);
+        return first != null ? !Arrays.equals(first, value) : stubOf(key) != null;
     }
 
     /** The index gives any of a key's records, which for most values is the only one. */
@@ -115,7 +130,9 @@ public final class Retirement {
     }
 
     private static boolean mayBeFollowed(Key key, byte[] value) {
-        return Tombstone.is(key, value) || !Content.namedBy(value).isEmpty();
+        return Tombstone.is(key, value)
+                || Signpost.is(key, value)
+                || !Content.namedBy(value).isEmpty();
     }
 
     private byte @Nullable [] standing(Key key, long retiredTo) throws IOException {
@@ -129,7 +146,12 @@ public final class Retirement {
         Marks old = marks;
         long ticket = directive.ticket();
         long time = directive.time();
-        if (directive.kind() == Frame.Kind.RETIRE && ticket > old.ticket() && time >= old.retiredBefore()) {
+        if (directive.kind() == Frame.Kind.START_AFRESH) {
+            startAfresh(time);
+        } else if (directive.kind() == Frame.Kind.TRIM) {
+            end = Math.max(end, log.firstSince(time));
+            log.forgetBefore(time);
+        } else if (directive.kind() == Frame.Kind.RETIRE && ticket > old.ticket() && time >= old.retiredBefore()) {
             // Nothing that is saved later may count as retired, whatever the clock of its leader.
             log.raiseClock(time);
             if (time > old.retiredBefore()) {
@@ -137,21 +159,38 @@ public final class Retirement {
             }
             log.expectCutAt(end);
             // The copies that a sweep made may be among what was lost.
-            marks = new Marks(ticket, time, old.epoch(), Tickets.isInDoubt(ticket) ? 0 : old.sweptBefore());
+            marks = new Marks(
+                    ticket, time, old.epoch(), Tickets.isInDoubt(ticket) ? 0 : old.sweptBefore(), old.mendedAt());
         } else if (ticket == old.ticket()) {
             switch (directive.kind()) {
                 case FENCE -> {
                     traceTo = log.end();
-                    marks = new Marks(ticket, old.retiredBefore(), ticket, old.sweptBefore());
+                    marks = new Marks(ticket, old.retiredBefore(), ticket, old.sweptBefore(), old.mendedAt());
                 }
                 case KEEP -> keep(directive.keys(), time);
                 case CUT -> {
                     log.forgetBefore(Math.min(time, old.retiredBefore()));
                     long swept = Math.max(old.sweptBefore(), directive.sweptBefore());
-                    marks = new Marks(ticket, old.retiredBefore(), old.epoch(), swept);
+                    marks = new Marks(ticket, old.retiredBefore(), old.epoch(), swept, old.mendedAt());
                 }
+                case MENDED ->
+                    marks = new Marks(
+                            ticket,
+                            old.retiredBefore(),
+                            old.epoch(),
+                            old.sweptBefore(),
+                            Math.max(time, old.mendedAt() + 1));
                 default -> {}
             }
+        }
+    }
+
+    private void startAfresh(long mendedAt) throws IOException {
+        if (mendedAt != marks.mendedAt()) {
+            end = log.end();
+            traceTo = log.end();
+            log.forgetAll();
+            marks = new Marks(0, 0, 0, 0, mendedAt);
         }
     }
 

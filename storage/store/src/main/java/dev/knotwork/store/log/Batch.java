@@ -41,6 +41,11 @@ public final class Batch {
         return finishFrame(nowMillis).withPadding(true).toEntry();
     }
 
+    /** The same, for records that have won in another store at this time. */
+    public byte[] finishCopy(long time) {
+        return Frame.of(Frame.Kind.COPY, 0, time, ByteBuffer.wrap(finish(time))).toEntry();
+    }
+
     /** The frame shares the batch's memory until the next {@link #add}. */
     public Frame finishFrame(long time) {
         Frame.Kind kind = names ? Frame.Kind.NAMING_RESULTS : Frame.Kind.RESULTS;

@@ -39,7 +39,15 @@ public record Frame(Kind kind, int count, long time, ByteBuffer body, int bodyCh
         /** Copies those of the keys that are retired to the log's end. */
         KEEP,
         /** Drops what is retired and from before the time, and raises the time before which content is swept. */
-        CUT
+        CUT,
+        /** Records that a mending ends at the time. */
+        MENDED,
+        /** Empties a copy whose source was mended at the time, unless it knows of that. It needs no ticket. */
+        START_AFRESH,
+        /** Drops all in a copy that is from before the time, retired or not. It needs no ticket. */
+        TRIM,
+        /** The body is an entry of results from another store's log, which no earlier batch beats. */
+        COPY
     }
 
     public static Frame of(Kind kind, int count, long time, ByteBuffer body) {

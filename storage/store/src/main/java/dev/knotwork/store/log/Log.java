@@ -313,6 +313,12 @@ public final class Log implements Closeable {
         }
     }
 
+    /** Drops every batch. Those that follow may be of any time. */
+    public void forgetAll() throws IOException {
+        forgetBefore(Long.MAX_VALUE);
+        clock = 0;
+    }
+
     /** How many records that are not forgotten lie between two positions. */
     private long count(long from, long to) throws IOException {
         long count = 0;

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RunFilterTest {
-    private static final int KEYS = 200_000;
+    private static final int KEYS = 1_000_000;
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
@@ -36,6 +36,7 @@ class RunFilterTest {
                 }
                 assertThat(passed).isLessThan(KEYS / 300);
                 assertThat(run.filter().bytes()).isEqualTo(2L * KEYS);
+                assertThat(run.filter().isInMemory()).isEqualTo(inMemory);
             }
         }
     }

@@ -28,9 +28,10 @@ final class Mount {
     /** It thaws when its input ends, so also if the harness is killed, and at the latest after a minute. */
     private static final String FREEZER = "fsfreeze -f . || exit; trap '' PIPE; echo; read -r -t 60; fsfreeze -u .";
 
-    private static final MethodHandle OPEN = libc("open", ADDRESS, JAVA_INT);
-    private static final MethodHandle CLOSE = libc("close", JAVA_INT);
-    private static final MethodHandle IOCTL = libc("ioctl", JAVA_INT, JAVA_LONG, ADDRESS);
+    // Not static: the harness is also a client, whose static state is compared with a worker's, and addresses differ.
+    private final MethodHandle openCall = libc("open", ADDRESS, JAVA_INT);
+    private final MethodHandle closeCall = libc("close", JAVA_INT);
+    private final MethodHandle ioctlCall = libc("ioctl", JAVA_INT, JAVA_LONG, ADDRESS);
 
     private final Path dir;
 
@@ -41,14 +42,14 @@ final class Mount {
     Mount(Path image, Path dir) throws IOException {
         this.dir = dir;
         try (Arena arena = Arena.ofConfined()) {
-            descriptor = call(OPEN, arena.allocateFrom(dir.toString()), O_RDONLY);
+            descriptor = call(openCall, arena.allocateFrom(dir.toString()), O_RDONLY);
         }
         long device = (Long) Files.getAttribute(opened(), "unix:dev");
         String number = ((device >> 8) & 0xfff) + ":" + ((device & 0xff) | ((device >> 12) & 0xfff00));
         Path backing = Path.of("/sys/dev/block", number, "loop/backing_file");
         if (!Files.exists(backing)
                 || !Files.readString(backing).strip().equals(image.toRealPath().toString())) {
-            call(CLOSE, descriptor);
+            call(closeCall, descriptor);
             throw new IOException(dir + " is on device " + number + ", which is not a loop device over " + image);
         }
     }
@@ -80,14 +81,14 @@ final class Mount {
 
     /** While it is frozen, lets the writes that wait go through. The thaw is too brief for those that follow them. */
     void admitWaitingWrites() throws IOException {
-        call(IOCTL, descriptor, FITHAW, MemorySegment.NULL);
-        call(IOCTL, descriptor, FIFREEZE, MemorySegment.NULL);
+        call(ioctlCall, descriptor, FITHAW, MemorySegment.NULL);
+        call(ioctlCall, descriptor, FIFREEZE, MemorySegment.NULL);
     }
 
     /** From now on nothing reaches the image. */
     void shutDown() throws IOException {
         try (Arena arena = Arena.ofConfined()) {
-            call(IOCTL, descriptor, EXT4_IOC_SHUTDOWN, arena.allocateFrom(JAVA_INT, WITHOUT_FLUSHING));
+            call(ioctlCall, descriptor, EXT4_IOC_SHUTDOWN, arena.allocateFrom(JAVA_INT, WITHOUT_FLUSHING));
         }
     }
 
@@ -95,7 +96,7 @@ final class Mount {
         int open = descriptor;
         if (open >= 0) {
             descriptor = -1;
-            call(CLOSE, open);
+            call(closeCall, open);
             Nodes.run("umount", dir.toString());
         }
     }

@@ -37,6 +37,11 @@ class Ask extends Request {
     }
 
     @Override
+    protected boolean isForwarded() {
+        return frame.task() != null;
+    }
+
+    @Override
     protected void answer(Outcome outcome) {
         Violation.unless(!answered, () -> "A request for call " + Program.idOf(arguments) + " was answered twice");
         answered = true;
@@ -49,7 +54,7 @@ class Ask extends Request {
         } else if (!bodies.isEmpty()) {
             unread = outcome.bytes;
         } else {
-            lane.resume(() -> then.accept(outcome.bytes));
+            lane.resume(frame, () -> then.accept(outcome.bytes));
         }
     }
 
@@ -59,7 +64,7 @@ class Ask extends Request {
         Violation.unless(bodies.size() <= 2, () -> "A lock holder was handed more bodies than it can keep");
         lane.worker.frames.add(body);
         if (bodies.size() == 1) {
-            lane.resume(this::runBodies);
+            lane.resume(frame, this::runBodies);
         }
     }
 

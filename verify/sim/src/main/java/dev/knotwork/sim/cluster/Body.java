@@ -52,8 +52,8 @@ final class Body {
             return;
         }
         switch (steps.next()) {
-            case Script.Work work -> worker.slots.work(work.nanos(), this::next);
-            case Script.Block block -> lane.block(block.nanos(), this::next);
+            case Script.Work work -> work(work.nanos());
+            case Script.Block block -> lane.block(frame, block.nanos(), this::next);
             case Script.Call call -> call(call);
             case Script.Each each -> new Branches(frame, each.ids(), each.deferring()).join(this::take);
             case Script.Fork fork -> {
@@ -63,6 +63,17 @@ final class Body {
             }
             case Script.Join _ -> forks.remove().join(this::take);
         }
+    }
+
+    private void work(long nanos) {
+        Long id = Program.idOf(frame.arguments());
+        worker.computing.add(id);
+        lane.atWork.add(frame);
+        worker.slots.work(nanos, () -> {
+            worker.computing.remove(id);
+            lane.atWork.remove(frame);
+            next();
+        });
     }
 
     private void call(Script.Call call) {

@@ -106,7 +106,7 @@ final class Branches extends MapItems {
         Consumer<byte[][]> waiting = joiner;
         if (waiting != null && ended >= limit) {
             joiner = null;
-            lane.resume(() -> waiting.accept(endings));
+            lane.resume(frame, () -> waiting.accept(endings));
         }
     }
 
@@ -128,7 +128,7 @@ final class Branches extends MapItems {
     @Override
     protected void queueTurn() {
         queuedTurns++;
-        lane.resume(() -> {
+        lane.resume(frame, () -> {
             queuedTurns--;
             turn(() -> {});
         });

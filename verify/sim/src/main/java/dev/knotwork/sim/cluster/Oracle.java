@@ -11,6 +11,7 @@ import dev.knotwork.sim.program.Script;
 import dev.knotwork.sim.program.Sum;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.values.content.Stamped;
 import dev.knotwork.worker.core.Outcome;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -41,7 +42,7 @@ public final class Oracle implements Network.Tap {
         mayRerun = true;
     }
 
-    boolean isSaved(long id) {
+    public boolean isSaved(long id) {
         return saved.containsKey(Program.keyOf(id));
     }
 
@@ -160,7 +161,7 @@ public final class Oracle implements Network.Tap {
 
     private static void notAbandoned(SimLink link, byte[] outcome) {
         Violation.unless(
-                !Arrays.equals(outcome, Outcome.ABANDONED.bytes),
+                !Arrays.equals(Stamped.is(outcome) ? Stamped.outcomeOf(outcome) : outcome, Outcome.ABANDONED.bytes),
                 () -> "P4: " + link.node + " gave up a call, and told its other callers that it had failed");
     }
 }

@@ -185,7 +185,15 @@ public final class Raft {
             List<Address> members =
                     machines.stream().map(machine -> machine.address).toList();
             return new GroupStatus(
-                    Node.nameOf(service), seat.machine().address, number, applied, members, false, false, null);
+                    Node.nameOf(service),
+                    seat.machine().address,
+                    number,
+                    applied,
+                    members,
+                    false,
+                    List.of(),
+                    false,
+                    null);
         }
     }
 }

@@ -5,8 +5,14 @@ import dev.knotwork.sim.net.Violation;
 import dev.knotwork.sim.program.Program;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.Lane;
+import dev.knotwork.worker.core.LostSteps;
 import dev.knotwork.worker.core.Request;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One run's steps that need only a slot, in the order that a real worker takes them. */
@@ -16,8 +22,12 @@ final class ScriptedLane implements Lane {
     /** How much of the slots' time it has had. */
     long share;
 
+    /** The frames that are computing. Other steps take next to no time. */
+    final List<Attempt> atWork = new ArrayList<>();
+
     private final ArrayDeque<Runnable> started = new ArrayDeque<>();
-    private final ArrayDeque<Attempt> lost = new ArrayDeque<>();
+    private final LostSteps<Step> lostStarted = LostSteps.of(Step::frame);
+    private final LostSteps<Attempt> lost = LostSteps.ofBodies();
     private final ArrayDeque<Attempt> awaited = new ArrayDeque<>();
     private final ArrayDeque<Attempt> others = new ArrayDeque<>();
     private boolean urgent = true;
@@ -26,6 +36,8 @@ final class ScriptedLane implements Lane {
     private int blocked;
     private long steps;
     private long nanos;
+
+    private record Step(Attempt frame, Runnable action) {}
 
     ScriptedLane(ScriptedWorker worker) {
         this.worker = worker;
@@ -37,9 +49,13 @@ final class ScriptedLane implements Lane {
         worker.frames.add(frame);
         Task task = frame.task();
         if (task != null) {
-            resume(() -> forward(frame, Program.idOf(task.arguments())));
+            resume(frame, () -> forward(frame, Program.idOf(task.arguments())));
         } else {
-            (frame.isLost() ? lost : isAwaited ? awaited : others).add(frame);
+            if (frame.isLost()) {
+                lost.add(frame);
+            } else {
+                (isAwaited ? awaited : others).add(frame);
+            }
             worker.slots.lanes.add(this);
         }
     }
@@ -49,20 +65,22 @@ final class ScriptedLane implements Lane {
         post(() -> worker.scheduler.ask(ask));
     }
 
-    void resume(Runnable step) {
-        started.add(step);
+    void resume(Attempt frame, Runnable step) {
+        if (frame.isLost()) {
+            lostStarted.add(new Step(frame, step));
+        } else {
+            started.add(step);
+        }
         if (closed) {
             worker.slots.lanes.add(this);
         }
     }
 
-    void block(long duration, Runnable then) {
-        // While a thread is blocked, a lock holder may take over a call that is running.
-        worker.world.oracle.allowReruns();
+    void block(Attempt frame, long duration, Runnable then) {
         blocked++;
         worker.node.after(duration, () -> {
             blocked--;
-            resume(then);
+            resume(frame, then);
             worker.dispatch();
         });
     }
@@ -79,7 +97,7 @@ final class ScriptedLane implements Lane {
     }
 
     boolean hasWork(boolean forReserve) {
-        return !started.isEmpty() || (unstarted() > 0 && (!forReserve || running == 0));
+        return !started.isEmpty() || !lostStarted.isEmpty() || (unstarted() > 0 && (!forReserve || running == 0));
     }
 
     private int unstarted() {
@@ -90,12 +108,21 @@ final class ScriptedLane implements Lane {
         return closed && !hasWork(false);
     }
 
-    Runnable beginStep() {
+    boolean isUrgent() {
+        return lostStarted.isUrgent() || lost.isUrgent();
+    }
+
+    Runnable beginStep(boolean reserve) {
         running++;
-        if (!started.isEmpty()) {
+        boolean bodyFirst = !reserve && lost.rank() <= 0;
+        if (!lostStarted.isEmpty() && !(bodyFirst && lost.rank() < lostStarted.rank())) {
+            return Objects.requireNonNull(lostStarted.poll()).action();
+        }
+        if (!started.isEmpty() && !bodyFirst) {
             return started.remove();
         }
-        Attempt frame = (!lost.isEmpty() ? lost : awaited.isEmpty() ? others : awaited).remove();
+        Attempt frame =
+                !lost.isEmpty() ? Objects.requireNonNull(lost.poll()) : (awaited.isEmpty() ? others : awaited).remove();
         return () -> Body.run(frame, () -> {});
     }
 
@@ -109,15 +136,51 @@ final class ScriptedLane implements Lane {
 
     @Override
     public @Nullable Attempt takeBack() {
-        Attempt frame = (!others.isEmpty() ? others : awaited.isEmpty() ? lost : awaited).poll();
+        Attempt frame = !others.isEmpty() ? others.poll() : awaited.isEmpty() ? lost.poll() : awaited.poll();
         worker.frames.remove(frame);
         return frame;
     }
 
     @Override
+    public void showOverdue(long before, ObjIntConsumer<Attempt> viewer) {
+        lost.showOverdue(before, viewer);
+    }
+
+    @Override
+    public List<Attempt> takeBackLost(Predicate<Attempt> chosen) {
+        List<Attempt> frames = lost.takeIf(chosen);
+        frames.forEach(worker.frames::remove);
+        return frames;
+    }
+
+    @Override
+    public List<Attempt> takeBackAny(Predicate<Attempt> chosen) {
+        List<Attempt> frames = new ArrayList<>(lost.takeIf(chosen));
+        awaited.removeIf(frame -> chosen.test(frame) && frames.add(frame));
+        others.removeIf(frame -> chosen.test(frame) && frames.add(frame));
+        frames.forEach(worker.frames::remove);
+        return frames;
+    }
+
+    @Override
+    public List<Attempt> onSlots() {
+        return List.copyOf(atWork);
+    }
+
+    @Override
+    public int lostStepsUpTo(int rank, int most) {
+        return lostStarted.countUpTo(rank, most) + lost.countUpTo(rank, most);
+    }
+
+    @Override
+    public int lostSteps() {
+        return lost.size() + lostStarted.size();
+    }
+
+    @Override
     public Load load() {
         int unstarted = unstarted();
-        return new Load(unstarted + started.size(), unstarted, running, blocked, steps, nanos);
+        return new Load(unstarted + started.size() + lostStarted.size(), unstarted, running, blocked, steps, nanos);
     }
 
     @Override

@@ -20,6 +20,7 @@ import dev.knotwork.worker.core.Lane;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.core.Scheduler;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -47,6 +48,9 @@ public final class ScriptedWorker implements Engine, Callee, Isolation {
 
     /** How many requests for each key have been made and not answered. */
     public final Map<Key, Integer> awaited = new HashMap<>();
+
+    /** The calls that are at work on its slots. */
+    public final List<Long> computing = new ArrayList<>();
 
     public long executions;
     long stepNanos;
@@ -146,6 +150,11 @@ public final class ScriptedWorker implements Engine, Callee, Isolation {
     }
 
     @Override
+    public void holdSlots(boolean on) {
+        slots.held = on;
+    }
+
+    @Override
     public long budget(long used) {
         usedBytes = used;
         return world.shape.budgetBytes();
@@ -163,6 +172,9 @@ public final class ScriptedWorker implements Engine, Callee, Isolation {
     public boolean received(KeyMessage message) {
         return false;
     }
+
+    @Override
+    public void dropResults() {}
 
     @Override
     public void repeat() {}

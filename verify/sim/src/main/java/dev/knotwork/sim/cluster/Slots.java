@@ -5,12 +5,14 @@ import static dev.knotwork.sim.net.Clock.MILLIS;
 import dev.knotwork.sim.net.Node;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's slots, and the reserves that keep started work moving while all of those are stuck. */
 public final class Slots {
     private static final long STUCK_NANOS = 30 * MILLIS;
+    private static final long URGENT_NANOS = 2000 * MILLIS;
     private static final int RESERVES = 2;
 
     /** Those of the open runs, and any others that still have work. */
@@ -23,8 +25,17 @@ public final class Slots {
     /** When each slot's present step began, or -1 while it is idle. */
     private final long[] since;
 
+    /** Since when each slot has found urgent work at every choice. */
+    private final long[] urgentSince;
+
+    /** What each slot does when its present stay is over. */
+    private final @Nullable Runnable[] ends;
+
     /** How long the regular slots have carried steps that have ended. */
     public long busyNanos;
+
+    /** See {@link dev.knotwork.worker.core.Engine#holdSlots}. */
+    boolean held;
 
     private long floor;
     private long lastEnded;
@@ -39,6 +50,9 @@ public final class Slots {
         this.onIdle = onIdle;
         regular = count;
         since = new long[count + RESERVES];
+        ends = new Runnable[since.length];
+        urgentSince = new long[since.length];
+        Arrays.fill(urgentSince, Long.MAX_VALUE);
         Arrays.fill(since, -1);
     }
 
@@ -79,10 +93,17 @@ public final class Slots {
     }
 
     private void begin(int slot) {
+        if (held && slot < regular && lanes.stream().allMatch(lane -> lane.lostSteps() == 0)) {
+            return;
+        }
+        boolean anyUrgent = slot < regular && lanes.stream().anyMatch(ScriptedLane::isUrgent);
+        urgentSince[slot] = anyUrgent ? Math.min(urgentSince[slot], now()) : Long.MAX_VALUE;
+        boolean onlyUrgent = anyUrgent && now() - urgentSince[slot] < URGENT_NANOS;
         ScriptedLane chosen = null;
         for (ScriptedLane lane : lanes) {
             lane.share = Math.max(lane.share, floor - 50 * MILLIS);
-            if (lane.hasWork(slot >= regular) && (chosen == null || lane.share < chosen.share)) {
+            if ((onlyUrgent ? lane.isUrgent() : lane.hasWork(slot >= regular))
+                    && (chosen == null || lane.share < chosen.share)) {
                 chosen = lane;
             }
         }
@@ -90,7 +111,7 @@ public final class Slots {
             floor = Math.max(floor, chosen.share);
             since[slot] = now();
             long owed = slot < regular ? takeOwed() : 0;
-            carry(slot, chosen, node.machine.costs.step() + owed, chosen.beginStep());
+            carry(slot, chosen, node.machine.costs.step() + owed, chosen.beginStep(slot >= regular));
         }
     }
 
@@ -102,27 +123,41 @@ public final class Slots {
     }
 
     private void carry(int slot, ScriptedLane lane, long nanos, Runnable step) {
+        Runnable end = () -> endStay(slot, lane, step);
+        ends[slot] = end;
         node.after(nanos, () -> {
-            step.run();
-            Runnable then = sequel;
-            sequel = null;
-            if (then != null) {
-                carry(slot, lane, stay, then);
-                return;
-            }
-            lane.endStep(now() - since[slot]);
-            if (slot < regular) {
-                busyNanos += now() - since[slot];
-                lastEnded = now();
-            } else if (node.machine.costs.oneCore()) {
-                node.owedNanos += now() - since[slot];
-            }
-            since[slot] = -1;
-            dispatch();
-            if (since[slot] < 0) {
-                onIdle.run();
+            if (ends[slot] == end) {
+                end.run();
             }
         });
+    }
+
+    /** Ends the first slot's work now. */
+    public void cutShort() {
+        Objects.requireNonNull(ends[0]).run();
+    }
+
+    private void endStay(int slot, ScriptedLane lane, Runnable step) {
+        ends[slot] = null;
+        step.run();
+        Runnable then = sequel;
+        sequel = null;
+        if (then != null) {
+            carry(slot, lane, stay, then);
+            return;
+        }
+        lane.endStep(now() - since[slot]);
+        if (slot < regular) {
+            busyNanos += now() - since[slot];
+            lastEnded = now();
+        } else if (node.machine.costs.oneCore()) {
+            node.owedNanos += now() - since[slot];
+        }
+        since[slot] = -1;
+        dispatch();
+        if (since[slot] < 0) {
+            onIdle.run();
+        }
     }
 
     private long now() {

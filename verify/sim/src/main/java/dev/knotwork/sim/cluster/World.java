@@ -13,6 +13,7 @@ import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage;
+import dev.knotwork.protocol.NodeMessage.Host;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Stripes;
 import dev.knotwork.sim.net.Clock;
@@ -222,7 +223,12 @@ public final class World {
         Status.Coordinator host = new Status.Coordinator(
                 node.name, node.machine.address.toString(), true, false, 1L << 40, 1L << 40, List.of());
         node.start(number, loop -> {
-            Shard shard = new Shard(loop, number, stripes.shards(), () -> host, InstantSource.fixed(Instant.EPOCH));
+            Shard shard = new Shard(
+                    loop,
+                    number,
+                    stripes.shards(),
+                    () -> new Host(host, List.of()),
+                    InstantSource.fixed(Instant.EPOCH));
             ShardLog log = shardLogs.get(number);
             groups.get(number).join(loop, term -> shard.lead(term.number, term, log.seenIn(term)), shard::follow);
             return shard;

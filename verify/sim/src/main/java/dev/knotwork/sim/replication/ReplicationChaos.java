@@ -58,19 +58,26 @@ public final class ReplicationChaos {
 
     /** Throws if a promise is broken, and otherwise returns how often things happened. */
     public static Map<String, Integer> play(Clock clock, Consumer<String> trace) {
-        return new ReplicationChaos(clock, trace).play();
+        return new ReplicationChaos(clock, trace).play(false);
     }
 
-    private Map<String, Integer> play() {
+    /** The same, but the faults are any eight, the bursts are longer, and respites are rarer and leave the clocks wrong. */
+    public static Map<String, Integer> playRelentlessly(Clock clock, Consumer<String> trace) {
+        return new ReplicationChaos(clock, trace).play(true);
+    }
+
+    private Map<String, Integer> play(boolean relentless) {
         awaitProgress("forming the group");
         // Each seed has its own mix and pace, which reaches corners that an even mix of all does not.
         List<Fault> mix = new ArrayList<>();
-        for (int kinds = clock.random.nextInt(1, 8); kinds > 0; kinds--) {
+        for (int kinds = relentless ? 8 : clock.random.nextInt(1, 8); kinds > 0; kinds--) {
             mix.add(clock.pick(List.of(Fault.values())));
         }
-        mix.add(clock.pick(List.of(Fault.PARTITION, Fault.CUT_ONE_WAY, Fault.CUT_OFF_FROM_SOME)));
-        mix.add(clock.pick(List.of(Fault.EMPTY_DISK, Fault.OLD_COPY, Fault.CUT_LOG)));
-        int burstsInARow = (int) clock.spread(2, 10);
+        if (!relentless) {
+            mix.add(clock.pick(List.of(Fault.PARTITION, Fault.CUT_ONE_WAY, Fault.CUT_OFF_FROM_SOME)));
+            mix.add(clock.pick(List.of(Fault.EMPTY_DISK, Fault.OLD_COPY, Fault.CUT_LOG)));
+        }
+        int burstsInARow = (int) clock.spread(2, relentless ? 30 : 10);
         long longestGap = clock.spread(200 * MILLIS, 5 * SECONDS);
         for (int i = 0; i < BURSTS; i++) {
             // Faults come in bursts, and often strike one member together, as they do when a machine fails.
@@ -78,12 +85,14 @@ public final class ReplicationChaos {
             do {
                 inject(clock.pick(mix), member);
                 member = clock.oneIn(2) ? member : target();
-            } while (clock.oneIn(3));
+            } while (clock.oneIn(relentless ? 2 : 3));
             clock.pass(clock.spread(MILLIS, longestGap));
             if (clock.oneIn(burstsInARow)) {
                 // Without a respite the group would seldom have a leader, and so little to lose.
                 heal();
-                rightClocks();
+                if (!relentless) {
+                    rightClocks();
+                }
                 passUntil(progress());
             }
         }

@@ -1,0 +1,68 @@
+package dev.knotwork.cli.program;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.knotwork.values.Key;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** An object with an identity that occurs twice is written whole each time, with an id by which it is read as one. */
+final class SharedJson {
+    static final String ID = "@id";
+
+    private static final Pattern PRINTED_ID = Pattern.compile("[0-9a-f]{9,16}-[0-9]+");
+
+    private final IdentityHashMap<Object, List<Map<String, @Nullable Object>>> occurrences = new IdentityHashMap<>();
+    private final List<List<Map<String, @Nullable Object>>> repeated = new ArrayList<>();
+    private Predicate<Object> isUnnamed = _ -> false;
+
+    /** Whether it is neither the JDK's nor a record, so that a function may be able to tell it from its copy. */
+    static boolean isOrdinary(Object value) {
+        return !JsonContainers.isStandard(value.getClass()) && !value.getClass().isRecord();
+    }
+
+    /** Whether the user has said which object it is. An id that was printed says so only within its own result. */
+    static boolean hasUsersId(Map<?, ?> members) {
+        return members.get(ID) instanceof String id && !PRINTED_ID.matcher(id).matches();
+    }
+
+    /** Gives these objects no ids, however often they are written. */
+    void leaveUnnamed(Predicate<Object> objects) {
+        isUnnamed = objects;
+    }
+
+    void written(Object value, Map<String, @Nullable Object> members, Predicate<Object> hasIdentity) {
+        if (isOrdinary(value)) {
+            List<Map<String, @Nullable Object>> all = occurrences.computeIfAbsent(value, _ -> new ArrayList<>(1));
+            all.add(members);
+            if (all.size() == 2 && !isUnnamed.test(value) && hasIdentity.test(value)) {
+                repeated.add(all);
+            }
+        }
+    }
+
+    /** An id has a digest of the whole value, so that the same value prints alike, and no other has that id. */
+    String print(@Nullable Object tree, Function<Object, Map<String, Object>> marks) throws IOException {
+        if (!repeated.isEmpty()) {
+            number("");
+            number(Long.toHexString(
+                            Key.ofContent(JsonText.print(tree).getBytes(UTF_8)).low()) + "-");
+        }
+        occurrences.forEach((object, all) -> all.forEach(members -> members.putAll(marks.apply(object))));
+        return JsonText.print(tree);
+    }
+
+    private void number(String prefix) {
+        for (int i = 0; i < repeated.size(); i++) {
+            String id = prefix + i;
+            repeated.get(i).forEach(members -> members.put(ID, id));
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package dev.knotwork.values.form;
+
+import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Envelope;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Writes the objects whose identity the reader must keep: constants, arguments, and those met before. */
+final class Identities {
+    private Identities() {}
+
+    /** Writes a constant, or an object that must stay one although it is not mutable itself, and says whether this is one. */
+    static boolean writeWithIdentity(Encoder out, Object value, Forms.Binding binding, Slot slot) {
+        Form form = binding.form();
+        boolean tied = form.isTied(value);
+        if (!tied && form.nature != Form.Nature.MUTABLE && !(form instanceof ObjectForm)) {
+            return false;
+        }
+        if (out.listedCaches != null && form instanceof ObjectForm object) {
+            out.listedCaches.addAll(object.listedCaches);
+        }
+        if (writeAsArgument(out, value)) {
+            out.noteIdentity();
+            return true;
+        }
+        boolean isRepeat = out.remembered != null && out.remembered.containsKey(value);
+        List<Holdings.Place> places = isRepeat ? null : out.values.constants.find(value, form, out);
+        if (places != null && out.values.constants.writeByName(out, value, form, places)) {
+            return true;
+        }
+        if (places == null
+                && !isRepeat
+                && out.constant == null
+                && form instanceof ObjectForm object
+                && object.remaking.isEmptyCache(value)) {
+            out.writeSerially(value, slot);
+            return true;
+        }
+        if (places == null && isMerged(out, binding)) {
+            out.writeOnce(firstLike(out, value, binding), binding, slot, true);
+            return true;
+        }
+        if (!isRepeat && !tied && places == null) {
+            RefPlaces.Place place = out.inRefs.get(value);
+            if (place != null) {
+                place.write(out);
+                if (value.getClass().isArray() && (out.holder == null || !out.holder.isLibrary())) {
+                    out.placedArray = value;
+                }
+            }
+            return false;
+        }
+        out.noteIdentity();
+        if (!isRepeat) {
+            out.writeByte(Form.TIED);
+            out.values.constants.writeNames(out, places == null ? List.of() : places);
+        }
+        out.writeOnce(value, binding, slot, true);
+        return true;
+    }
+
+    /** Whether like objects count as one, in a comparison with {@link ReleasedEncoding}, which does not keep them one. */
+    static boolean isMerged(Encoder out, Forms.Binding binding) {
+        return out.naming == Constants.Naming.AS_RELEASED
+                && out.values.released().values.forms.bind(binding.type()).form().nature == Form.Nature.FIXED;
+    }
+
+    /** Through a mutable object, a part can lie inside its like, and must then stay apart from it. */
+    static Object firstLike(Encoder out, Object value, Forms.Binding binding) {
+        Object first = out.equalParts().firstLike(value, binding, out);
+        boolean isAround = out.remembered != null && out.remembered.getOrDefault(first, 0) == Encoder.UNFINISHED;
+        return isAround || first.getClass() != value.getClass() ? value : first;
+    }
+
+    /** Writes an object that the reader can find without being told its content, and says whether this is one. */
+    static boolean writeAsKnown(Encoder out, Object value, Form form) {
+        if (form instanceof ObjectForm || form instanceof ReleasedObjectForm || form instanceof ViewForm) {
+            Key name = out.naming == Constants.Naming.NONE ? null : form.constantName(value);
+            out.unsettled += form.isSettled() ? 0 : 1;
+            if (name != null) {
+                out.writeByte(Form.CONSTANT);
+                out.writeClass(form);
+                out.writeFixed(name.high());
+                out.writeFixed(name.low());
+                return true;
+            }
+            Integer enclosing = out.open == null ? null : out.open.get(value);
+            if (enclosing != null && enclosing == Encoder.UNFINISHED) {
+                throw Encoder.refuseCycle(value);
+            }
+            if (enclosing != null) {
+                out.noteIdentity();
+                out.writeByte(Form.ENCLOSING);
+                out.writeNumber(enclosing);
+                return true;
+            }
+        }
+        ViewTies.Place place = out.views == null ? null : out.views.placeOf(value);
+        if (place != null) {
+            out.noteIdentity();
+            out.writeByte(Form.PART);
+            out.write(place.owner(), Slot.ANY);
+            out.writeNumber(place.position());
+            // The receiver's sorted map may have entries beyond the range that came here, so a key finds the entry.
+            if (place.owner() instanceof TreeMap) {
+                out.write(((Map.Entry<?, ?>) value).getKey(), Slot.ANY);
+            }
+        }
+        return place != null;
+    }
+
+    static boolean writeAsArgument(Encoder out, Object value) {
+        int number = out.arguments == null ? -1 : out.arguments.numberOf(value);
+        if (number >= 0) {
+            out.relabel(Envelope.ALIASING);
+            out.writeByte(Form.ARGUMENT);
+            out.writeNumber(number);
+        }
+        return number >= 0;
+    }
+}

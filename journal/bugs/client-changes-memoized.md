@@ -1,0 +1,22 @@
+# A client's change to a memoized value was not noticed
+
+**Found by** a tester (a model).
+
+**How it showed.** A client changed the map that a memoized supplier, a Vavr `Lazy` or a loading cache had given it. The call gave 0.04 for 0.07.
+
+**Cause.** A listed cache may be filled in one process and empty in another, so the comparison passed over it, and over all that it held. Under `run` the barrier watches those objects, but a client has none.
+
+**Fix.** For suppliers with no key, the fingerprint says which ones the caller has filled, and has a digest of their values. The worker fills the same ones and compares (`Memos`).
+
+**Test.** `KeptValuesIT.aClientMayFillAMemoizedSupplierButNotChangeItsValue`. Its run before the fix had a fault of its own, so only its sibling for [defaults](default-kept-in-listed-cache.md) was seen to fail. The tester's script now has both suppliers refused.
+
+**Cost.** A worker runs such a supplier even for a saved result. One whose value differs in every process is refused, as such a constant is.
+
+**Loading caches.** The same cure now serves a `LoadingCache` of Guava or Caffeine in one of the program's own fields. The client names the keys whose values could change, and the worker loads them and compares (`LoadedEntries`).
+Entries with immutable values cost nothing. Running the loader again in the client would have needed no keys, but would repeat its effects there. Refusing every changeable value would refuse any client that has warmed a cache.
+The known-bug test for this had always got 4. It is now `KeptValuesIT.aClientMayWarmALoadingCacheButNotChangeItsValues`.
+
+**Cost.** Each worker loads those entries before its first call, needed or not. A `map` whose consumer warms the cache repeats a call for each new entry.
+
+**Open** (`aClientsChangeToAValueInACacheWithNoLoaderIsNoticed`). A cache with no loader of its own cannot be filled from a key. Keys that can change, keys beyond 8 KB of a call's name, and caches in a library's fields or behind a supplier are passed over too.
+So are suppliers in fields that are [unforeseen](../unforeseen-reads.md).

@@ -1,0 +1,26 @@
+# Looking ahead ran a function's file operations before their turn
+
+**Found by** two independent testers (models) at d3a3e587, as `early-call-writes-file`, `early-call-past-throw-writes` and `early-call-misses-parents-file`.
+
+**How it showed.** In `value(); deleteIfExists(out); report(out);` the report was written during `value`, and then deleted. In `validate(); publish(file);` the file was replaced although `validate` threw.
+A callee said that its parent's file was absent, before the parent had come to write it.
+
+**Cause.** The [fix of 3.3](3.3-past-a-throw.md) held back only calls that can *read* a file, which are those that reach a first answer. But any function may write a file, or ask whether one exists.
+
+**Fix.** Looking ahead starts no call whose authors' code, or that of its callees, names a method that opens, takes or gives a file (`FileUsers`). `run` says so, as for any serial loop.
+
+**Tests.** `FilesInOrderTest.aCallDoesNotWriteItsFileBeforeItsTurn` left `[invalid]` for `[report]`, in `main` and in a function.
+Two older tests showed that loops are parallel by having one call wait for a file that a later call writes, which is this bug. They ask the same as before, but now meet through a library.
+
+**Cost.** A plain loop over such a function runs one call at a time, even if the function only appends to a log. A `map` of it is still parallel.
+
+## What is open
+
+The search through bytecode is a guess, and a check at run time would be better: hold a call at its first change of a file until it is due. That needs a worker to know at once whether a whole chain of callers is due,
+which 3.3 also lacks. So two forms are left (`KnownInputBugsTest.aLibraryWritesNoFileBeforeItsTurn`):
+
+- A library that is given a file's name as a string can still write it early.
+- The call in which a `map`'s item ends still runs beside those of earlier items, so its file is written even if one of them throws.
+
+We looked at this again, and wrote no code. Extending the search to libraries would make a loop serial if any library method that it can reach opens a file, as one that loads its settings does.
+Failing an early call at its first change of a file needs "early" to travel with every task and to be withdrawn when the call falls due, which is the change of protocol that 3.3 lacks.

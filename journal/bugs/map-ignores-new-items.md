@@ -1,0 +1,26 @@
+# A map misses items that its consumer adds or replaces
+
+**Found by** an independent tester, which was a model, after the first fixes of this round.
+
+**How it showed.** A consumer that fed the iterator's queue got `[2]` for `[2, 4, 8, 16, 32]`. One that replaced a later item got the old item's result.
+
+**Cause.** Items are read ahead, and neither the iterator nor the list was looked at again.
+
+**Fix.** The iterator is asked again whenever the consumer has run since it ended. An item of a plain list must still be in its place at its turn, or the map fails.
+
+**Test.** `ClusterMapTest.itemsThatTheConsumerAddsAreMappedAndOneThatItReplacesIsAnError` printed `[2]` and `false` without the fix.
+
+**Cost.** `hasNext` is called again after it has returned false, which an iterator that breaks its contract may not expect.
+
+**Other collections.** The check by index is replaced by a second iterator, which moves only at each item's turn, as a loop's would. It is used for the JDK's ordinary lists, sets, queues and
+views of maps, which can be read twice with no effect. `MapItemsTest.noResultIsHandedOverForAnItemThatHasLeftItsCollection` got `[1, 2, 3]` for `[1, 2, 9]` without it.
+
+**Open** (`map-outruns-iterator`, in `MapItemsTest`). A consumer that stops or reorders an iterator of the program's own, or changes a concurrent or library's collection, is not noticed.
+Such an iterator may be readable only once, and nothing tells what it would have given later. Reading an item only at its turn would be exact, and would leave nothing to run in parallel.
+
+**Wrappers.** An unmodifiable or synchronized view hands out the spliterator of what it wraps, which tells whether that is one of the ordinary collections. `MapItemsTest.norIsOneForAnItemThatHasLeftAWrappedCollection` got `[1, 2, 3]` for `[1, 2, 9]` without this.
+
+For an iterator of the program's own there is no fix but to stop reading ahead. One that ends after 1,000 items and one that the consumer has stopped, once 1,000 were read, answer every `hasNext` and `next` alike, and a client has no write barrier to tell them apart.
+The JDK's concurrent collections promise no more than the map gives, since their iterators need not show a later change.
+
+Comparing all that the iterator reaches before and after each call of the consumer was also considered. It would refuse a consumer that feeds a queue, which the manual allows, and any inner class whose outer object collects the results.

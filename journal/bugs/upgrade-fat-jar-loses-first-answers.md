@@ -1,0 +1,18 @@
+# Rebuilding a fat jar against the new API replaced its first answers
+
+**Found by** a tester, which was a model, after the first landing.
+
+**How it showed.** A first answer read 4.25 under ca269c89. After the upgrade, and the rebuild that it demands, it read 9.99. It hit each first answer that covers resources, such as
+one that calls a large library.
+
+**Cause.** `knotwork-api.jar` holds its `pom.xml` and `pom.properties`, which name the version. In a fat jar they counted as the user's resources.
+
+**Fix.** Leaving them out would have changed the saved keys too. So the [relay](caches-list-loses-first-answers.md) has one more step, in which those two files have the digests that they
+had in release 0.1.0. New answers are saved under that identity as well, so later releases find them.
+
+**Test.** `FirstAnswerEditsTest.norDoesANewerApiInAFatJar` printed another random number before the relay.
+
+**Cost.** One more call for each new first answer of a fat jar that covers resources, and one more pass over that jar on each worker.
+
+**What cannot be recovered.** Maven packs the user's own `pom.xml` too, and a manifest may name `knotwork-api-0.1.0.jar`. Both change with the version of Knotwork, both are the user's
+resources, and only their digest was saved. To keep such answers, run the old jar as it is, or keep the bytes of those two files and raise the version from outside them.

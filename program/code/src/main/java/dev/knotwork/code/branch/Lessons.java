@@ -1,0 +1,44 @@
+package dev.knotwork.code.branch;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * What has been learned about running a program's code ahead. A lesson may cost the copy of the program in which it is
+ * learned, so all its copies share these, and none refers to a class.
+ */
+public final class Lessons {
+    /** A helper that passes lambdas on is told apart by its callers. */
+    private static final int FRAMES = 3;
+
+    /** The functions that have joined a fork under a lock that the branch may need. Their forks run where they are made. */
+    public final Set<String> joinUnderLock = ConcurrentHashMap.newKeySet();
+
+    private final Map<List<String>, Site> sites = new ConcurrentHashMap<>();
+    private final Set<String> deadlocked = ConcurrentHashMap.newKeySet();
+
+    /** A routine has been in a deadlock, so its calls are to run one at a time. Returns whether that is news. */
+    public boolean runAlone(String routine) {
+        return deadlocked.add(routine);
+    }
+
+    public boolean runsAlone(String routine) {
+        return !deadlocked.isEmpty() && deadlocked.contains(routine);
+    }
+
+    /** How many have been learned of the kinds that can cost a copy. It only grows, and the program's size bounds it. */
+    public int count() {
+        int count = joinUnderLock.size() + deadlocked.size();
+        for (Site site : sites.values()) {
+            count += (site.careful ? 1 : 0) + (site.conflicted ? 1 : 0);
+        }
+        return count;
+    }
+
+    /** The site of the {@code map} or {@code fork} that this thread is calling. */
+    Site here() {
+        return sites.computeIfAbsent(Site.places(FRAMES), _ -> new Site());
+    }
+}

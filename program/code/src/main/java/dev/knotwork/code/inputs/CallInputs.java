@@ -1,0 +1,118 @@
+package dev.knotwork.code.inputs;
+
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What one attempt at a call has assumed about its caller's machine, and which files are its own. */
+public final class CallInputs {
+    private static final int MOST_REMEMBERED = 10_000;
+
+    /** What the call has done to a file or a folder. */
+    enum Deed {
+        /** It has made or emptied it, so all that is in it is its own. */
+        MADE,
+        /** It has put something there that need not be all its own, by linking, moving or appending. */
+        BROUGHT,
+        REMOVED
+    }
+
+    public final Assumptions assumptions = new Assumptions();
+
+    private volatile long began = System.currentTimeMillis();
+
+    /** By real path, the oldest first. */
+    private final LinkedHashMap<Path, Deed> deeds = new LinkedHashMap<>();
+
+    private final Map<Path, FileWriters.Turn> turns = new HashMap<>();
+    private final Map<Path, Path> formerly = new HashMap<>();
+    private final Set<Path> readBack = new HashSet<>();
+
+    /** Whether a function has made or removed the file since then. Nobody can check such an answer afterwards. */
+    boolean hasChangedMeanwhile(Question question) {
+        return isSinceBeginning(FileTests.lastChange(question));
+    }
+
+    /** Whether a function has made or removed a folder around the file since then. Its name may differ in each attempt. */
+    boolean isInScratchFolder(Question question) {
+        return !question.isRelative()
+                && Stream.iterate(Path.of(question.subject()).normalize(), Objects::nonNull, Path::getParent)
+                        .anyMatch(folder -> isSinceBeginning(FileChanges.last(folder)));
+    }
+
+    private boolean isSinceBeginning(FileChanges.@Nullable Change change) {
+        return change != null && change.millis() >= began;
+    }
+
+    synchronized void did(Deed deed, Path path) {
+        deeds.putLast(path, deed);
+        if (deeds.size() > MOST_REMEMBERED) {
+            deeds.pollFirstEntry();
+        }
+    }
+
+    /** What it has done to a file, or else to the nearest folder around it. */
+    synchronized @Nullable Deed deedAt(Path path) {
+        for (Path part = path; part != null; part = part.getParent()) {
+            Deed deed = deeds.get(part);
+            if (deed != null) {
+                return deed;
+            }
+        }
+        return null;
+    }
+
+    synchronized boolean hasBroughtUnder(Path folder) {
+        return deeds.entrySet().stream()
+                .anyMatch(
+                        each -> each.getValue() == Deed.BROUGHT && each.getKey().startsWith(folder));
+    }
+
+    /** What it reads under a file's new name was written under the old. */
+    synchronized void moving(Path from, Path to) {
+        formerly.put(to, from);
+    }
+
+    /** It is about to change a file. */
+    synchronized void writing(Path path) {
+        if (turns.size() < MOST_REMEMBERED) {
+            turns.computeIfAbsent(path, FileWriters::begin);
+        }
+    }
+
+    /** It relies on what it has written there. */
+    synchronized void reading(Path path) {
+        Path name = path;
+        while (name != null && turns.containsKey(name) && readBack.add(name)) {
+            name = formerly.get(name);
+        }
+    }
+
+    /**
+     * Its code has ended. Returns a fault if it may have read what another call wrote.
+     *
+     * @param beganMillis when its code began, which can be long before it first needed this object
+     */
+    public synchronized @Nullable PassingFault end(long beganMillis) {
+        began = Math.min(began, beganMillis);
+        PassingFault fault = null;
+        for (Map.Entry<Path, FileWriters.Turn> entry : turns.entrySet()) {
+            if (!entry.getValue().end() && readBack.contains(entry.getKey())) {
+                fault = new PassingFault(
+                        "another call that wrote to " + entry.getKey() + " while it was using that file",
+                        "Give each call a file of its own, as Files.createTempFile does.");
+            }
+        }
+        turns.clear();
+        readBack.clear();
+        formerly.clear();
+        deeds.clear();
+        return fault;
+    }
+}

@@ -1,0 +1,76 @@
+package dev.knotwork.code.inputs;
+
+import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.reach.Reach;
+import java.lang.classfile.MethodModel;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the functions whose authors' code, or their callees', handles files. What they see and do depends on when they run. */
+public final class FileUsers {
+    /** A method of a class of files, one that takes or gives a file, or a constructor that opens one by its name. */
+    private static final Predicate<String> HANDLES_FILES = Pattern.compile(
+                    "java/io/(File(?!NotFound)|RandomAccessFile)|java/nio/file/(Files|Path|FileSystem)"
+                            + "|java/nio/channels/\\w*FileChannel"
+                            + "|java/(io/Print(Writer|Stream)|util/Formatter) <init> \\(Ljava/lang/String;")
+            .asPredicate();
+
+    /** A test of a file, or a method that takes one and says yes or no. */
+    private static final Predicate<String> ASKS = Pattern.compile(
+                    "java/io/File (exists|isFile|isDirectory|can)|Ljava/(io/File|nio/file/Path);.*\\)Z")
+            .asPredicate();
+
+    private final Catalog catalog;
+    private final Predicate<String> uses;
+    private final Map<String, Boolean> known = new ConcurrentHashMap<>();
+    private volatile @Nullable Boolean hasAny;
+
+    public FileUsers(Catalog catalog) {
+        this(catalog, HANDLES_FILES);
+    }
+
+    private FileUsers(Catalog catalog, Predicate<String> uses) {
+        this.catalog = catalog;
+        this.uses = uses;
+    }
+
+    /** Finds only those that ask whether a file is there, or of what kind. */
+    public static FileUsers asking(Catalog catalog) {
+        return new FileUsers(catalog, ASKS);
+    }
+
+    /** @param function a routine's name */
+    public boolean include(String function) {
+        return hasAny() && known.computeIfAbsent(function, this::reachesFiles);
+    }
+
+    public boolean hasAny() {
+        Boolean any = hasAny;
+        if (any == null) {
+            hasAny = any = catalog.authored.stream()
+                    .flatMap(type -> catalog.classes.methods(type).stream())
+                    .anyMatch(this::handlesFiles);
+        }
+        return any;
+    }
+
+    private boolean reachesFiles(String function) {
+        MethodModel method = Objects.requireNonNull(catalog.classes.resolve(Symbol.parse(function)));
+        return new Reach(catalog, List.of(method), false)
+                .methods.entrySet().stream()
+                        .anyMatch(each ->
+                                catalog.authored.contains(each.getKey().owner()) && handlesFiles(each.getValue()));
+    }
+
+    private boolean handlesFiles(MethodModel method) {
+        return catalog.facts(method)
+                .calls()
+                .anyMatch(call -> uses.test(call.owner() + " " + call.name() + " " + call.descriptor()));
+    }
+}

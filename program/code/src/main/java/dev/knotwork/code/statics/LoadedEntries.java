@@ -1,0 +1,130 @@
+package dev.knotwork.code.statics;
+
+import dev.knotwork.KnotworkException;
+import dev.knotwork.guard.runtime.SharedCaches;
+import dev.knotwork.guard.runtime.TrustedTypes;
+import dev.knotwork.values.call.Signature;
+import dev.knotwork.values.form.Immutability;
+import dev.knotwork.values.form.Inspection;
+import dev.knotwork.values.form.RawObjects;
+import dev.knotwork.values.form.Values;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries of loading caches whose values a client could have changed, or that {@code main} loaded under other defaults.
+ * The caller names their keys, and a worker loads the same to compare the values, as it does with {@link Memos}.
+ */
+final class LoadedEntries {
+    /** @param keys each is the number of a cache, a dot and an encoding */
+    record Picked(String keys, @Nullable Object[] values) {}
+
+    private static final String BETWEEN = ";";
+
+    /** The {@code get} of Guava's or Caffeine's {@code LoadingCache}. */
+    private static final ClassValue<Optional<Method>> GET = new ClassValue<>() {
+        @Override
+        protected Optional<Method> computeValue(Class<?> type) {
+            if (!TrustedTypes.isContainer(type) || Map.class.isAssignableFrom(type)) {
+                return Optional.empty();
+            }
+            return Arrays.stream(type.getMethods())
+                    .filter(method -> method.getName().equals("get") && method.getParameterCount() == 1)
+                    .filter(_ -> !type.getName().contains("Async"))
+                    .filter(Method::trySetAccessible)
+                    .findFirst();
+        }
+    };
+
+    private final Values values;
+    private final Signature encoder;
+
+    LoadedEntries(ClassLoader loader) {
+        values = Inspection.withoutStore(loader);
+        encoder = Signature.of(values, RawObjects.reflect(() -> Optional.class.getMethod("get")));
+    }
+
+    static boolean isCache(Object object) {
+        return GET.get(object.getClass()).isPresent();
+    }
+
+    static Map<?, ?> underOtherDefaults(Object cache) {
+        return SharedCaches.loadedUnderOtherDefaults(mapOf(cache));
+    }
+
+    /** In a caller: as many as fit in this many characters. */
+    Picked pick(List<Object> caches, boolean isClient, int room) {
+        SortedMap<String, @Nullable Object> picked = new TreeMap<>();
+        for (int i = 0; i < caches.size(); i++) {
+            Object cache = caches.get(i);
+            Map<?, ?> entries = isClient ? SharedCaches.entriesToCompare(mapOf(cache)) : underOtherDefaults(cache);
+            for (Map.Entry<?, ?> entry : entries.entrySet()) {
+                String key =
+                        isClient && Immutability.isImmutable(entry.getValue(), values) ? null : textOf(entry.getKey());
+                if (key != null) {
+                    String name = i + "." + key;
+                    room -= name.length() + BETWEEN.length();
+                    if (room < 0) {
+                        break;
+                    }
+                    picked.put(name, entry.getValue());
+                }
+            }
+        }
+        return new Picked(String.join(BETWEEN, picked.keySet()), picked.values().toArray());
+    }
+
+    /** On a worker, whose own field may lead to fewer caches. */
+    Picked load(List<Object> caches, String keys) {
+        List<@Nullable Object> loaded = new ArrayList<>();
+        for (String name : keys.isEmpty() ? new String[0] : keys.split(BETWEEN, -1)) {
+            int dot = name.indexOf('.');
+            int number = Integer.parseInt(name.substring(0, dot));
+            if (number < caches.size()) {
+                loaded.add(load(caches.get(number), Base64.getDecoder().decode(name.substring(dot + 1))));
+            }
+        }
+        return new Picked(keys, loaded.toArray());
+    }
+
+    private @Nullable Object load(Object cache, byte[] key) {
+        try {
+            return GET.get(cache.getClass()).orElseThrow().invoke(cache, encoder.decodeOutcome(key));
+        } catch (Throwable thrown) {
+            // Reflection and Guava each wrap an error, such as one that stops the call.
+            Throwable cause = thrown instanceof InvocationTargetException ? thrown.getCause() : thrown;
+            if (cause instanceof Error error) {
+                throw error.getCause() instanceof Error inner ? inner : error;
+            }
+            throw new Contents.Unreadable(cache.getClass(), thrown);
+        }
+    }
+
+    /** Null for a key that a worker could not be given. */
+    private @Nullable String textOf(Object key) {
+        try {
+            return Immutability.isImmutable(key, values)
+                    ? Base64.getEncoder().encodeToString(encoder.encodeResult(key))
+                    : null;
+        } catch (KnotworkException | UnsupportedOperationException _) {
+            return null;
+        }
+    }
+
+    private static Map<?, ?> mapOf(Object cache) {
+        return RawObjects.reflect(() -> {
+            Method view = cache.getClass().getMethod("asMap");
+            view.setAccessible(true);
+            return (Map<?, ?>) view.invoke(cache);
+        });
+    }
+}

@@ -1,0 +1,256 @@
+package dev.knotwork.code.statics;
+
+import dev.knotwork.code.classfile.Digest;
+import dev.knotwork.code.classfile.Symbol;
+import dev.knotwork.code.library.Classes;
+import dev.knotwork.code.reach.Catalog;
+import dev.knotwork.code.reach.Facts;
+import dev.knotwork.code.reach.Reach;
+import dev.knotwork.guard.runtime.Guard;
+import dev.knotwork.guard.runtime.GuardedLoader;
+import dev.knotwork.guard.runtime.Scope;
+import dev.knotwork.guard.runtime.StaticState;
+import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Refusal;
+import dev.knotwork.values.form.ProgramClasses;
+import dev.knotwork.values.form.ProgramStatics;
+import java.lang.classfile.MethodModel;
+import java.lang.constant.ConstantDescs;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.AccessFlag;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.util.ArrayDeque;
+import java.util.Base64;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Tells the encoding of values about a program's static state. */
+public final class ValueStatics implements ProgramStatics {
+    private static final String THROWABLE = "java/lang/Throwable";
+
+    private final Catalog catalog;
+    private final Exempt exempt;
+    private final Contents contents;
+    private final boolean isWorker;
+    private final Map<String, Set<String>> usedByInitializer = new ConcurrentHashMap<>();
+
+    private final Function<Symbol, Key> identities;
+    private final Map<Field, Key> makers = new ConcurrentHashMap<>();
+    private final BiFunction<Symbol, List<MethodModel>, Key> lastingIdentities;
+    private final Map<List<?>, Key> lastingMakers = new ConcurrentHashMap<>();
+    private final @Nullable StaticState state;
+
+    /**
+     * @param identities gives a digest of all that a method can reach
+     * @param lastingIdentities gives the lasting identity that a first answer would have if it called some more methods
+     */
+    public ValueStatics(
+            Catalog catalog,
+            ClassLoader loader,
+            boolean isWorker,
+            Function<Symbol, Key> identities,
+            BiFunction<Symbol, List<MethodModel>, Key> lastingIdentities) {
+        this.lastingIdentities = lastingIdentities;
+        this.identities = identities;
+        this.state = !isWorker && loader instanceof GuardedLoader guarded ? guarded.staticState() : null;
+        this.catalog = catalog;
+        this.exempt = new Exempt(catalog);
+        this.contents = new Contents(catalog, loader, exempt, Scrutiny.UNWATCHED, "");
+        this.isWorker = isWorker;
+    }
+
+    @Override
+    public boolean isWorker() {
+        return isWorker;
+    }
+
+    @Override
+    public @Nullable Print fingerprintOf(Object object) {
+        try {
+            Fingerprint.Taken taken = Fingerprint.of(contents, object);
+            return new Print(
+                    taken.digest(), taken.hasCaches() || !taken.memos().all().isEmpty());
+        } catch (Contents.Unreadable _) {
+            return null;
+        }
+    }
+
+    @Override
+    public boolean isMemo(Object object) {
+        try {
+            return Memos.isOne(object);
+        } catch (Contents.Unreadable _) {
+            return true; // It is of a version with other fields.
+        }
+    }
+
+    @Override
+    public boolean isCache(Object object) {
+        return Contents.isCache(object);
+    }
+
+    @Override
+    public boolean isShared(Object object) {
+        return Guard.isShared(object);
+    }
+
+    @Override
+    public Key makerOf(Field field) {
+        return makers.computeIfAbsent(field, _ -> {
+            Digest digest = new Digest();
+            codeThatFills(field).forEach(method -> digest.add(identities.apply(Symbol.of(method))));
+            return digest.finish();
+        });
+    }
+
+    @Override
+    public Key lastingMakerOf(Field field, Method firstAnswer) {
+        return lastingMakers.computeIfAbsent(
+                List.of(field, firstAnswer), _ -> lastingIdentities.apply(symbolOf(firstAnswer), codeThatFills(field)));
+    }
+
+    private List<MethodModel> codeThatFills(Field field) {
+        String owner = field.getDeclaringClass().getName().replace('.', '/');
+        String getter = fillerOf(field);
+        return catalog.classes.methods(owner).stream()
+                .filter(method -> Symbol.of(method).equals(initializerOf(owner))
+                        || Symbol.of(method).name().equals(getter))
+                .toList();
+    }
+
+    @Override
+    public @Nullable String changeTo(Field field) {
+        return state == null
+                ? null
+                : state.changedFields().get(field.getDeclaringClass().getName() + "." + field.getName());
+    }
+
+    @Override
+    public String memoizedIn(Object constant) {
+        return isWorker || state != null ? "" : digestOfMemos(constant, (memos, _) -> memos.filled());
+    }
+
+    @Override
+    public boolean hasMemoized(Object constant, String sent) {
+        BitSet filled = BitSet.valueOf(Base64.getDecoder().decode(sent.split(StaticChecks.MEMOS, -1)[1]));
+        return sent.equals(digestOfMemos(
+                constant,
+                (memos, first) -> filled.get(first, first + memos.all().size())));
+    }
+
+    private String digestOfMemos(Object constant, BiFunction<Memos, Integer, BitSet> filled) {
+        try {
+            return StaticChecks.digestOfValues(
+                    contents, Fingerprint.of(contents, constant).memos(), filled);
+        } catch (Contents.Unreadable e) {
+            throw new Refusal("it holds a constant that has memoized a " + e.getMessage() + ", which cannot be compared"
+                    + " with a worker's. Pass what the function needs by itself");
+        }
+    }
+
+    @Override
+    public boolean initializerUses(String user, String used) {
+        return usedByInitializer
+                .computeIfAbsent(user.replace('.', '/'), this::classesUsedBy)
+                .contains(used.replace('.', '/'));
+    }
+
+    /** Follows each call to the method that it names. More would make nearly every class use every other. */
+    private Set<String> classesUsedBy(String type) {
+        Set<String> used = new HashSet<>();
+        Queue<Symbol> open = new ArrayDeque<>(List.of(initializerOf(type)));
+        Set<Symbol> seen = new HashSet<>(open);
+        while (!open.isEmpty()) {
+            Symbol next = open.remove();
+            MethodModel method = catalog.classes.isBundled(next.owner()) ? catalog.classes.resolve(next) : null;
+            if (method != null && (next.owner().equals(type) || !catalog.isOpaque(next.owner()))) {
+                Facts facts = catalog.facts(method);
+                facts.calls().filter(seen::add).forEach(open::add);
+                Stream.concat(facts.calls(), facts.fields.stream())
+                        .flatMap(member -> catalog.classes.isBundled(member.owner())
+                                ? catalog.classes.ancestors(member.owner()).stream()
+                                : Stream.empty())
+                        .filter(used::add)
+                        .map(ValueStatics::initializerOf)
+                        .filter(seen::add)
+                        .forEach(open::add);
+            }
+        }
+        return used;
+    }
+
+    private static Symbol initializerOf(String type) {
+        return new Symbol(type, ConstantDescs.CLASS_INIT_NAME, "()V");
+    }
+
+    @Override
+    public Set<ProgramClasses.StaticField> readBy(Method function) {
+        return named(StaticReads.all(catalog, symbolOf(function), false).stream());
+    }
+
+    @Override
+    public boolean leadsToFirstAnswer(Method function) {
+        Symbol caller = symbolOf(function);
+        return StaticReads.reachOf(catalog, caller).methods.entrySet().stream()
+                .anyMatch(method -> !method.getKey().equals(caller) && Classes.acceptsFirstAnswer(method.getValue()));
+    }
+
+    /** A large library's code is not read, so it may make any exception. So may reflection. */
+    @Override
+    public boolean mayThrowParts(Method function) {
+        Reach reach = StaticReads.reachOf(catalog, symbolOf(function));
+        return reach.methods.values().stream()
+                        .anyMatch(method -> StaticReads.namesLibrary(catalog, catalog.facts(method)))
+                || reach.instantiated().anyMatch(this::isExceptionWithParts);
+    }
+
+    private boolean isExceptionWithParts(String type) {
+        Set<String> ancestors = catalog.classes.ancestors(type);
+        return ancestors.contains(THROWABLE)
+                && ancestors.stream()
+                        .filter(owner -> !owner.equals(THROWABLE))
+                        .flatMap(owner -> Stream.ofNullable(catalog.classes.model(owner)))
+                        .flatMap(model -> model.fields().stream())
+                        .anyMatch(field -> !field.flags().has(AccessFlag.STATIC)
+                                && !field.fieldTypeSymbol().isPrimitive()
+                                && !field.fieldTypeSymbol().equals(ConstantDescs.CD_String));
+    }
+
+    private static Set<ProgramClasses.StaticField> named(Stream<Symbol> fields) {
+        return fields.map(field -> new ProgramClasses.StaticField(field.owner().replace('/', '.'), field.name()))
+                .collect(Collectors.toSet());
+    }
+
+    private static Symbol symbolOf(Method method) {
+        return new Symbol(
+                method.getDeclaringClass().getName().replace('.', '/'),
+                method.getName(),
+                MethodType.methodType(method.getReturnType(), method.getParameterTypes())
+                        .descriptorString());
+    }
+
+    @Override
+    public @Nullable String fillerOf(Field field) {
+        return exempt.getterOf(new Symbol(
+                field.getDeclaringClass().getName().replace('.', '/'),
+                field.getName(),
+                field.getType().descriptorString()));
+    }
+
+    @Override
+    public Object reader() {
+        Scope scope = Guard.isInstalled() ? Scope.current() : null;
+        return scope == null ? Thread.currentThread() : scope;
+    }
+}

@@ -1,0 +1,155 @@
+package dev.knotwork.worker.call;
+
+import dev.knotwork.code.branch.Batch;
+import dev.knotwork.code.branch.Limits;
+import dev.knotwork.code.hooks.TailCall;
+import dev.knotwork.values.call.Arguments;
+import dev.knotwork.worker.core.Request;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One strand's go at the next few items of a {@link Branches}. It collects their calls, and hands them over together. */
+final class Turn {
+    static final int MOST_REQUESTS = 256;
+
+    private static final long MOST_NANOS = 500_000;
+
+    private final Branches branches;
+    private final Batch batch;
+    private final UserStrand strand;
+
+    /** A parent takes no item ahead of its turn, since it must be free to withdraw one that never ends. */
+    private final boolean onlyInTurn;
+
+    private List<Request> made = new ArrayList<>();
+    private int requests;
+    private boolean itemHasWaited;
+
+    Turn(Branches branches, UserStrand strand, boolean onlyInTurn) {
+        this.branches = branches;
+        this.strand = strand;
+        this.onlyInTurn = onlyInTurn;
+        batch = branches.batch;
+    }
+
+    void take() {
+        Turn outer = strand.turn;
+        Throwable outerTaint = strand.taint;
+        Order.Place outerPlace = strand.place;
+        EarlyCalls outerEarly = strand.early;
+        strand.early = null;
+        strand.turn = this;
+        branches.turnBegins();
+        try {
+            long began = System.nanoTime();
+            long before = began;
+            for (int index; (index = branches.takeIndex(onlyInTurn)) < branches.order.limit.get(); ) {
+                runItem(index);
+                long now = System.nanoTime();
+                if (now - before > Limits.SLOW_ITEM_NANOS) {
+                    batch.slow();
+                }
+                before = now;
+                if (batch.hasStopped()) {
+                    branches.stop();
+                } else if (requests >= MOST_REQUESTS || now - began > MOST_NANOS) {
+                    break;
+                }
+            }
+            branches.turnEnds();
+            flush();
+        } finally {
+            strand.turn = outer;
+            strand.place = outerPlace;
+            strand.early = outerEarly;
+            strand.taint = outerTaint;
+        }
+    }
+
+    private void runItem(int index) {
+        strand.taint = null;
+        itemHasWaited = false;
+        strand.place = new Order.Place(branches.order, index);
+        try {
+            Object result = batch.run(index);
+            // An item that was stopped runs again, so nothing that was thrown through it counts.
+            if (strand.taint != null && result != Batch.STOPPED) {
+                throw strand.taint;
+            }
+            if (result instanceof TailCall call) {
+                defer(index, call);
+            } else {
+                branches.end(index, new Branches.Returned(result));
+            }
+        } catch (Throwable thrown) {
+            if (strand.taint != null && branches.order.isWithdrawn(index)) {
+                batch.cutShort();
+            }
+            branches.end(index, new Branches.Threw(thrown, strand.taint));
+        }
+        if (strand.early != null) {
+            strand.early.withdrawAll();
+        }
+    }
+
+    private void defer(int index, TailCall call) {
+        try {
+            Function function = Function.of(call.function());
+            Arguments arguments = CallDispatcher.request(strand, function, call.arguments());
+            Request request = branches.defer(index, function, function.keyOf(arguments.bytes(), strand), arguments);
+            if (request != null) {
+                add(request);
+            }
+        } catch (RuntimeException | Error failure) {
+            strand.tainted(failure);
+            throw failure;
+        }
+    }
+
+    /**
+     * Hands over what this turn has made, since its strand is about to wait. An item's first call goes with them, to be
+     * queued or lent like any other, but a later one is started work and is not held up.
+     *
+     * @return whether the request was taken
+     */
+    boolean beforeWaiting(@Nullable Request request) {
+        boolean taken = request != null && !itemHasWaited;
+        itemHasWaited = true;
+        batch.waiting();
+        if (request != null && taken) {
+            add(request);
+        }
+        flush();
+        return taken;
+    }
+
+    /** Another thread hands over the earlier items' calls, since the present item may never end. */
+    void handOver() {
+        List<Request> waiting = takeMade();
+        if (!waiting.isEmpty()) {
+            branches.offer(waiting);
+        }
+    }
+
+    private void flush() {
+        List<Request> waiting = takeMade();
+        if (!waiting.isEmpty() || branches.remaining() > 0) {
+            branches.offer(strand, waiting);
+        }
+    }
+
+    private synchronized void add(Request request) {
+        made.add(request);
+        requests++;
+    }
+
+    private synchronized List<Request> takeMade() {
+        if (made.isEmpty()) {
+            return List.of();
+        }
+        List<Request> taken = made;
+        made = new ArrayList<>();
+        return taken;
+    }
+}

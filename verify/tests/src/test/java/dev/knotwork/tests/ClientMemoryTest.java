@@ -1,0 +1,111 @@
+package dev.knotwork.tests;
+
+import static dev.knotwork.tests.Snippets.client;
+import static dev.knotwork.tests.Snippets.program;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** What a {@code Cluster} keeps, and does not keep, in a small heap. */
+class ClientMemoryTest extends OnSharedCluster {
+    @Test
+    void aRefThatWasReadOutlastsItsClusterAndAFullHeap() throws Exception {
+        UserProgram program = program("""
+                @Knot static Ref<double[]> paths(int count) { return Ref.of(new double[count]); }
+
+                public static void main(String[] args) {
+                    Ref<double[]> paths;
+                    try (Cluster cluster = Cluster.connect()) {
+                        paths = cluster.call(() -> paths(1000));
+                        System.out.println(paths.get().length);
+                    }
+                    try {
+                        List<byte[]> held = new ArrayList<>();
+                        while (true) held.add(new byte[10_000_000]);
+                    } catch (OutOfMemoryError softReferencesAreCleared) {
+                        System.out.println(paths.get().length);
+                    }
+                }
+                """);
+
+        Command.Result result = client(cluster, program, "-Xmx256m").await();
+
+        assertThat(result.out()).as(result.err()).startsWith("1000\n");
+        assertThat(result.output().lines()).containsExactly("1000", "1000");
+    }
+
+    @Test
+    void aStreamOfLargeItemsFitsASmallHeapBehindASlowItem() throws Exception {
+        UserProgram program = program("""
+                @Knot static int count(String document) { work(document.startsWith("0:") ? 20_000 : 0); return 1; }
+
+                public static void main(String[] args) {
+                    Iterable<String> documents =
+                            () -> IntStream.range(0, 3000).mapToObj(i -> i + ":" + "x".repeat(100_000)).iterator();
+                    int[] total = {0};
+                    try (Cluster cluster = Cluster.connect()) {
+                        System.out.println(cluster.call(() -> count("")));
+                        cluster.map(documents, document -> count(document), (document, one) -> total[0] += one);
+                    }
+                    System.out.println(total[0]);
+                }
+                """);
+
+        Command.Result result = client(cluster, program, "-Xmx160m", "-XX:+ExitOnOutOfMemoryError")
+                .await();
+
+        assertThat(result.out()).as(result.err()).startsWith("1\n");
+        assertThat(result.output().lines()).containsExactly("1", "3000");
+    }
+
+    @Test
+    void aStreamOfItemsThatHoldRefsFitsASmallHeap() throws Exception {
+        UserProgram program = program("""
+                @Knot static int count(int i, Ref<double[]> paths) { work(i == 0 ? 8000 : 0); return 1; }
+
+                record Item(int i, Ref<double[]> paths) {}
+
+                public static void main(String[] args) {
+                    Iterable<Item> items =
+                            () -> IntStream.range(0, 1500).mapToObj(i -> new Item(i, Ref.of(new double[25_000]))).iterator();
+                    int[] total = {0};
+                    try (Cluster cluster = Cluster.connect()) {
+                        cluster.map(items, item -> count(item.i, item.paths), (item, one) -> total[0] += one);
+                    }
+                    System.out.println(total[0]);
+                }
+                """);
+
+        Command.Result result = client(cluster, program, "-Xmx160m", "-XX:+ExitOnOutOfMemoryError")
+                .await();
+
+        assertThat(result.output().lines()).containsExactly("1500");
+    }
+
+    @Test
+    void largeAnswersAfterSmallOnesFitASmallHeapBehindASlowConsumer() throws Exception {
+        UserProgram program = program("""
+                static byte[] filled(int item) {
+                    byte[] bytes = new byte[item < 2000 ? 1 : 200_000];
+                    Arrays.fill(bytes, (byte) item);
+                    return bytes;
+                }
+
+                public static void main(String[] args) {
+                    int[] right = {0};
+                    try (Cluster cluster = Cluster.connect()) {
+                        cluster.map(upTo(3500), item -> { work(item == 2000 ? 5000 : 0); return filled(item); }, (item, bytes) -> {
+                            work(item == 2000 ? 3000 : 0);
+                            right[0] += Arrays.equals(bytes, filled(item)) ? 1 : 0;
+                        });
+                    }
+                    System.out.println(right[0]);
+                }
+                """);
+
+        Command.Result result = client(cluster, program, "-Xmx160m", "-XX:+ExitOnOutOfMemoryError")
+                .await();
+
+        assertThat(result.output().lines()).containsExactly("3500");
+    }
+}

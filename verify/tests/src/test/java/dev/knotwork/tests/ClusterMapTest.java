@@ -1,0 +1,89 @@
+package dev.knotwork.tests;
+
+import static dev.knotwork.tests.Snippets.client;
+import static dev.knotwork.tests.Snippets.marks;
+import static dev.knotwork.tests.Snippets.program;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** {@code Cluster.map} gives what its calls would give one by one, or an error. */
+class ClusterMapTest extends OnSharedCluster {
+    @Test
+    void exceptionsAndViewsLeadBackToALargeCapturedValue() throws Exception {
+        assertThat(printed("""
+                class Position { String name = "a position"; }
+                class Breach extends RuntimeException { Position position; }
+                List<Position> book = new ArrayList<>();
+                upTo(1000).forEach(i -> book.add(new Position()));
+                try {
+                    cluster.map(upTo(3), i -> {
+                        Breach breach = new Breach();
+                        breach.position = book.get(i);
+                        if (i == 2) throw breach;
+                        return i;
+                    });
+                } catch (Breach breach) {
+                    System.out.println(book.indexOf(breach.position));
+                }
+                Integer[] all = upTo(1000).toArray(Integer[]::new);
+                List<Integer> list = new ArrayList<>(upTo(1000));
+                List<List<Integer>> whole = cluster.map(upTo(3), i -> Arrays.asList(all));
+                List<List<Integer>> parts = cluster.map(upTo(3), i -> list.subList(0, 2));
+                all[0] = 9;
+                list.set(0, 8);
+                System.out.println(whole.getLast().getFirst() + " " + parts.getLast().getFirst());
+                """)).containsExactly("2", "9 8");
+    }
+
+    @Test
+    void itemsThatTheConsumerAddsAreMappedAndOneThatItReplacesIsAnError() throws Exception {
+        assertThat(printed("""
+                Queue<Integer> todo = new ArrayDeque<>(List.of(1));
+                Iterable<Integer> draining = () -> new Iterator<>() {
+                    public boolean hasNext() { return !todo.isEmpty(); }
+                    public Integer next() { return todo.remove(); }
+                };
+                List<Integer> seen = new ArrayList<>();
+                cluster.map(draining, i -> { work(100); return 2 * i; }, (i, twice) -> {
+                    seen.add(twice);
+                    if (twice < 20) todo.add(twice);
+                });
+                System.out.println(seen);
+                List<Integer> items = new ArrayList<>(List.of(1, 2, 3));
+                cluster.map(items, i -> 2 * i, (i, twice) -> items.set(i - 1, twice));
+                System.out.println(items);
+                try {
+                    cluster.map(items, i -> { work(500); return i; }, (i, same) -> { items.set(2, 50); seen.add(same); });
+                    System.out.println(seen.getLast() == 50);
+                } catch (KnotworkException changed) {
+                    System.out.println(changed.getMessage().contains("changed something"));
+                }
+                """)).containsExactly("[2, 4, 8, 16, 32]", "[2, 4, 6]", "true");
+    }
+
+    @Test
+    void aMapThatHasFailedLeavesNoCallsToRun() throws Exception {
+        printed("""
+                String dir = "%s";
+                try {
+                    cluster.map(upTo(400), i -> {
+                        if (i == 0) throw new IllegalStateException();
+                        mark(dir, "begun");
+                        work(200);
+                        return i;
+                    });
+                } catch (IllegalStateException expected) {
+                    cluster.call(() -> 1);
+                }
+                """.formatted(dir));
+        assertThat(marks(dir, "begun")).isLessThan(300);
+    }
+
+    private static List<String> printed(String body) throws Exception {
+        UserProgram program = program(
+                "public static void main(String[] args) { try (Cluster cluster = Cluster.connect()) {" + body + "}}");
+        return client(cluster, program).await().output().lines().toList();
+    }
+}

@@ -1,0 +1,92 @@
+package dev.knotwork.tests;
+
+import static dev.knotwork.tests.ExpectedFailure.shows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** Open bugs about static Guava and Caffeine caches. */
+class KnownCacheBugsTest extends OnSharedCluster {
+    @Test
+    @KnownBug("cache-entries-stay-in-process")
+    void aFunctionFindsWhatMainLoadedIntoASeededCache() throws Exception {
+        String printed = outputOf("5 5", """
+                static { RATES.put("USD", 4); }
+
+                @Knot static String peek() { return "" + RATES.getIfPresent("GBP"); }
+
+                public static void main(String[] args) { System.out.print(RATES.get("GBP", key -> 5) + " " + peek()); }
+                """);
+
+        shows(() -> assertThat(printed).isIn("5 5", ""));
+    }
+
+    @Test
+    @KnownBug("cache-entries-stay-in-process")
+    void aFunctionGetsWhatMainLoadedWithAnotherLoader() throws Exception {
+        String printed = outputOf("5 5", """
+                @Knot static int rate() { return RATES.get("EUR", key -> 1); }
+
+                public static void main(String[] args) { System.out.print(RATES.get("EUR", key -> 5) + " " + rate()); }
+                """);
+
+        shows(() -> assertThat(printed).isIn("5 5", ""));
+    }
+
+    @Test
+    @KnownBug("sound-cache-use-refused")
+    void mainMayPrintTheSizeOfACacheThatItsCallsHaveUsed() throws Exception {
+        String printed = outputOf("3 1", """
+                @Knot static int rate() { return RATES.get("EUR", key -> 3); }
+
+                public static void main(String[] args) { System.out.print(rate() + " " + RATES.estimatedSize()); }
+                """);
+
+        shows(() -> assertThat(printed).isEqualTo("3 1"));
+    }
+
+    @Test
+    @KnownBug("sound-cache-use-refused")
+    void mainMayCheckAndPutBeforeACall() throws Exception {
+        String printed = outputOf("3 3", """
+                static int checked(String key) {
+                    Integer known = RATES.getIfPresent(key);
+                    if (known == null) RATES.put(key, known = key.length());
+                    return known;
+                }
+
+                @Knot static int rate() { return checked("EUR"); }
+
+                public static void main(String[] args) { System.out.print(checked("EUR") + " " + rate()); }
+                """);
+
+        shows(() -> assertThat(printed).isEqualTo("3 3"));
+    }
+
+    @Test
+    @KnownBug("sound-cache-use-refused")
+    void aCachedValueMayHoldSomethingThatDiffersEachTimeItIsBuilt() throws Exception {
+        String printed = outputOf("4 5", """
+                record Curve(int level, int tag) {}
+
+                static final com.github.benmanes.caffeine.cache.Cache<String, Curve> CURVES =
+                        com.github.benmanes.caffeine.cache.Caffeine.newBuilder().build();
+
+                @Knot static int rate(int n) {
+                    Curve curve = CURVES.getIfPresent("EUR");
+                    if (curve == null) CURVES.put("EUR", curve = new Curve(3, new Object().hashCode()));
+                    return curve.level() + n;
+                }
+
+                public static void main(String[] args) { System.out.print(rate(1) + " " + rate(2)); }
+                """);
+
+        shows(() -> assertThat(printed).isEqualTo("4 5"));
+    }
+
+    private static String outputOf(String plain, String members) throws Exception {
+        UserProgram program = SharedCachesTest.withCache(members);
+        assertThat(program.plainOutput()).isEqualTo(plain);
+        return cluster.knotwork("run", program.jar()).await().out();
+    }
+}

@@ -1,0 +1,235 @@
+package dev.knotwork.tests;
+
+import static dev.knotwork.tests.Snippets.program;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A first answer stands after an edit that its function cannot see, and whatever its arguments' caches hold. */
+class LastingAnswersTest extends OnSharedCluster {
+    private static final String FIXING = """
+            static final class Index { final String name = "SOFR"; int uses = 3; }
+            static final class Indices { static final Index SOFR = new Index(); }
+            record Fixed(Index index, String rate) {}
+
+            @Knot(acceptFirstAnswer = true) static Fixed fixing(Index index, String dir) throws IOException {
+                return new Fixed(index, %s);
+            }
+
+            public static void main(String[] args) throws IOException {
+                Fixed fixed = fixing(Indices.SOFR, args[0]);
+                System.out.print(fixed.rate() + " " + (fixed.index() == Indices.SOFR));
+            }
+            """;
+
+    private static final String READ = "Files.readString(Path.of(dir, index.name))";
+
+    @ParameterizedTest
+    @CsvSource({
+        "META-INF/maven/org.bank/risk/pom.xml, <project><version>%d</version></project>, 4.25",
+        "META-INF/MANIFEST.MF, Implementation-Version: %d, 4.25",
+        "data/spread.txt, %d, 9.99"
+    })
+    void oneThatCoversResourcesOutlivesItsJarsVersion(String file, String text, String rate) throws Exception {
+        String source = FIXING.formatted("Main.class.getResource(\"absent.txt\") != null ? \"\" : " + READ);
+        String line = (file.endsWith(".MF") ? "Main-Class: Main\n" : "") + text + "\n";
+
+        assertThat(after(withResource(source, file, line.formatted(1)), withResource(source, file, line.formatted(2))))
+                .isEqualTo(rate + " true");
+    }
+
+    @Test
+    void oneOutlivesANewCodecForAnotherType() throws Exception {
+        String source = FIXING.formatted(READ) + """
+                public static final class Patterns implements Codec<java.util.regex.Pattern, String> {
+                    public String encode(java.util.regex.Pattern pattern) { return pattern.pattern(); }
+                    public java.util.regex.Pattern decode(String text) { return java.util.regex.Pattern.compile(text); }
+                }
+                """;
+        UserProgram listed = withResource(source, "META-INF/services/dev.knotwork.Codec", "Main$Patterns\n");
+
+        assertThat(after(program(source), listed)).isEqualTo("4.25 true");
+    }
+
+    @Test
+    void oneOutlivesTheListingOfItsArgumentsCache() throws Exception {
+        String source = FIXING.formatted(READ);
+
+        assertThat(after(program(source), withResource(source, "META-INF/knotwork/caches", "Main$Index.uses\n")))
+                .isEqualTo("4.25 true");
+    }
+
+    @Test
+    void oneOutlivesTheListingOfCachesThatWereFilled() throws Exception {
+        String source = FIXING.formatted(READ)
+                .replace("int uses = 3;", "int uses = 3; final Map<Integer, double[]> rows = new HashMap<>();")
+                .replace(
+                        "Fixed fixed =", "Indices.SOFR.uses++; Indices.SOFR.rows.put(1, new double[1]); Fixed fixed =");
+        String list = "Main$Index.rows\n";
+
+        assertThat(after(program(source), withResource(source, "META-INF/knotwork/caches", list)))
+                .isEqualTo("4.25 true");
+        assertThat(cluster.run(withResource(source, "META-INF/knotwork/caches", list + "Main$Index.uses\n"), dir))
+                .isEqualTo("4.25 true");
+    }
+
+    @Test
+    void oneThatCallsAnotherOutlivesANewReaderOfItsArgumentsField() throws Exception {
+        String source = FIXING.formatted(READ + " + unit()")
+                + "@Knot(acceptFirstAnswer = true) static String unit() { return \"\"; }";
+        String reader = "static final class Report { @Knot static String title() { return Indices.SOFR.name; } }";
+
+        assertThat(after(program(source + "static final class Report {}"), program(source + reader)))
+                .isEqualTo("4.25 true");
+    }
+
+    @Test
+    void oneStandsWhenItsArgumentsCachesAreFilled() throws Exception {
+        String printed = cluster.run(program("""
+                static final class Curve {
+                    @Cache final double[] memo = new double[4];
+                    @Cache final Map<Integer, double[]> rows = Collections.synchronizedMap(new HashMap<>());
+                    double shift;
+                    double at(int i) {
+                        if (memo[i] == 0) memo[i] = rows.computeIfAbsent(i, k -> new double[] {k + 1})[0];
+                        return memo[i] + shift;
+                    }
+                }
+
+                static final class Rejected extends RuntimeException {
+                    final double[] given;
+                    Rejected(double[] given) { super("" + Math.random()); this.given = given; }
+                }
+
+                static final Curve BASE = new Curve();
+
+                @Knot(acceptFirstAnswer = true) static List<double[]> draw(Curve curve, double[] given) {
+                    return List.of(given, new double[] {curve.at(1) + Math.random()});
+                }
+
+                @Knot(acceptFirstAnswer = true) static void reject(Curve curve, double[] given) { throw new Rejected(given); }
+
+                static String answers(Curve curve) {
+                    double[] given = {7};
+                    List<double[]> drawn = draw(curve, given);
+                    try {
+                        reject(curve, given);
+                    } catch (Rejected e) {
+                        if (e.given == given && drawn.getFirst() == given) return drawn.getLast()[0] + e.getMessage();
+                    }
+                    throw new AssertionError();
+                }
+
+                public static void main(String[] args) {
+                    for (Curve curve : List.of(BASE, new Curve())) {
+                        String first = answers(curve);
+                        curve.at(2);
+                        System.out.print(answers(curve).equals(first) + " ");
+                    }
+                    Curve shifted = new Curve();
+                    shifted.shift = 1;
+                    System.out.print(answers(shifted).equals(answers(new Curve())));
+                }
+                """));
+
+        assertThat(printed).isEqualTo("true true false");
+    }
+
+    @Test
+    void oneStandsWhateverTheCachesAndTheSharingInItsRefs() throws Exception {
+        String printed = cluster.run(program("""
+                static final class Curve { @Cache final double[] memo = new double[4]; double shift; }
+                record Issuer(String name, List<String> tags) {}
+                record Position(int id, Issuer issuer) {}
+
+                @Knot(acceptFirstAnswer = true) static double draw(Object given) { return Math.random(); }
+
+                static Issuer issuer() { return new Issuer("Norland", List.of("sovereign")); }
+
+                static List<Position> book(Supplier<Issuer> issuers) {
+                    return upTo(30_000).stream().map(id -> new Position(id, issuers.get())).toList();
+                }
+
+                static void compare(Object one, Object other) {
+                    Issuer issuer = issuer();
+                    List<UnaryOperator<Object>> wraps =
+                            List.of(Ref::of, it -> Ref.of(List.of(Ref.of(it))), it -> List.of(book(() -> issuer), Ref.of(it)));
+                    for (UnaryOperator<Object> wrap : wraps) System.out.print(draw(wrap.apply(one)) == draw(wrap.apply(other)) ? "=" : "x");
+                }
+
+                public static void main(String[] args) {
+                    Curve used = new Curve(), shifted = new Curve();
+                    used.memo[1] = 2;
+                    shifted.shift = 1;
+                    Issuer one = issuer();
+                    compare(new Curve(), used);
+                    compare(book(() -> one), book(Main::issuer));
+                    compare(new Curve(), shifted);
+                }
+                """));
+
+        assertThat(printed).isEqualTo("======xxx");
+    }
+
+    @Test
+    void aKeyInARefAndBesideItIsRefusedAsForAnyFunction() throws Exception {
+        String printed = cluster.run(program("""
+                static final class Desk { final String name = "rates"; }
+
+                @Knot(acceptFirstAnswer = true)
+                static int limit(Ref<Map<Desk, Integer>> limits, Desk desk) { return limits.get().getOrDefault(desk, 0); }
+
+                public static void main(String[] args) {
+                    Desk desk = new Desk();
+                    Ref<Map<Desk, Integer>> limits = Ref.of(new LinkedHashMap<>(Map.of(desk, 250)));
+                    System.out.print(limit(limits, new Desk()) + " ");
+                    try { System.out.print(limit(limits, desk)); } catch (KnotworkException e) { System.out.print(e.getMessage()); }
+                }
+                """));
+
+        assertThat(printed).startsWith("0 ").contains("both in a Ref and elsewhere");
+    }
+
+    @Test
+    void anArrayInARefAndBesideItIsRefusedUnlessItIsAConstant() throws Exception {
+        String printed = cluster.run(program("""
+                static final double[] FIXED = {2};
+
+                @Knot(acceptFirstAnswer = true)
+                static boolean isOne(Ref<double[]> held, double[] beside) { return held.get() == beside && FIXED.length > 0; }
+
+                public static void main(String[] args) {
+                    double[] prices = {1};
+                    System.out.print(isOne(Ref.of(prices), prices.clone()) + " " + isOne(Ref.of(FIXED), FIXED) + " ");
+                    try { System.out.print(isOne(Ref.of(prices), prices)); } catch (KnotworkException e) { System.out.print(e.getMessage()); }
+                }
+                """));
+
+        assertThat(printed).startsWith("false true ").contains("double[] is both in a Ref and beside it", "clone");
+    }
+
+    private static UserProgram withResource(String source, String name, String text) throws IOException {
+        UserProgram program = program(source);
+        try (FileSystem jar = FileSystems.newFileSystem(program.jar())) {
+            Path file = jar.getPath(name);
+            Files.createDirectories(file.getParent());
+            Files.writeString(file, text);
+        }
+        return program;
+    }
+
+    /** What the edited program prints, once the file that the first one read has changed. */
+    private String after(UserProgram first, UserProgram edited) throws Exception {
+        Files.writeString(dir.resolve("SOFR"), "4.25");
+        assertThat(cluster.run(first, dir)).isEqualTo("4.25 true");
+        Files.writeString(dir.resolve("SOFR"), "9.99");
+        return cluster.run(edited, dir);
+    }
+}

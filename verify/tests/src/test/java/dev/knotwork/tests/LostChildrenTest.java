@@ -1,0 +1,52 @@
+package dev.knotwork.tests;
+
+import static dev.knotwork.tests.Snippets.awaitMarks;
+import static dev.knotwork.tests.Snippets.marks;
+import static dev.knotwork.tests.Snippets.program;
+import static dev.knotwork.tests.Snippets.release;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+@Tag("heavy")
+class LostChildrenTest {
+    @TempDir
+    Path dir;
+
+    @Test
+    void aLostCallsChildrenStartAgainBeforeDeeperNewWork() throws Exception {
+        UserProgram program = program("""
+                @Knot static int held(String dir, int i) { mark(dir, "held"); work(300_000); return i; }
+
+                @Knot static int small(String dir) { return sum(Knotwork.map(upTo(2), i -> held(dir, i))); }
+
+                @Knot static int fresh(String dir, int i) { mark(dir, "fresh"); work(1000); return i; }
+
+                @Knot static int large(String dir, int levels) {
+                    return levels > 0 ? large(dir, levels - 1) : sum(Knotwork.map(upTo(120), i -> fresh(dir, i)));
+                }
+
+                public static void main(String[] args) throws IOException {
+                    new Thread(() -> small(args[0])).start();
+                    System.in.read();
+                    large(args[0], 3);
+                }
+                """);
+        try (TestCluster cluster = TestCluster.start("--coordinators=1", "--workers=1", "--slots=2")) {
+            Command run = cluster.knotwork("run", program.jar(), dir);
+            awaitMarks(dir, "held", 2);
+            cluster.restart("--workers=2");
+            release(run);
+            awaitMarks(dir, "fresh", 8);
+            long before = marks(dir, "held");
+
+            cluster.kill("worker-1");
+
+            awaitMarks(dir, "held", (int) before + 2);
+            assertThat(marks(dir, "fresh")).as("new calls begun by then").isLessThan(100);
+        }
+    }
+}

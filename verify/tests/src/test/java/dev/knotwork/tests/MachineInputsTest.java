@@ -1,0 +1,169 @@
+package dev.knotwork.tests;
+
+import static dev.knotwork.tests.Snippets.program;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The less usual inputs from the machine are the caller's too, or are refused. */
+class MachineInputsTest extends OnSharedCluster {
+    @Test
+    void theHeapThePoolAndTheThreadAreTheCallers() throws Exception {
+        UserProgram program = program("""
+                @Knot static String sizes() { return (Runtime.getRuntime().maxMemory() >> 26) + " " + ForkJoinPool.commonPool().getParallelism(); }
+
+                @Knot static String thread() { return Thread.currentThread().getName(); }
+
+                public static void main(String[] args) throws Exception {
+                    System.out.println(sizes().equals((Runtime.getRuntime().maxMemory() >> 26) + " 22") + " " + thread());
+                    Thread.ofPlatform().name("desk").start(() -> System.out.println(thread())).join();
+                }
+                """);
+
+        assertThat(run(program, "-Xmx333m -XX:ActiveProcessorCount=23").lines()).containsExactly("true main", "desk");
+    }
+
+    @Test
+    void whatTheJvmSaysOfItselfIsRefused() throws Exception {
+        UserProgram program = program("""
+                @Knot static String ask(int what) {
+                    return "" + switch (what) {
+                        case 0 -> Runtime.getRuntime().freeMemory();
+                        case 1 -> Runtime.getRuntime().totalMemory();
+                        case 2 -> java.lang.management.ManagementFactory.getOperatingSystemMXBean().getVersion();
+                        case 3 -> java.lang.management.ManagementFactory.getRuntimeMXBean().getInputArguments();
+                        case 4 -> new File("/").getTotalSpace();
+                        case 5 -> ProcessHandle.current().info().user();
+                        default -> {
+                            try { yield java.net.NetworkInterface.networkInterfaces().count(); } catch (IOException e) { yield e; }
+                        }
+                    };
+                }
+
+                public static void main(String[] args) {
+                    for (int what : upTo(7)) {
+                        try { System.out.println(ask(what)); } catch (KnotworkException e) { System.out.println("refused"); }
+                    }
+                }
+                """);
+
+        assertThat(cluster.run(program).lines()).hasSize(7).containsOnly("refused");
+    }
+
+    @Test
+    void aPropertyOfTheJdkIsTheCallers() throws Exception {
+        UserProgram program = program("""
+                @Knot static int legs(String text) throws Exception {
+                    try {
+                        return javax.xml.parsers.DocumentBuilderFactory.newInstance().newDocumentBuilder()
+                                .parse(new org.xml.sax.InputSource(new StringReader(text))).getElementsByTagName("leg").getLength();
+                    } catch (org.xml.sax.SAXException e) {
+                        return 0;
+                    }
+                }
+
+                public static void main(String[] args) throws Exception {
+                    System.out.print(legs("<leg>".repeat(150) + "</leg>".repeat(150)));
+                }
+                """);
+
+        assertThat(cluster.run(program)).isEqualTo("0");
+        assertThat(run(program, "-Djdk.xml.maxElementDepth=1000")).isEqualTo("150");
+    }
+
+    @Test
+    void aSecurityPropertyThatMainSetIsNotPassedOver() throws Exception {
+        UserProgram program = program("""
+                @Knot static String storeType() { return java.security.KeyStore.getDefaultType(); }
+
+                public static void main(String[] args) {
+                    System.out.println(storeType());
+                    java.security.Security.setProperty("keystore.type", "jks");
+                    try { System.out.println(storeType()); } catch (KnotworkException e) { System.out.println(e.getMessage()); }
+                }
+                """);
+
+        assertThat(cluster.run(program)).startsWith("pkcs12\n").contains("security property keystore.type");
+    }
+
+    @Test
+    void aLocaleThatNoTagBringsBackArrivesAsItIs() throws Exception {
+        UserProgram program = program("""
+                @Knot static String label() { return Locale.getDefault() + " " + Locale.getDefault(Locale.Category.FORMAT); }
+
+                public static void main(String[] args) {
+                    for (Locale locale : List.of(Locale.of("en_US"), Locale.of("de", "DEU"), Locale.of("no", "NO", "NY"))) {
+                        Locale.setDefault(locale);
+                        System.out.println(label());
+                    }
+                }
+                """);
+
+        assertThat(cluster.run(program)).isEqualTo(program.plainOutput());
+    }
+
+    @Test
+    void aLibraryGetsTheCallersName() throws Exception {
+        UserProgram library = UserProgram.ofSource("audit.Who", """
+                package audit;
+
+                public class Who { public static final String NAME = System.getProperty("user.name"); }
+                """);
+        UserProgram program = program(library, """
+                @Knot static String who() { return audit.Who.NAME; }
+
+                public static void main(String[] args) { System.out.print(who()); }
+                """);
+
+        assertThat(run(program, "-Duser.name=ann")).isEqualTo("ann");
+        assertThat(run(program, "-Duser.name=bob")).isEqualTo("bob");
+    }
+
+    @Test
+    void assertionsAreCheckedIfTheCallerChecksThem() throws Exception {
+        UserProgram program = program("""
+                @Knot static int half(int even) {
+                    assert even % 2 == 0;
+                    return even / 2;
+                }
+
+                public static void main(String[] args) {
+                    try { System.out.print(half(3)); } catch (AssertionError | KnotworkException e) { System.out.print("odd"); }
+                }
+                """);
+
+        assertThat(cluster.run(program)).isEqualTo("1");
+        assertThat(run(program, "-ea")).isEqualTo("odd");
+    }
+
+    @Test
+    void aParentIsNotSharedWithOneWhoGetsAnotherAnswerFromItsCallee() throws Exception {
+        UserProgram program = program("""
+                @Knot static String zone(String salt) { return TimeZone.getDefault().getID(); }
+
+                @Knot static double draw(String salt) { return Math.random(); }
+
+                @Knot static double twice(String salt) { return 2 * draw(salt); }
+
+                public static void main(String[] args) {
+                    TimeZone.setDefault(TimeZone.getTimeZone(args[1]));
+                    if (args[2].equals("zone")) System.out.print(draw(zone(args[0]).isEmpty() ? "" : args[0]));
+                    else System.out.print(twice(args[0]) == 2 * draw(args[0]));
+                }
+                """);
+        try (TestCluster one = TestCluster.start("--coordinators", "1", "--workers", "1", "--slots", "2")) {
+            one.run(program, dir, "Europe/London", "zone");
+            one.run(program, dir, "Asia/Tokyo", "parent");
+
+            assertThat(one.run(program, dir, "Europe/London", "parent")).isEqualTo("true");
+        }
+    }
+
+    private String run(UserProgram program, String options) throws Exception {
+        Map<String, String> all = new HashMap<>(cluster.environment());
+        all.put("JAVA_TOOL_OPTIONS", options);
+        return Command.knotwork(all, "run", program.jar()).await().output();
+    }
+}

@@ -1,0 +1,79 @@
+package dev.knotwork.tests;
+
+import static dev.knotwork.tests.ExpectedFailure.shows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.knotwork.Cluster;
+import dev.knotwork.KnotworkException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.ConcurrentModificationException;
+import java.util.HashMap;
+import java.util.LinkedList;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** {@code Cluster.map} reads items ahead, while its consumer may change what the later ones would have been. */
+class MapItemsTest extends OnSharedCluster {
+    /** Checks that the consumer gets what it would in a loop, or the first of that and then an error. */
+    private static void check(Iterable<Integer> items, Runnable change, Integer... inLoop) {
+        List<Integer> seen = new ArrayList<>();
+        Throwable error;
+        try (Cluster client = cluster.connect()) {
+            error = catchThrowable(() -> client.map(items, item -> item, (_, result) -> {
+                seen.add(result);
+                change.run();
+            }));
+        }
+        if (error == null) {
+            assertThat(seen).containsExactly(inLoop);
+        } else {
+            assertThat(error).isInstanceOfAny(KnotworkException.class, ConcurrentModificationException.class);
+            assertThat(inLoop).startsWith(seen.toArray(Integer[]::new));
+        }
+    }
+
+    @Test
+    @SuppressWarnings("JdkObsolete")
+    void noResultIsHandedOverForAnItemThatHasLeftItsCollection() {
+        List<Integer> list = new LinkedList<>(List.of(1, 2, 3));
+        check(list, () -> list.set(2, 9), 1, 2, 9);
+        Map<String, Integer> map = new HashMap<>(Map.of("a", 1, "b", 2));
+        check(map.values(), () -> map.put("b", 9), 1, 9);
+        Queue<Integer> queue = new PriorityQueue<>(List.of(1, 2, 3));
+        check(queue, queue::clear, 1);
+    }
+
+    @Test
+    void norIsOneForAnItemThatHasLeftAWrappedCollection() {
+        List<Integer> list = new ArrayList<>(List.of(1, 2, 3));
+        check(Collections.unmodifiableList(list), () -> list.set(2, 9), 1, 2, 9);
+        Map<String, Integer> map = Collections.synchronizedMap(new HashMap<>(Map.of("a", 1, "b", 2)));
+        check(map.values(), () -> map.put("b", 9), 1, 9);
+    }
+
+    @Test
+    void aConsumerMayWriteEachResultBackToItsItemsPlace() {
+        Map<Integer, Integer> map = new TreeMap<>(Map.of(1, 1, 2, 2, 3, 3));
+        try (Cluster client = cluster.connect()) {
+            client.map(map.keySet(), key -> key * 10, map::put);
+        }
+        assertThat(map.values()).containsExactly(10, 20, 30);
+    }
+
+    @Test
+    @KnownBug("map-outruns-iterator")
+    void aConsumerCanStopAnIteratorOfTheProgramsOwn() throws Exception {
+        AtomicBoolean stopped = new AtomicBoolean();
+        Iterable<Integer> items = () ->
+                Stream.iterate(1, i -> i < 5000 && !stopped.get(), i -> i + 1).iterator();
+        shows(() -> check(items, () -> stopped.set(true), 1));
+    }
+}
