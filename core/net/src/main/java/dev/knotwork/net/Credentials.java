@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.protocol.Address;
+import dev.knotwork.values.DurableFolders;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -67,7 +68,7 @@ public final class Credentials {
                     + " or remove those if no cluster uses them.");
         }
         try {
-            write(Files.createDirectories(dir, permissions("rwx------")), "cluster");
+            write(DurableFolders.create(dir, permissions("rwx------")), "cluster");
         } catch (IOException | GeneralSecurityException e) {
             throw new KnotworkException("Cannot write credentials to " + dir + ": " + e, e);
         }
@@ -111,9 +112,10 @@ public final class Credentials {
         Path dir = home.resolve("credentials");
         if (!Files.exists(dir)) {
             try {
-                Path draft = Files.createTempDirectory(Files.createDirectories(home, permissions("rwx------")), "new");
+                Path draft = Files.createTempDirectory(DurableFolders.create(home, permissions("rwx------")), "new");
                 write(draft, LOOPBACK_UNIT);
                 publish(draft, dir);
+                DurableFolders.sync(home);
             } catch (IOException | GeneralSecurityException e) {
                 throw new KnotworkException(
                         "Cannot make this user's credentials in " + dir + " (" + e + "). Set " + VARIABLE
@@ -203,7 +205,9 @@ public final class Credentials {
             writePem(folder.resolve(AUTHORITY_FILE), "CERTIFICATE", own);
             writePem(folder.resolve(KEY_FILE), "PRIVATE KEY", keys.getPrivate().getEncoded());
             writePem(folder.resolve(CERTIFICATE_FILE), "CERTIFICATE", authority.issue(bearer, keys.getPublic()));
+            DurableFolders.sync(folder);
         }
+        DurableFolders.sync(dir);
     }
 
     /** Processes that start together each make a draft. One rename wins, and the others take the winner's. */

@@ -6,6 +6,7 @@ import dev.knotwork.protocol.Loop;
 import dev.knotwork.replication.Group;
 import dev.knotwork.replication.Replica;
 import dev.knotwork.values.DamagedDataException;
+import dev.knotwork.values.DurableFolders;
 import dev.knotwork.values.FileCheck;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -40,7 +41,7 @@ final class ControlReplica implements Replica {
     private final long openedAt;
 
     ControlReplica(Path dir, Group group, Loop loop, Control control) throws IOException {
-        this.dir = Files.createDirectories(dir);
+        this.dir = DurableFolders.create(dir);
         this.group = group;
         this.loop = loop;
         this.control = control;

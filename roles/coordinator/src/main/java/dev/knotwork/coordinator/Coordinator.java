@@ -30,6 +30,7 @@ import dev.knotwork.replication.member.Replication;
 import dev.knotwork.store.ResultStore;
 import dev.knotwork.store.StoredFiles;
 import dev.knotwork.store.base.Format;
+import dev.knotwork.values.DurableFolders;
 import dev.knotwork.values.content.Envelope;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -84,7 +85,7 @@ public final class Coordinator implements AutoCloseable {
         this.growth = new StripeGrowth(config, stripeFile, replicas);
         this.clock = new MajorityClock(stripes.coordinators(), InstantSource.system(), System::nanoTime);
         this.clockReader = new ClockReader(clock, config.credentials());
-        this.disk = Files.getFileStore(Files.createDirectories(config.dir()));
+        this.disk = Files.getFileStore(DurableFolders.create(config.dir()));
     }
 
     /**

@@ -12,6 +12,7 @@ import dev.knotwork.store.base.Disk;
 import dev.knotwork.store.base.Folder;
 import dev.knotwork.store.index.RunInfo;
 import dev.knotwork.store.index.RunUpgrade;
+import dev.knotwork.values.DurableFolders;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -36,7 +37,7 @@ final class Checkpoints {
 
     /** Finds the last checkpoint, or makes the first, and deletes whatever it does not name. */
     Manifest recover() throws IOException {
-        createDurably(dir);
+        DurableFolders.create(dir);
         List<String> names = names(dir);
         if (names.isEmpty()) {
             commit(Manifest.EMPTY);
@@ -82,15 +83,6 @@ final class Checkpoints {
             }
         }
         return manifest;
-    }
-
-    private static void createDurably(Path dir) throws IOException {
-        Path parent = dir.getParent();
-        if (parent != null && !Files.isDirectory(dir)) {
-            createDurably(parent);
-            Files.createDirectories(dir);
-            Disk.syncDirectory(parent);
-        }
     }
 
     /** Makes this the checkpoint that opening returns to. The contents of its files must be synced already. */

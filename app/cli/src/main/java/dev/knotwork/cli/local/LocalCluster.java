@@ -7,6 +7,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.common.CopyProgress;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Address;
+import dev.knotwork.values.DurableFolders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -38,7 +39,7 @@ public final class LocalCluster implements AutoCloseable {
         if (Files.exists(dir) && !Files.isDirectory(dir)) {
             throw new KnotworkException(dir + " is not a folder.");
         }
-        return new LocalCluster(Files.createDirectories(dir).toRealPath(), null);
+        return new LocalCluster(DurableFolders.create(dir).toRealPath(), null);
     }
 
     /** Starts a cluster whose nodes and files go when it is closed, or when this process ends in any way. */
@@ -160,7 +161,7 @@ public final class LocalCluster implements AutoCloseable {
     private ClusterFile launch(ClusterFile planned, List<LocalNode> nodes) throws IOException {
         ClusterFile file = planned;
         for (LocalNode node : nodes) {
-            makePrivate(Files.createDirectories(Path.of(node.dir())));
+            makePrivate(DurableFolders.create(Path.of(node.dir())));
             file = file.with(launcher.start(node, file));
             file.write(dir);
             launcher.release(node);

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toCollection;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.replication.link.Membership;
+import dev.knotwork.values.DurableFolders;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -36,8 +37,8 @@ public final class DataFolder implements Closeable {
     private final FileChannel lock;
 
     public DataFolder(Path dir, Membership seats, Collection<String> groups) throws IOException {
-        Files.createDirectories(dir);
-        Disk.sync(dir.resolve(".."));
+        DurableFolders.create(dir);
+        Disk.sync(dir.resolve("..")); // Somebody else may have just made it.
         lock = FileChannel.open(dir.resolve("lock"), CREATE, WRITE);
         try {
             if (!tryLock()) {

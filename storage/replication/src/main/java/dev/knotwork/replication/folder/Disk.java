@@ -3,12 +3,12 @@ package dev.knotwork.replication.folder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.knotwork.values.DamagedDataException;
+import dev.knotwork.values.DurableFolders;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.StringReader;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -31,9 +31,7 @@ public final class Disk {
 
     /** Syncs a file, or the names in a folder. */
     static void sync(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
-        }
+        DurableFolders.sync(path);
     }
 
     static void syncTree(Path dir) throws IOException {
@@ -50,8 +48,7 @@ public final class Disk {
 
     /** Makes a folder if need be, and closes it to the machine's other users. */
     static Path createPrivate(Path dir) throws IOException {
-        return Files.setPosixFilePermissions(
-                Files.createDirectories(dir), PosixFilePermissions.fromString("rwx------"));
+        return Files.setPosixFilePermissions(DurableFolders.create(dir), PosixFilePermissions.fromString("rwx------"));
     }
 
     public static void deleteTree(Path dir) throws IOException {

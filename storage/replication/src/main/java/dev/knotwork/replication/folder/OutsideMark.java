@@ -2,6 +2,7 @@ package dev.knotwork.replication.folder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.knotwork.values.DurableFolders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,7 +58,7 @@ public final class OutsideMark {
     synchronized void begin(Mark mark) {
         latest = mark;
         try {
-            Files.createDirectories(dir);
+            DurableFolders.create(dir);
             mark.create(file);
             kept = true;
         } catch (IOException e) {
