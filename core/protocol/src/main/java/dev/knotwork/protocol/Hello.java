@@ -1,12 +1,15 @@
 package dev.knotwork.protocol;
 
+import dev.knotwork.values.Jdk;
+
 /**
  * Who opens a link, and to what. Its credentials must allow the role and the service. A client reaches only the
  * {@link #HUB} service.
  *
  * @param service {@link #HUB}, {@link #CONTROL}, {@link #OPERATOR}, {@link #PEER}, or the number of a shard
+ * @param jdk the opener's {@link Jdk}
  */
-public record Hello(Role role, String name, int service) {
+public record Hello(Role role, String name, int service, String jdk) {
     public static final int HUB = -1;
     public static final int CONTROL = -2;
 
@@ -15,6 +18,10 @@ public record Hello(Role role, String name, int service) {
 
     /** A worker that serves chunks to other workers. */
     public static final int PEER = -4;
+
+    public Hello(Role role, String name, int service) {
+        this(role, name, service, Jdk.HERE);
+    }
 
     public enum Role {
         CLIENT,

@@ -167,9 +167,16 @@ public sealed interface NodeMessage extends Message {
      * Up from a hub to the control leader, once a second, when workers come or go, and in answer to a Poll.
      *
      * @param incarnations those of its workers that have reported
-     * @param slots the sum over those workers
      */
-    record HubReport(Status.Hub hub, List<Long> incarnations, int slots, List<Heat> hot) implements NodeMessage {}
+    record HubReport(Status.Hub hub, List<Long> incarnations, List<Capacity> capacities, List<Heat> hot)
+            implements NodeMessage {}
+
+    /**
+     * A hub's workers that have one JDK.
+     *
+     * @param slots the sum over those that have reported
+     */
+    record Capacity(String jdk, int workers, int slots) {}
 
     /**
      * From each member of each shard to the control leader, in answer to a Poll.

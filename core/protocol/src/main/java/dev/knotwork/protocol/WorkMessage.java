@@ -1,5 +1,6 @@
 package dev.knotwork.protocol;
 
+import dev.knotwork.values.Jdk;
 import dev.knotwork.values.Key;
 import java.util.List;
 
@@ -8,14 +9,22 @@ import java.util.List;
  * Each run has a market of its own, so a busy worker still takes a share of a new run.
  */
 public sealed interface WorkMessage extends Message {
-    /** Down, on a new link and on every change: the open runs. A worker drops all its work for any other run. */
+    /**
+     * Down, on a new link and on every change: the open runs. A worker is told only of those that it may take calls of, and
+     * drops all its work for any other.
+     */
     record Runs(List<OpenRun> runs) implements WorkMessage {}
 
     /**
      * @param backlog the control leader has calls of it to deal, so there is no need to steal
      * @param overdue some of those are lost calls that workers have offered, so the next free slot should ask for one
+     * @param jdk the {@link Jdk} that a worker needs for it
      */
-    record OpenRun(long run, boolean backlog, boolean overdue) {}
+    record OpenRun(long run, boolean backlog, boolean overdue, String jdk) {
+        public OpenRun(long run, boolean backlog, boolean overdue) {
+            this(run, backlog, overdue, Jdk.UNKNOWN);
+        }
+    }
 
     /**
      * Up: my position in a run's market. It stands until the next one, less the tasks sent to me since.

@@ -450,8 +450,7 @@ public final class Hub implements Endpoint {
                 claims.requests(),
                 claims.forwarded());
         List<Long> incarnations = workers.reports().map(Report::incarnation).toList();
-        int slots = workers.reports().mapToInt(Report::slots).sum();
-        control.send(new HubReport(hub, incarnations, slots, claims.hotKeys()), 0);
+        control.send(new HubReport(hub, incarnations, workers.capacities(), claims.hotKeys()), 0);
     }
 
     private Upstream upstream(Hello hello) {

@@ -43,8 +43,16 @@ final class Relays {
     }
 
     void opened(Link worker) {
+        tellRuns(worker);
+    }
+
+    private void tellRuns(Link worker) {
         if (runs != null) {
-            worker.send(runs, 0);
+            worker.send(
+                    new Runs(runs.runs().stream()
+                            .filter(run -> Workers.serves(worker, run))
+                            .toList()),
+                    0);
         }
     }
 
@@ -88,7 +96,7 @@ final class Relays {
         switch (message) {
             case Tasks tasks -> with(tasks.run(), relay -> relay.fromControl(tasks.tasks()));
             case Give give -> with(give.run(), relay -> relay.give(give.count()));
-            case Scatter scatter -> workers.scatter(scatter);
+            case Scatter scatter -> scatter(scatter);
             case Runs open -> open(open);
             case Break _, Overdue _, Running _, Deadlocked _, Abstain _, Unwanted _, Due _ -> workers.tellAll(message);
             default -> {}
@@ -114,7 +122,15 @@ final class Relays {
         relays = kept;
         if (!open.equals(runs)) {
             runs = open;
-            workers.tellAll(open);
+            workers.staying().forEach(this::tellRuns);
+        }
+    }
+
+    private void scatter(Scatter scatter) {
+        if (runs != null) {
+            runs.runs().stream()
+                    .filter(run -> run.run() == scatter.run())
+                    .forEach(run -> workers.scatter(scatter, run));
         }
     }
 

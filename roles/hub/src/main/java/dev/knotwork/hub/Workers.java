@@ -7,13 +7,16 @@ import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage.Alarm;
+import dev.knotwork.protocol.NodeMessage.Capacity;
 import dev.knotwork.protocol.NodeMessage.Directory;
 import dev.knotwork.protocol.NodeMessage.Move;
 import dev.knotwork.protocol.NodeMessage.Pace;
 import dev.knotwork.protocol.NodeMessage.Report;
+import dev.knotwork.protocol.WorkMessage.OpenRun;
 import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.protocol.relay.Owners;
 import dev.knotwork.protocol.relay.PeerLiveness;
+import dev.knotwork.values.Jdk;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -152,10 +155,26 @@ final class Workers {
         return members.values().stream().filter(Member::takesWork).flatMap(member -> Stream.ofNullable(member.report));
     }
 
-    void scatter(Scatter scatter) {
+    List<Capacity> capacities() {
+        Map<String, Capacity> byJdk = new LinkedHashMap<>();
+        members.keySet().stream()
+                .filter(this::takesWork)
+                .forEach(link -> byJdk.merge(
+                        link.hello().jdk(),
+                        new Capacity(link.hello().jdk(), 1, slotsOf(link)),
+                        (a, b) -> new Capacity(a.jdk(), a.workers() + b.workers(), a.slots() + b.slots())));
+        return List.copyOf(byJdk.values());
+    }
+
+    /** Whether a worker may take calls of a run. One that may not never hears of the run, and so asks for none. */
+    static boolean serves(Link worker, OpenRun run) {
+        return Jdk.suits(worker.hello().jdk(), run.jdk());
+    }
+
+    void scatter(Scatter scatter, OpenRun run) {
         Owners owners = new Owners(1L << 40);
         members.forEach((link, member) -> {
-            if (member.report != null && member.takesWork()) {
+            if (member.report != null && member.takesWork() && serves(link, run)) {
                 owners.add(link, member.report.slots());
             }
         });

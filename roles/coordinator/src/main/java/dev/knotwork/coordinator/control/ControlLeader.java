@@ -147,7 +147,7 @@ final class ControlLeader implements Endpoint {
             case Demand demand -> runs.withDealer(demand.run(), dealer -> dealer.demand(link, demand, now));
             case Tasks tasks -> runs.withDealer(tasks.run(), dealer -> dealer.given(link, tasks.tasks(), now));
             case Overdue offer -> runs.withDealer(offer.run(), dealer -> dealer.offered(link, offer.tasks(), now));
-            case Scatter scatter -> fleet.scatter(scatter);
+            case Scatter scatter -> runs.scatter(scatter);
             case Unwanted _, Due _ -> fleet.tellAll(message);
             case RunMessage run -> runs.received(link, run, now);
             case Stalled stalled -> stalled.edges().forEach(edge -> stalls.add(link, edge, now));

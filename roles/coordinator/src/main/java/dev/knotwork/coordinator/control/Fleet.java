@@ -6,6 +6,7 @@ import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.NodeMessage;
 import dev.knotwork.protocol.NodeMessage.Blocked;
+import dev.knotwork.protocol.NodeMessage.Capacity;
 import dev.knotwork.protocol.NodeMessage.Directory;
 import dev.knotwork.protocol.NodeMessage.HubReport;
 import dev.knotwork.protocol.NodeMessage.Move;
@@ -13,6 +14,7 @@ import dev.knotwork.protocol.NodeMessage.Report;
 import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.protocol.relay.Owners;
+import dev.knotwork.values.Jdk;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -26,7 +28,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiFunction;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +62,7 @@ final class Fleet {
     private final BlockedHubs blocked = new BlockedHubs();
     private final Directory plain;
     private @Nullable Directory announced;
+    private Set<String> jdks = Set.of();
     private long nextCheck;
     private long nextMove;
     private long tellOfNoWorkerAt = Long.MAX_VALUE;
@@ -146,20 +152,48 @@ final class Fleet {
         links.forEach(hub -> hub.send(message, 0));
     }
 
-    void scatter(Scatter scatter) {
+    void scatter(Scatter scatter, String jdk) {
         Owners owners = new Owners(0);
-        hubs.forEach((link, report) -> owners.add(link, report.slots()));
+        hubs.forEach((link, report) -> owners.add(link, sum(report, jdk, Capacity::slots)));
         owners.send(scatter);
     }
 
-    /** A worker that has not reported yet counts as one slot. */
-    int slotsOf(Link hub) {
+    private int slotsOf(Link hub) {
+        return slotsOf(hub, Jdk.UNKNOWN);
+    }
+
+    /** Those that suit a caller with this JDK. A worker that has not reported yet counts as one slot. */
+    int slotsOf(Link hub, String jdk) {
         HubReport report = hubs.get(hub);
-        return report == null ? 0 : Math.max(report.slots(), report.hub().workers());
+        return report == null ? 0 : sum(report, jdk, some -> Math.max(some.slots(), some.workers()));
     }
 
     int slots() {
-        return hubs.values().stream().mapToInt(HubReport::slots).sum();
+        return hubs.values().stream()
+                .mapToInt(report -> sum(report, Jdk.UNKNOWN, Capacity::slots))
+                .sum();
+    }
+
+    int slots(String jdk) {
+        return links.stream().mapToInt(hub -> slotsOf(hub, jdk)).sum();
+    }
+
+    private static int sum(HubReport report, String jdk, ToIntFunction<Capacity> amount) {
+        int sum = 0;
+        for (Capacity some : report.capacities()) {
+            sum += Jdk.suits(some.jdk(), jdk) ? amount.applyAsInt(some) : 0;
+        }
+        return sum;
+    }
+
+    /** The JDKs that workers had when it last looked. */
+    Set<String> jdks() {
+        return jdks;
+    }
+
+    /** Whether a worker with this JDK may only be restarting. */
+    boolean expects(String jdk) {
+        return lost.jdks.has(jdk);
     }
 
     List<Status.LostWorker> lostWorkers(long now) {
@@ -200,9 +234,14 @@ final class Fleet {
             return nextCheck;
         }
         nextCheck = now + CHECK_NANOS;
+        jdks = hubs.values().stream()
+                .flatMap(report -> report.capacities().stream())
+                .map(Capacity::jdk)
+                .collect(Collectors.toCollection(TreeSet::new));
         lost.update(
                 listed((seen, hub) -> new LostWorkers.Worker(
                         seen.report().worker(), hub, seen.report().incarnation())),
+                jdks,
                 now);
         lost.record(now).ifPresent(change -> writer.writeLazily(change, now));
         lostHubs.record(stayingHubs(), now).ifPresent(change -> writer.writeLazily(change, now));

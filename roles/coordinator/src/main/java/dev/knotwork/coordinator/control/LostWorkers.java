@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The workers that have gone without draining, and that have not come back under the same name. The ledger keeps them, and
@@ -32,10 +34,13 @@ final class LostWorkers {
 
     record Lost(Worker worker, long nanosAgo) {}
 
-    /** What the ledger keeps, as {@link Json}. */
-    record Stored(List<Worker> present, List<Lost> lost) {}
+    /** What the ledger keeps, as {@link Json}. Earlier releases kept no JDKs. */
+    record Stored(
+            List<Worker> present, List<Lost> lost, @Nullable List<String> jdks) {}
 
     private record Gone(Worker worker, long at) {}
+
+    final RecentJdks jdks = new RecentJdks();
 
     private final SequencedMap<String, Gone> gone = new LinkedHashMap<>();
     private final SequencedSet<Long> drained = new LinkedHashSet<>();
@@ -54,6 +59,7 @@ final class LostWorkers {
         recordedAt = now - GAP_NANOS;
         last.map(change -> Json.read(change.json(), Stored.class)).ifPresent(stored -> {
             inherited.addAll(stored.present);
+            jdks.inherit(stored.jdks == null ? List.of() : stored.jdks, now);
             stored.lost.forEach(lost -> gone.put(lost.worker.name, new Gone(lost.worker, now - lost.nanosAgo)));
             changed = !inherited.isEmpty();
         });
@@ -71,8 +77,9 @@ final class LostWorkers {
         }
     }
 
-    /** Takes the workers that are connected now. */
-    void update(List<Worker> workers, long now) {
+    /** Takes the workers that are connected now, and their JDKs. */
+    void update(List<Worker> workers, Set<String> theirJdks, long now) {
+        changed |= jdks.update(theirJdks, now);
         Map<String, Worker> before = present;
         present = new LinkedHashMap<>();
         workers.forEach(worker -> present.put(worker.name, worker));
@@ -114,7 +121,8 @@ final class LostWorkers {
                 present.values().stream().limit(MOST_RECORDED_PRESENT).toList(),
                 gone.values().stream()
                         .map(it -> new Lost(it.worker, now - it.at))
-                        .toList())));
+                        .toList(),
+                jdks.list())));
         return Optional.of(change).filter(_ -> change.size() <= Change.MAX_BYTES);
     }
 

@@ -11,6 +11,7 @@ import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.WorkMessage.Answer;
+import dev.knotwork.values.Jdk;
 import dev.knotwork.values.call.Outcomes;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -53,6 +54,11 @@ final class Run {
     Settled settled;
 
     long expected;
+
+    /** Its client's JDK. Only workers that have it take its calls. */
+    String jdk = Jdk.UNKNOWN;
+
+    final MissingJdk missingJdk = new MissingJdk();
 
     private final String name;
     private final String user;
@@ -115,6 +121,7 @@ final class Run {
         startedMillis = details.startedMillis();
         finishedBefore = details.finished();
         expected = details.expected();
+        jdk = details.jdk();
         ending = cancelled && details.ending() == null ? Ending.CANCELLED : details.ending();
         awaitedUntil = details.awaited() ? now + RETURN_NANOS : Long.MIN_VALUE;
         tally.inherit(details.functions());
@@ -181,7 +188,8 @@ final class Run {
                 isAwaited(now),
                 turn,
                 callsPerSecond(now),
-                functions.stream().limit(RECORDED_FUNCTIONS).toList());
+                functions.stream().limit(RECORDED_FUNCTIONS).toList(),
+                jdk);
     }
 
     /** How many of its calls are with hubs and workers. */
@@ -274,6 +282,24 @@ final class Run {
         withdrawn += job.discounted();
         grow(job.unanswered() - before, 0);
         return again;
+    }
+
+    /** Whether some call is durable and has no answer yet. */
+    boolean isWaiting() {
+        for (Job job : jobs.values()) {
+            if (job.durable) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    List<Ticket> unanswered() {
+        return jobs.values().stream()
+                .flatMap(job -> job.tasks.stream())
+                .filter(this::awaits)
+                .map(task -> Objects.requireNonNull(task.ticket()))
+                .toList();
     }
 
     boolean awaits(Task task) {

@@ -24,6 +24,7 @@ import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Due;
 import dev.knotwork.protocol.WorkMessage.OpenRun;
 import dev.knotwork.protocol.WorkMessage.Runs;
+import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.protocol.WorkMessage.Unwanted;
 import dev.knotwork.protocol.relay.PeerLiveness;
 import dev.knotwork.values.Key;
@@ -103,8 +104,7 @@ final class RunBook {
             }
         }
         all().forEach(run -> recorder.inherit(run, now));
-        eachDealer(dealer -> dealer.inherit(
-                () -> fleet.links().stream().mapToInt(fleet::slotsOf).sum()));
+        open.values().forEach(run -> withDealer(run.id, dealer -> dealer.inherit(() -> fleet.slots(run.jdk))));
     }
 
     @Nullable
@@ -216,6 +216,13 @@ final class RunBook {
         }
     }
 
+    void scatter(Scatter scatter) {
+        Run run = open.get(scatter.run());
+        if (run != null) {
+            fleet.scatter(scatter, run.jdk);
+        }
+    }
+
     void tally(Report report) {
         for (Usage usage : report.usage()) {
             Run run = find(usage.run());
@@ -260,11 +267,26 @@ final class RunBook {
             if (run.dealer != null) {
                 next = run.outbox.isBehind() ? next : Math.min(next, run.dealer.tick(now));
                 run.due(now).ifPresent(ticket -> tellDue(run, ticket));
+                failIfNoWorkerSuits(run, now);
             }
         }
         recorder.tick(now);
         announce(now);
         return next;
+    }
+
+    private void failIfNoWorkerSuits(Run run, long now) {
+        run.missingJdk
+                .check(
+                        run.jdk,
+                        run.isWaiting() && !run.outbox.isFull(),
+                        fleet,
+                        line -> run.tally.print("knotwork: " + line + "\n"),
+                        now)
+                .map(Outcomes::failure)
+                .ifPresent(failure -> run.unanswered().stream()
+                        .takeWhile(_ -> !run.outbox.isFull())
+                        .forEach(ticket -> answer(new Answer(run.id, ticket, failure), now)));
     }
 
     private void eachDealer(Consumer<Dealer> action) {
@@ -275,8 +297,8 @@ final class RunBook {
         List<OpenRun> runs = new ArrayList<>(open.size());
         open.forEach((id, run) -> runs.add(
                 run.dealer == null
-                        ? new OpenRun(id, false, false)
-                        : new OpenRun(id, run.dealer.hasBacklog(now), run.dealer.hasOverdue())));
+                        ? new OpenRun(id, false, false, run.jdk)
+                        : new OpenRun(id, run.dealer.hasBacklog(now), run.dealer.hasOverdue(), run.jdk)));
         if (announced == null || !announced.runs().equals(runs)) {
             announced = new Runs(runs);
             fleet.tellAll(announced);
@@ -288,6 +310,7 @@ final class RunBook {
         Change.Header header = new Change.Header(
                 request.run(), shorten(request.name()), shorten(request.user()), 0, -1, cancelled, 0, 0);
         Run run = known != null ? known : new Run(header, backlog, room, now);
+        run.jdk = shorten(request.jdk());
         run.begin(clock.millis());
         run.clientHubs.add(hub);
         recorder.watch(run);
@@ -367,7 +390,7 @@ final class RunBook {
 
     private void reopen(Run run) {
         if (run.dealer == null) {
-            run.dealer = new Dealer(run.id, run::awaits, peers::isLate, fleet::slotsOf);
+            run.dealer = new Dealer(run.id, run::awaits, peers::isLate, hub -> fleet.slotsOf(hub, run.jdk));
             ended.remove(run.id);
             open.put(run.id, run);
             announced = null;

@@ -3,18 +3,20 @@ package dev.knotwork.coordinator.control;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.knotwork.protocol.RunMessage.Ending;
 import dev.knotwork.protocol.RunSummary;
+import dev.knotwork.values.Jdk;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a leader has seen of a run, kept in the control log as {@link Json} so that the next leader shows the same. No answer
- * depends on it.
+ * What a leader has seen of a run, kept in the control log as {@link Json} so that the next leader shows the same, and
+ * deals to the same workers.
  *
  * @param startedMillis the time of day at which it opened, or 0 if that is not known
  * @param ending null until its client has said goodbye, or it is cancelled
  * @param awaited its client was connected, or was expected back
  * @param turn its place in the order in which runs have opened or ended
  * @param functions the totals of a run that has ended, which outlast its {@link RunParts}
+ * @param jdk its client's
  */
 record RunDetails(
         long startedMillis,
@@ -24,7 +26,8 @@ record RunDetails(
         boolean awaited,
         long turn,
         double callsPerSecond,
-        List<RunSummary.Totals> functions) {
+        List<RunSummary.Totals> functions,
+        String jdk) {
 
     static RunDetails of(Change.Details change, boolean cancelled) {
         ObjectNode tree = Json.read(change.json(), ObjectNode.class);
@@ -34,6 +37,7 @@ record RunDetails(
         } else if (tree.path("departed").asBoolean() && !cancelled) {
             tree.put("ending", Ending.FINISHED.name());
         }
+        tree.put("jdk", tree.path("jdk").asText(Jdk.UNKNOWN));
         return Json.read(Json.write(tree.remove(List.of("failed", "departed"))), RunDetails.class);
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.protocol.RunMessage.Ending;
 import dev.knotwork.protocol.RunSummary;
+import dev.knotwork.values.Jdk;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,7 +22,7 @@ class RunDetailsTest {
         RunDetails details = RunDetails.of(new Change.Details(1, stored.getBytes(UTF_8)), cancelled);
 
         assertThat(details)
-                .isEqualTo(
-                        new RunDetails(5, 3, 4, ending, false, 0, 0, List.of(new RunSummary.Totals("f", 6, 7, 8, 9))));
+                .isEqualTo(new RunDetails(
+                        5, 3, 4, ending, false, 0, 0, List.of(new RunSummary.Totals("f", 6, 7, 8, 9)), Jdk.UNKNOWN));
     }
 }
