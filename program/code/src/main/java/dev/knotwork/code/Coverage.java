@@ -101,6 +101,7 @@ final class Coverage {
             add(Part.of(Part.Kind.RESOURCES), reach.isFrozen ? path.firstAnswerResources() : path.resources());
         }
         if (!reach.isFrozen) {
+            add(Part.of(Part.Kind.JDK), bundle.environment().jdk());
             add(Part.of(Part.Kind.PROVIDERS), catalog.providersToJdk());
             addPromises(catalog.classes);
             // A first answer is replaced by any change of its identity, even in code that this caller never has it run.

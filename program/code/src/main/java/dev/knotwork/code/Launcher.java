@@ -6,9 +6,11 @@ import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.time.zone.ZoneRulesProvider;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.ServiceLoader;
 import java.util.stream.Stream;
 
 /** Finds and calls {@code main} by the rules of the Java 25 launcher. */
@@ -26,6 +28,8 @@ final class Launcher {
                 .or(() -> find(type))
                 .orElseThrow(() -> new KnotworkException(
                         className + " has no method `void main()` or `void main(String[])` that is not private."));
+        // The JDK looks for these once, and did so before the program was loaded.
+        ServiceLoader.load(ZoneRulesProvider.class, loader).forEach(ZoneRulesProvider::registerProvider);
         Class.forName(className, true, loader);
         main.setAccessible(true);
         // Handles, unlike reflection, add no frames to a stack trace and do not wrap exceptions.

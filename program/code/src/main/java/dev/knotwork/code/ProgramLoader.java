@@ -92,8 +92,11 @@ final class ProgramLoader extends BundleLoader
         this.routines = routines;
         Classes classes = bundle.classes();
         Predicate<String> isOwn = name -> classes.authored().contains(name.replace('.', '/'));
-        this.machine = place == StaticState.Place.WORKER ? new Machine(bundle.environment(), isOwn, dispatcher) : null;
-        this.staticState = new StaticState(place, isOwn, Set.copyOf(classes.listedIn(StaticChecks.VOUCHED)));
+        Set<String> vouched = Set.copyOf(classes.listedIn(StaticChecks.VOUCHED));
+        this.machine = place == StaticState.Place.WORKER
+                ? new Machine(bundle.environment(), isOwn, vouched, classes::listedIn, dispatcher)
+                : null;
+        this.staticState = new StaticState(place, isOwn, vouched);
         this.suspects = new Suspects(this, bundle.key(), staticState, place);
         this.branching = new Branching(
                 dispatcher, staticState, result -> result instanceof TailCall call && handlesFiles(call.function()));

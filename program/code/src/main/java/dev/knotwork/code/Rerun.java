@@ -97,6 +97,7 @@ public record Rerun(String function, List<String> causes) {
                 case PROVIDERS -> "The list of providers for the JDK's services " + change + ".";
                 case FIRST_ANSWER ->
                     "The first answers of " + Symbol.parse(part.subject()).label() + " are replaced.";
+                case JDK -> "The JDK " + change + ".";
                 case CODECS -> "A codec " + change + ".";
                 case SETTINGS -> "The list of fields that are vouched for as caches " + change + ".";
             };

@@ -64,28 +64,6 @@ class KnownInputBugsTest extends OnSharedCluster {
     }
 
     @Test
-    @KnownBug("4.8")
-    void aLibraryGetsTheCallersHomeFolder() throws Exception {
-        UserProgram library = UserProgram.ofSource("audit.Where", """
-                package audit;
-
-                public class Where { public static String home() { return System.getProperty("user.home"); } }
-                """);
-        UserProgram program = program(library, """
-                @Knot static String home() { return audit.Where.home(); }
-
-                public static void main(String[] args) {
-                    System.setProperty("user.home", args[0]);
-                    try { System.out.print(home()); } catch (KnotworkException e) { System.out.print("refused"); }
-                }
-                """);
-
-        String printed = cluster.run(program, dir);
-
-        shows(() -> assertThat(printed).isIn(dir.toString(), "refused"));
-    }
-
-    @Test
     @KnownBug("detached-first-answer")
     void aDetachedCallGoesOnPastAFirstAnswerWhoseCalleeAsksAboutAFile() throws Exception {
         UserProgram program = program("""

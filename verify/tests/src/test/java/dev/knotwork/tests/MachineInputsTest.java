@@ -3,7 +3,12 @@ package dev.knotwork.tests;
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -119,6 +124,101 @@ class MachineInputsTest extends OnSharedCluster {
 
         assertThat(run(program, "-Duser.name=ann")).isEqualTo("ann");
         assertThat(run(program, "-Duser.name=bob")).isEqualTo("bob");
+    }
+
+    @Test
+    void aLibraryGetsTheCallersSystemAndFolders() throws Exception {
+        UserProgram library = UserProgram.ofSource("audit.Where", """
+                package audit;
+
+                public class Where {
+                    static final String SYSTEM = System.getProperty("os.name");
+
+                    public static String all() {
+                        return String.join(" ", SYSTEM, System.getProperty("user.home"), System.getProperty("java.io.tmpdir"),
+                                System.getProperty("user.dir"), "" + new java.util.HashMap<>(System.getProperties()).get("user.home"),
+                                new java.io.File("a").getAbsolutePath(), "" + java.nio.file.Path.of("").toAbsolutePath(),
+                                System.getProperty("java.version"));
+                    }
+                }
+                """);
+        UserProgram program = program(library, """
+                @Knot static String where() { return audit.Where.all(); }
+
+                public static void main(String[] args) { System.out.print(where()); }
+                """);
+        String elsewhere =
+                "-Dos.name=Plan9 -Duser.home=/home/ann -Djava.io.tmpdir=" + dir + " -Duser.dir=" + dir.getParent();
+
+        assertThat(cluster.run(program)).isEqualTo(program.plainOutput());
+        assertThat(run(program, elsewhere))
+                .startsWith("Plan9 /home/ann")
+                .isEqualTo(program.plain(Map.of("JAVA_TOOL_OPTIONS", elsewhere))
+                        .await()
+                        .output());
+    }
+
+    @Test
+    void aLibraryThatActsOnTheWorkerByTheCallersMachineIsRefusedUntilItIsListed() throws Exception {
+        UserProgram library = UserProgram.ofSource("vendor.Setup", """
+                package vendor;
+
+                import java.nio.file.*;
+
+                public class Setup {
+                    public static void unpack() throws Exception { Files.delete(Files.createTempFile(Path.of(System.getProperty("java.io.tmpdir")), "vendor", "")); }
+
+                    public static void load(String dir) { System.load(dir + "/" + System.getProperty("os.name") + ".so"); }
+                }
+                """);
+        UserProgram program = program(library, """
+                @Knot static String step(int which, String dir) throws Exception {
+                    if (which == 0) vendor.Setup.unpack(); else vendor.Setup.load(dir);
+                    return "done";
+                }
+
+                @Knot static int begin() { return 0; }
+
+                public static void main(String[] args) throws Exception {
+                    begin();
+                    System.setProperty("os.name", "Plan9");
+                    System.setProperty("java.io.tmpdir", args[0] + "/missing");
+                    for (int which : upTo(2)) {
+                        try { System.out.println(step(which, args[0])); } catch (KnotworkException e) { System.out.println(e.getMessage()); }
+                    }
+                }
+                """);
+        Files.copy(Path.of(System.getProperty("java.home"), "lib/libsyslookup.so"), dir.resolve("Linux.so"));
+
+        assertThat(cluster.run(program, dir))
+                .contains("vendor.Setup was told your java.io.tmpdir", "vendor.Setup was told your os.name");
+        addResource(program, "META-INF/knotwork/caches", "vendor.Setup");
+        assertThat(cluster.run(program, dir).lines()).containsExactly("done", "done");
+    }
+
+    @Test
+    void aSearchThatWouldMeetOneOfTheProgramsProvidersIsRefused() throws Exception {
+        UserProgram program = UserProgram.named("Providers");
+        addResource(program, "META-INF/services/java.nio.charset.spi.CharsetProvider", "Providers$Charsets");
+        addResource(program, "META-INF/services/java.time.zone.ZoneRulesProvider", "Providers$Zones");
+        addResource(program, "META-INF/services/java.nio.file.spi.FileSystemProvider", "Providers$Vault");
+        addResource(program, "META-INF/services/java.net.spi.URLStreamHandlerProvider", "Providers$Protocols");
+        List<String> plain = program.plainOutput().lines().toList();
+
+        List<String> lines = cluster.run(program).lines().toList();
+
+        assertThat(lines.subList(0, 2))
+                .as("main's own searches, and a function's use of the JDK's providers")
+                .isEqualTo(plain.subList(0, 2));
+        assertThat(lines).hasSameSizeAs(plain);
+        assertThat(lines.subList(2, lines.size())).allMatch(line -> line.matches("refused .* searches .*Provider.*"));
+    }
+
+    private static void addResource(UserProgram program, String name, String text) throws Exception {
+        try (FileSystem jar = FileSystems.newFileSystem(program.jar())) {
+            Files.createDirectories(jar.getPath(name).getParent());
+            Files.writeString(jar.getPath(name), text);
+        }
     }
 
     @Test

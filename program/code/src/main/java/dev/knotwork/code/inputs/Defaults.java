@@ -4,18 +4,24 @@ import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
 import dev.knotwork.guard.inputs.Source;
 import java.nio.charset.Charset;
+import java.time.zone.ZoneRulesProvider;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TimeZone;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a program the zone, locale, charset, line separator and core count of the process that runs its main. */
 final class Defaults {
     /** The JDK cuts a parallel stream into this many parts for each thread of the pool. */
     private static final int PARTS_PER_THREAD = 4;
+
+    /** The zones that are the same in every edition of the rules. */
+    private static final Pattern FIXED_ZONE =
+            Pattern.compile("(Etc/)?((UTC?|GMT)[-+0-9:]*|UCT|Universal|Zulu|Greenwich)");
 
     private final Machine machine;
 
@@ -38,7 +44,9 @@ final class Defaults {
                 ? answer
                 : switch (source) {
                     case ZONE -> zone(asker);
-                    case ZONE_RULES -> zoneRules(asker);
+                    case ZONE_RULES ->
+                        zoneRules(asker, asker.jdkMethod().equals("getVersions") ? "" : String.valueOf(argument));
+                    case ZONE_NAMES -> zoneNames(asker);
                     case LOCALE ->
                         keep(keyOf(source, argument), EnvironmentProbe.localeNamed(entry(localeEntry(argument))));
                     case CHARSET -> charset(asker);
@@ -78,25 +86,40 @@ final class Defaults {
         if (name.equals(EnvironmentProbe.UNNAMED_ZONE)) {
             return machine.differing(asker, "the default time zone, which main has built by hand");
         }
-        zoneRules(asker);
+        zoneRules(asker, name);
         TimeZone zone = TimeZone.getTimeZone(name);
-        return noted.containsKey(Source.ZONE_RULES) ? keep(Source.ZONE, zone) : zone;
+        return noted.containsKey(Source.ZONE_RULES) || FIXED_ZONE.matcher(name).matches()
+                ? keep(Source.ZONE, zone)
+                : zone;
     }
 
-    private Object zoneRules(Asker asker) {
+    private Object zoneNames(Asker asker) {
+        machine.note(Environment.ZONE_COUNT);
+        String ours = Integer.toString(EnvironmentProbe.zoneCountHere());
+        if (ours.equals(machine.environment.entries().getOrDefault(Environment.ZONE_COUNT, ours))
+                && !machine.providers.hasAny(ZoneRulesProvider.class)) {
+            return keep(Source.ZONE_NAMES, PROCEED);
+        }
+        throw machine.refuse(
+                asker,
+                "searches the time zones",
+                "Your process has other zones than the worker, as from a ZoneRulesProvider. Look up the offsets in main, and pass them as an argument.");
+    }
+
+    private Object zoneRules(Asker asker, String zone) {
         String theirs = entry(Environment.ZONE_RULES);
         String ours = EnvironmentProbe.zoneRulesHere();
         if (theirs.equals(ours)) {
             return keep(Source.ZONE_RULES, PROCEED);
         }
-        if (machine.givesWorkersOwn()) {
+        if (machine.givesWorkersOwn() || FIXED_ZONE.matcher(zone).matches()) {
             return PROCEED;
         }
         throw machine.refuse(
                 asker,
                 "reads a time zone's rules",
                 "Your JDK has edition " + theirs + " of them, and the worker's has " + ours
-                        + ". Use the same update of the JDK on both.");
+                        + ". Install the same time zone data on both.");
     }
 
     private Object charset(Asker asker) {

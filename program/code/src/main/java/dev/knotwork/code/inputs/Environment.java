@@ -1,6 +1,7 @@
 package dev.knotwork.code.inputs;
 
 import dev.knotwork.code.classfile.Digest;
+import dev.knotwork.values.Jdk;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -11,8 +12,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What {@code main} sees of its machine, as text by name. It travels with a program's code, but is no part of any
- * function's identity: see {@link Stamps}.
+ * What {@code main} sees of its machine, as text by name. It travels with a program's code, but only the JDK is part of a
+ * function's identity. For the rest, see {@link Stamps}.
  *
  * <p>Properties and variables may be secrets, so their entries hold a digest, or only {@link #UNTOLD}.
  */
@@ -34,6 +35,11 @@ public record Environment(SortedMap<String, String> entries) {
 
     static final String HEAP = ADDED + "heap";
     static final String USER = ADDED + "user";
+    static final String JDK = ADDED + "JDK";
+    static final String ZONE_COUNT = ADDED + "number of zones";
+
+    /** Begins the names of the entries that hold a {@link MachineDescription}. */
+    static final String DESCRIPTION = ADDED + "machine's ";
 
     /** These two are there only if the caller has enabled assertions, or has set a property of the JDK's. */
     static final String ASSERTIONS = ADDED + "assertions";
@@ -78,6 +84,11 @@ public record Environment(SortedMap<String, String> entries) {
         SortedMap<String, String> all = new TreeMap<>(entries);
         all.putAll(more);
         return new Environment(all);
+    }
+
+    /** The JDK that computes its calls. Earlier releases did not tell theirs, so for them it is this process's. */
+    public String jdk() {
+        return entries.getOrDefault(JDK, Jdk.HERE);
     }
 
     public boolean enablesAssertions() {

@@ -1,6 +1,7 @@
 package dev.knotwork.code.inputs;
 
 import dev.knotwork.code.classfile.Digest;
+import dev.knotwork.values.Jdk;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.constantpool.StringEntry;
@@ -71,6 +72,7 @@ public final class EnvironmentProbe {
                 Locale.getDefault(Locale.Category.FORMAT),
                 Locale.getDefault(Locale.Category.DISPLAY),
                 Arrays.asList(Security.getProviders()).size(),
+                zoneCountHere(),
                 TimeUnit.MILLISECONDS.toMinutes(System.currentTimeMillis()),
                 fingerprintOfProperties());
         Reading known = last;
@@ -105,6 +107,8 @@ public final class EnvironmentProbe {
         entries.put(Environment.CORES, Integer.toString(cores));
         // Asking the common pool would build it, and main may yet want to set the property.
         entries.put(Environment.PARALLELISM, Integer.toString(Math.max(1, Integer.getInteger(PARALLELISM, cores - 1))));
+        entries.put(Environment.JDK, Jdk.HERE);
+        entries.put(Environment.ZONE_COUNT, Integer.toString(zoneCountHere()));
         entries.put(Environment.HEAP, Long.toString(HEAP));
         entries.put(Environment.USER, System.getProperty("user.name", ""));
         if (EnvironmentProbe.class.desiredAssertionStatus()) {
@@ -132,6 +136,9 @@ public final class EnvironmentProbe {
             String entry = Environment.PROPERTY + name;
             if (value == null) {
                 continue;
+            }
+            if (MachineDescription.includes(name)) {
+                entries.put(Environment.DESCRIPTION + name, value);
             }
             if (Settings.isPublic(name)) {
                 entries.put(entry, value);
@@ -186,6 +193,10 @@ public final class EnvironmentProbe {
         return year == now.atOffset(ZoneOffset.MAX).getYear()
                 ? Integer.toString(year)
                 : now.truncatedTo(ChronoUnit.HOURS).toString();
+    }
+
+    static int zoneCountHere() {
+        return ZoneRulesProvider.getAvailableZoneIds().size();
     }
 
     static String zoneRulesHere() {

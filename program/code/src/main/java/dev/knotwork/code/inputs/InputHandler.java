@@ -4,7 +4,9 @@ import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.guard.runtime.Inputs;
 import dev.knotwork.guard.runtime.Scope;
+import java.io.File;
 import java.io.InputStream;
+import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -94,6 +96,10 @@ public final class InputHandler implements Inputs.Handler {
             return PROCEED;
         }
         if ((source == Source.POOL_PARALLELISM && !ForkJoinPool.commonPool().equals(first))
+                || (source == Source.WORKING_FOLDER
+                        && (first instanceof Path path
+                                ? path.isAbsolute()
+                                : first instanceof File file && file.isAbsolute()))
                 || (source == Source.THREAD_NAME && (likely == null || !isNamedByWorker(first, second)))) {
             return PROCEED;
         }

@@ -5,9 +5,13 @@ import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.guard.inputs.Source;
 import dev.knotwork.guard.runtime.Scope;
+import java.io.File;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +33,9 @@ public final class Machine {
     final Faults faults;
     final Registries registries = new Registries(this);
 
+    final MachineDescription description = new MachineDescription(this);
+    final InstalledProviders providers;
+    private final Set<String> vouched;
     private final Predicate<String> isOwn;
     private final Stamps stamps;
     private final Settings settings = new Settings(this);
@@ -40,12 +47,21 @@ public final class Machine {
 
     /**
      * @param isOwn whether the program's authors wrote the class with this binary name
+     * @param vouched the entries of the program's list of caches
+     * @param lists gives the lines of the program's resources that have a name
      * @throws KnotworkException if the two JVMs were started with settings that change the JDK's answers
      */
-    public Machine(Environment environment, Predicate<String> isOwn, RunningCall call) {
+    public Machine(
+            Environment environment,
+            Predicate<String> isOwn,
+            Set<String> vouched,
+            Function<String, List<String>> lists,
+            RunningCall call) {
         Settings.checkStartUp(environment);
         this.call = call;
         this.isOwn = isOwn;
+        this.vouched = vouched;
+        this.providers = new InstalledProviders(this, lists);
         this.environment = environment;
         this.stamps = new Stamps(environment);
         this.defaults = new Defaults(this);
@@ -79,9 +95,20 @@ public final class Machine {
 
     @Nullable
     Object answer(Asker asker, Source source, @Nullable Object first, @Nullable Object second) {
+        if (first != null && source.isAboutFile()) {
+            description.beforeFile(asker, source, first, second);
+        }
         return switch (source) {
-            case ZONE, ZONE_RULES, LOCALE, CHARSET, LINE_SEPARATOR, CORES, PARALLELISM, STREAM_PARTS, HEAP ->
-                asker.inLogger() ? PROCEED : defaults.read(asker, source, first);
+            case ZONE,
+                    ZONE_RULES,
+                    ZONE_NAMES,
+                    LOCALE,
+                    CHARSET,
+                    LINE_SEPARATOR,
+                    CORES,
+                    PARALLELISM,
+                    STREAM_PARTS,
+                    HEAP -> asker.inLogger() ? PROCEED : defaults.read(asker, source, first);
             case POOL_PARALLELISM ->
                 asker.isDirect(ForkJoinPool.class.getName()::equals)
                         ? answer(asker, Source.PARALLELISM, null, null)
@@ -92,6 +119,7 @@ public final class Machine {
                 asker.own() && asker.isDirect("java.lang.Runtime"::equals)
                         ? differing(asker, "how much memory is in use")
                         : PROCEED;
+            case INSTALLED_PROVIDERS -> providers.check(asker, first);
             case UNLISTED -> unlisted(asker);
             case SECURITY_PROPERTY -> first == null ? PROCEED : securityProperty(asker, (String) first);
             case SET_ZONE, SET_LOCALE -> defaults.set(asker, source, first, second);
@@ -110,7 +138,7 @@ public final class Machine {
                     DELETE_FILE,
                     MOVE_FILE,
                     LINK_FILE -> first == null ? PROCEED : files.check(asker, source, first, second);
-            case WORKING_FOLDER -> files.checkWorkingFolder(asker, first);
+            case WORKING_FOLDER -> description.absolute(asker, Objects.requireNonNull(first));
             case NETWORK -> outside(asker, "uses the network");
             case HOST_NAME -> asker.inInitializer() && !asker.own() ? PROCEED : outside(asker, "reads the host's name");
             case PROCESS -> outside(asker, "starts a process");
@@ -119,7 +147,10 @@ public final class Machine {
             case PROVIDERS -> registries.checkProviders(asker);
             case PROVIDER_ORDER -> registries.checkProviderOrder(asker);
             case PROVIDER_LIST, DRIVERS, DRIVERS_LOADED -> registries.field(source, first, second != null);
-            case NATIVE_LIBRARY -> registries.nativeLibrary(Objects.requireNonNull(first));
+            case NATIVE_LIBRARY -> {
+                description.beforeNativeLibrary(asker, (File) Objects.requireNonNull(first));
+                yield registries.nativeLibrary(first);
+            }
             case SET_PROVIDERS -> asker.own() && !asker.inInitializer() ? refuseChange(asker) : PROCEED;
             case SET_SECURITY_PROPERTY -> Registries.isSecurityProperty(first, second) ? null : refuseChange(asker);
             case SET_OUTPUT -> asker.inInitializer() || asker.inLogger() ? null : refuseChange(asker);
@@ -260,6 +291,13 @@ public final class Machine {
     boolean isOwn(String className) {
         int lambda = className.indexOf("$$Lambda");
         return isOwn.test(lambda < 0 ? className : className.substring(0, lambda));
+    }
+
+    /** Whether a library's class asks, of which the program says that what it reads never changes an answer. */
+    boolean isVouchedFor(Asker asker) {
+        return !asker.own()
+                && vouched.contains(
+                        asker.frame().getDeclaringClass().getNestHost().getName());
     }
 
     /** Notes that the program has read an entry of its environment. */

@@ -25,6 +25,7 @@ public record SavedSettings(SortedMap<String, String> entries, SortedMap<String,
             Environment.CHARSET,
             Environment.LINE_SEPARATOR,
             Environment.PROVIDERS,
+            Environment.JDK,
             Environment.ASSERTIONS);
 
     /** @param sent an environment of this process, which still has the values that it only holds digests of */

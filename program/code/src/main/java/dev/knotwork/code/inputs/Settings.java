@@ -3,6 +3,7 @@ package dev.knotwork.code.inputs;
 import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.values.Jdk;
 import java.util.AbstractMap;
 import java.util.List;
 import java.util.Map;
@@ -20,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Their values may be secrets, so they stay in the user's process. One that is not set there is not set here. One
  * that is set there is given if the worker's own has the same digest, and is refused if not.
  *
- * <p>Third parties get the worker's values of the properties that every JVM sets to describe itself. They read those to
- * find a temporary folder or to choose native code, and some read them all at start-up, the working folder included.
+ * <p>Every JVM sets some properties to describe itself. Third parties get the caller's {@link MachineDescription}, and the
+ * worker's values of the rest, which name the JDK that both have or say where code is loaded from.
  */
 final class Settings {
     private static final Pattern MACHINE = Pattern.compile(String.join(
@@ -47,6 +48,8 @@ final class Settings {
             "java.util.PropertyResourceBundle.encoding",
             "java.util.currency.data",
             "jdk.calendar.japanese.supplemental.era");
+
+    private static final String COMMAND = "sun.java.command";
 
     private static final Set<String> ACCESSORS =
             Set.of("java.lang.System", "java.lang.Boolean", "java.lang.Integer", "java.lang.Long");
@@ -74,6 +77,10 @@ final class Settings {
     }
 
     static void checkStartUp(Environment environment) {
+        if (!environment.jdk().equals(Jdk.HERE)) {
+            throw new KnotworkException("Your JDK is " + environment.jdk() + ", but a worker's process has " + Jdk.HERE
+                    + ", which can give other answers. Restart the workers whose JDK has been replaced.");
+        }
         for (String name : START_UP) {
             String entry = Environment.PROPERTY + name;
             if (!environment.agrees(entry, System.getProperty(name))) {
@@ -103,9 +110,13 @@ final class Settings {
         if (asker.inLogger()) {
             return PROCEED;
         }
-        if (direct && !own && name.equals("user.name")) {
-            machine.note(Environment.USER);
-            return machine.environment.get(Environment.USER);
+
+        if (direct && !own && name.equals(COMMAND) && !machine.isVouchedFor(asker)) {
+            return machine.differing(asker, "the " + entry);
+        }
+        if (direct && !own && describesMachine(name)) {
+            String described = described(asker, name);
+            return described == null ? fallback : described;
         }
         // A function that may use the network does so with the worker's proxies and trust stores.
         boolean forItself =
@@ -185,8 +196,11 @@ final class Settings {
         }
         Properties copy = new ProgramProperties();
         for (String name : System.getProperties().stringPropertyNames()) {
-            if (asker.inLogger() || describesMachine(name)) {
-                copy.putIfAbsent(name, System.getProperty(name));
+            String value = asker.inLogger()
+                    ? System.getProperty(name)
+                    : describesMachine(name) ? described(asker, name) : null;
+            if (value != null) {
+                copy.putIfAbsent(name, value);
             }
         }
         changed.forEach((name, value) -> value.ifPresent(text -> copy.putIfAbsent(name, text)));
@@ -203,6 +217,15 @@ final class Settings {
             }
         }
         return copy;
+    }
+
+    /** A property that describes the machine, for a library or for a list of all properties. */
+    private @Nullable String described(Asker asker, String name) {
+        if (name.equals("user.name")) {
+            machine.note(Environment.USER);
+            return machine.environment.entries().get(Environment.USER);
+        }
+        return MachineDescription.includes(name) ? machine.description.property(asker, name) : System.getProperty(name);
     }
 
     @Nullable

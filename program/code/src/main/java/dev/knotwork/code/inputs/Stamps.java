@@ -8,6 +8,7 @@ import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -27,13 +28,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A first answer cannot be computed again, so its stamp leaves out what was read in passing: the entries that tell how
  * a JVM is tuned, and the properties that the JDK has looked for in vain. Other stamps list those codes last, and end
- * with a byte that counts them.
+ * with a byte that counts them. It also leaves out what {@link JdkUpdates} change.
  */
 public final class Stamps {
     private static final int CODES = 1 << Character.SIZE;
     private static final int MOST_CODES = (Stamped.MAX_STAMP_BYTES - Long.BYTES) / Character.BYTES;
     private static final int ALL_BYTES = Long.BYTES + 1;
     private static final int MOST_REMEMBERED = 1024;
+
+    private static final BitSet OF_JDK =
+            JdkUpdates.entries().stream().mapToInt(Stamps::codeOf).collect(BitSet::new, BitSet::set, BitSet::or);
 
     private final Environment environment;
     private final BitSet read = new BitSet();
@@ -43,6 +47,8 @@ public final class Stamps {
 
     /** For each stamp that has been seen, the one that this environment gives to the same entries. */
     private final Map<ByteBuffer, byte[]> counterparts = new ConcurrentHashMap<>();
+
+    private final Map<ByteBuffer, Boolean> editionFits = new HashMap<>();
 
     private volatile byte @Nullable [] current;
 
@@ -85,7 +91,27 @@ public final class Stamps {
 
     /** A first answer as it is to be saved. */
     public synchronized byte[] applyToFirstAnswer(byte[] outcome) {
-        return binding.isEmpty() ? outcome : Stamped.wrap(outcome, stampOf(binding, binding, true));
+        BitSet lasting = (BitSet) binding.clone();
+        lasting.andNot(OF_JDK);
+        return lasting.isEmpty() ? outcome : Stamped.wrap(outcome, stampOf(lasting, lasting, true));
+    }
+
+    /** As {@link #keyInstead}. Earlier releases stamped first answers with the edition of the zone rules, and any will do. */
+    public @Nullable Key keyInsteadOfFirstAnswer(Key key, byte[] stamp) {
+        Key instead = keyInstead(key, stamp);
+        return instead == null || fitsSomeEdition(stamp) ? null : instead;
+    }
+
+    private synchronized boolean fitsSomeEdition(byte[] stamp) {
+        if (editionFits.size() >= MOST_REMEMBERED) {
+            editionFits.clear();
+        }
+        return editionFits.computeIfAbsent(ByteBuffer.wrap(stamp), saved -> {
+            BitSet codes = codesIn(stamp, 0);
+            return codes.get(codeOf(Environment.ZONE_RULES))
+                    && JdkUpdates.withEachEdition(environment)
+                            .anyMatch(then -> digestOf(then, codes, true) == saved.getLong(0));
+        });
     }
 
     /** Returns null if the program may use a result that has this key and stamp, and otherwise the key to ask for. */
@@ -112,17 +138,8 @@ public final class Stamps {
     }
 
     private synchronized byte[] learn(byte[] stamp) {
-        BitSet codes = new BitSet();
-        BitSet bound = new BitSet();
-        if (stamp.length <= ALL_BYTES) {
-            codes.set(0, CODES);
-            bound.set(0, CODES);
-        } else {
-            CharBuffer listed = ByteBuffer.wrap(stamp).position(Long.BYTES).asCharBuffer();
-            int inPassing = stamp.length % Character.BYTES == 0 ? 0 : stamp[stamp.length - 1];
-            listed.chars().forEach(codes::set);
-            listed.chars().limit((long) listed.length() - inPassing).forEach(bound::set);
-        }
+        BitSet codes = codesIn(stamp, 0);
+        BitSet bound = codesIn(stamp, stamp.length % Character.BYTES == 0 ? 0 : stamp[stamp.length - 1]);
         byte[] own = stampOf(codes, bound, stamp.length == Long.BYTES);
         // Also where they differ, these entries have chosen the result that the program gets.
         read.or(codes);
@@ -143,16 +160,9 @@ public final class Stamps {
      */
     private byte[] stampOf(BitSet codes, BitSet bound, boolean old) {
         boolean all = codes.cardinality() > MOST_CODES;
-        Digest digest = new Digest();
-        environment.entries().forEach((entry, value) -> {
-            boolean counts =
-                    !entry.startsWith(Environment.CORRECTED) && !(all && old && entry.startsWith(Environment.ADDED));
-            if (counts && (all || codes.get(codeOf(entry)))) {
-                digest.add(entry, value);
-            }
-        });
+
         ByteBuffer stamp = ByteBuffer.allocate(Stamped.MAX_STAMP_BYTES);
-        stamp.putLong(digest.finish().low());
+        stamp.putLong(digestOf(environment, codes, old));
         int inPassing = codes.cardinality() - bound.cardinality();
         if (!all) {
             bound.stream().forEach(code -> stamp.putChar((char) code));
@@ -162,6 +172,31 @@ public final class Stamps {
             stamp.put(all ? 0 : (byte) inPassing);
         }
         return Arrays.copyOf(stamp.array(), stamp.position());
+    }
+
+    private static long digestOf(Environment environment, BitSet codes, boolean old) {
+        boolean all = codes.cardinality() > MOST_CODES;
+        Digest digest = new Digest();
+        environment.entries().forEach((entry, value) -> {
+            boolean counts =
+                    !entry.startsWith(Environment.CORRECTED) && !(all && old && entry.startsWith(Environment.ADDED));
+            if (counts && (all || codes.get(codeOf(entry)))) {
+                digest.add(entry, value);
+            }
+        });
+        return digest.finish().low();
+    }
+
+    /** The codes that a stamp stands for, without so many of the last that it lists. */
+    private static BitSet codesIn(byte[] stamp, int without) {
+        BitSet codes = new BitSet();
+        if (stamp.length <= ALL_BYTES) {
+            codes.set(0, CODES);
+        } else {
+            CharBuffer listed = ByteBuffer.wrap(stamp).position(Long.BYTES).asCharBuffer();
+            listed.chars().limit((long) listed.length() - without).forEach(codes::set);
+        }
+        return codes;
     }
 
     private static int codeOf(String entry) {

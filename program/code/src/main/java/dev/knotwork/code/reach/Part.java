@@ -34,7 +34,9 @@ public record Part(Kind kind, String subject) implements Comparable<Part> {
         /** The list of providers that the JDK may load. */
         PROVIDERS,
         /** The identity of a function that accepts its first answer, in that of a caller. */
-        FIRST_ANSWER
+        FIRST_ANSWER,
+        /** The vendor and full version of the JDK. A first answer does not cover it. */
+        JDK
     }
 
     private static final Comparator<Part> ORDER =

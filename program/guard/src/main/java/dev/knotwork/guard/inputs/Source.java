@@ -12,11 +12,22 @@ import java.util.List;
 @SuppressWarnings("ImmutableEnumChecker") // The list is immutable.
 public enum Source {
     ZONE("java/util/TimeZone.getDefaultRef"),
+    /** It reports the zone or its name. */
     ZONE_RULES(
             "java/time/ZoneRegion.getRules",
             "java/time/ZoneRegion.getOffset",
             "java/time/zone/ZoneRulesProvider.getVersions",
             "sun/util/calendar/ZoneInfoFile.getZoneInfo(Ljava/lang/String;)"),
+    /** A look at which zones there are, or a search among them that found nothing. */
+    ZONE_NAMES("java/time/zone/ZoneRulesProvider.getAvailableZoneIds", "java/time/zone/ZoneRulesException.<init>"),
+    /** The same for the other providers that the JDK loads once for the whole JVM. */
+    INSTALLED_PROVIDERS(
+            "java/nio/charset/Charset.providers",
+            "java/nio/file/spi/FileSystemProvider.installedProviders",
+            "java/nio/file/ProviderNotFoundException.<init>",
+            "java/nio/file/FileSystemNotFoundException.<init>",
+            "java/nio/file/Files.probeContentType",
+            "java/net/MalformedURLException.<init>"),
     LOCALE("java/util/Locale.getDefault"),
     CHARSET("java/nio/charset/Charset.defaultCharset"),
     LINE_SEPARATOR("java/lang/System.lineSeparator"),
@@ -99,7 +110,10 @@ public enum Source {
             "java/nio/file/Files.isWritable",
             "java/nio/file/Files.isExecutable"),
 
-    WORKING_FOLDER("java/io/UnixFileSystem.resolve(Ljava/io/File;)", "sun/nio/fs/UnixFileSystem.defaultDirectory"),
+    /** It reports the file or path that is being made absolute. */
+    WORKING_FOLDER(
+            "java/io/UnixFileSystem.resolve(Ljava/io/File;)",
+            "sun/nio/fs/UnixPath.toAbsolutePath()Lsun/nio/fs/UnixPath;"),
 
     NETWORK(
             "sun/nio/ch/Net.connect(",
@@ -188,7 +202,7 @@ public enum Source {
         this.places = List.of(places);
     }
 
-    boolean isAboutFile() {
+    public boolean isAboutFile() {
         return compareTo(READ_FILE) >= 0 && compareTo(TEST_FILE) <= 0;
     }
 

@@ -37,6 +37,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes each place of each {@link Source} report to {@code Inputs}. */
 public final class SourcePatch implements JdkPatch {
+    /** An object of one of these classes is reported in place of its method's parameters. */
+    private static final Set<String> REPORTED_ITSELF =
+            Set.of("java/util/concurrent/ForkJoinPool", "java/time/ZoneRegion", "sun/nio/fs/UnixPath");
+
     private record Place(Source source, String owner, String member) {
         boolean is(MethodModel method) {
             String signature = method.methodName().stringValue() + method.methodType();
@@ -128,7 +132,9 @@ public final class SourcePatch implements JdkPatch {
                 code.aload(0).dup().getfield(ClassDesc.of("java.lang.Thread"), "name", CD_String);
                 return;
             }
-            if (source == Source.POOL_PARALLELISM) {
+            if (REPORTED_ITSELF.contains(
+                            method.parent().orElseThrow().thisClass().asInternalName())
+                    && !method.flags().has(AccessFlag.STATIC)) {
                 code.aload(0).aconst_null();
                 return;
             }

@@ -145,7 +145,11 @@ final class Function implements Callee {
     @Override
     public @Nullable Key keyInstead(Outcome outcome) {
         byte[] stamp = outcome.stamp;
-        Key instead = stamp == null ? null : dispatcher.machine().stamps().keyInstead(outcome.key(), stamp);
+        Key instead = stamp == null
+                ? null
+                : acceptsFirstAnswer()
+                        ? dispatcher.machine().stamps().keyInsteadOfFirstAnswer(outcome.key(), stamp)
+                        : dispatcher.machine().stamps().keyInstead(outcome.key(), stamp);
         if (instead == null && outcome.assumptions != null) {
             instead = dispatcher.machine().stamps().keyIfContradicted(outcome.key(), outcome.assumptions);
         }

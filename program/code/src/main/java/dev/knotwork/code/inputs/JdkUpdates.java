@@ -1,0 +1,40 @@
+package dev.knotwork.code.inputs;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** What an update of the JDK can change in an {@link Environment}. A first answer must outlast that. */
+final class JdkUpdates {
+    /** That of the zone rules with which JDK 25 came out. */
+    private static final int FIRST_YEAR = 2025;
+
+    private JdkUpdates() {}
+
+    static List<String> entries() {
+        return Stream.of(
+                        Stream.of(Environment.ZONE_RULES, Environment.PROVIDERS, Environment.VARIABLE + "JAVA_HOME"),
+                        Stream.of(MathFunction.values()).map(MathFunction::entry),
+                        Stream.of(
+                                        "home",
+                                        "version",
+                                        "version.date",
+                                        "runtime.version",
+                                        "vm.version",
+                                        "vendor",
+                                        "vendor.version",
+                                        "vm.vendor")
+                                .map(name -> Environment.PROPERTY + "java." + name))
+                .flatMap(names -> names)
+                .toList();
+    }
+
+    /** The same with each edition of the zone rules that there can have been. */
+    static Stream<Environment> withEachEdition(Environment environment) {
+        return IntStream.rangeClosed(FIRST_YEAR, Integer.parseInt(environment.get(Environment.YEAR), 0, 4, 10))
+                .boxed()
+                .flatMap(year -> IntStream.rangeClosed('a', 'z').mapToObj(letter -> year + Character.toString(letter)))
+                .map(edition -> environment.with(Map.of(Environment.ZONE_RULES, edition)));
+    }
+}
