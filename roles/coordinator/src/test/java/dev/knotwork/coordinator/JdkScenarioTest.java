@@ -16,7 +16,9 @@ import dev.knotwork.protocol.WorkMessage.Runs;
 import dev.knotwork.protocol.WorkMessage.Scatter;
 import dev.knotwork.protocol.WorkMessage.Tasks;
 import dev.knotwork.values.call.Outcomes;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -69,8 +71,16 @@ class JdkScenarioTest extends Scenario {
         say(busy, new Demand(RUN, 0, 0, false, 0));
         network.run(1100);
 
+        Set<String> links = new HashSet<>();
+        network.tap = (link, message) -> {
+            if (message instanceof Tasks) {
+                links.add(link.hello().name());
+            }
+        };
         lost.link.close();
-        network.run(100);
+        network.run(1000);
+
+        assertThat(links).contains("h0").doesNotContain("h1");
 
         assertThat(busy.take(Tasks.class)).map(some -> some.tasks().size()).containsExactly(8);
     }
